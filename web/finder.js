@@ -3,6 +3,7 @@
 import { positionText, readPositions } from "./coordinates.js";
 import { byId, element, reporting, swatch } from "./dom.js";
 import { positions, rounded } from "./geometry.js";
+import { findByIndex } from "./indexed.js";
 import { styleOf } from "./map.js";
 import { findByName } from "./names.js";
 import * as ol from "./ol.js";
@@ -51,22 +52,29 @@ export class Finder {
     this.#show([], "Searching…");
     const { root, shown } = this.layers;
     const centre = rounded(ol.getCenter(this.map.bbox));
-    const search = (bbox) =>
+    const described = this.layers.collections.filter(({ id }) => shown.some((layer) => layer.id === id));
+    const indexed = described.filter(({ indexes }) => indexes);
+    const search = (collections, bbox) =>
       findByName(
         root,
-        shown.map(({ id }) => id),
+        collections.map(({ id }) => id),
         text,
         { near: centre, bbox, signal },
       );
     let places = [];
     try {
-      // Names have no index, so the whole map may take long. What is in view is offered meanwhile.
-      const near = await search(this.map.bbox);
+      // Without an index, the whole map may take long. What is in view is offered meanwhile.
+      const [sure, near] = await Promise.all([
+        findByIndex(root, indexed, text, { signal }),
+        search(shown, this.map.bbox),
+      ]);
       signal.throwIfAborted();
-      this.#show((places = this.#placesOf(near.matches, shown)), "Searching…");
-      const { matches, isPartial } = await search();
+      const early = [...sure.matches, ...near.matches];
+      this.#show((places = this.#placesOf(early, shown)), "Searching…");
+      const far = await search(sure.matches.length ? described.filter(({ indexes }) => !indexes) : shown);
       signal.throwIfAborted();
-      places = this.#placesOf([...near.matches, ...matches], shown);
+      places = this.#placesOf([...early, ...far.matches], shown);
+      const isPartial = sure.isPartial || far.isPartial;
       const hint = readPositions(text) ? " Give coordinates in degrees of latitude and longitude." : "";
       const nothing = `Nothing on the shown layers is called "${text}".${hint}`;
       const buttons = this.#show(
@@ -94,7 +102,7 @@ export class Finder {
   #placesOf(matches, shown) {
     const places = [];
     for (const match of matches.filter(({ geometry }) => positions(geometry).length)) {
-      const { collection, name, geometry } = match;
+      const { collection, name, geometry, distance = this.#distance(match) } = match;
       const box = ol.buffer(ol.boundingExtent(positions(geometry)), 0.002);
       const isPart = (place) =>
         place.collection === collection && place.name === name && ol.intersects(place.box, box);
@@ -103,10 +111,11 @@ export class Finder {
       if (place) {
         place.geometry.geometries.push(geometry);
         ol.extend(place.box, box);
-        place.distance = Math.min(place.distance, match.distance);
+        place.distance = Math.min(place.distance, distance);
       } else
         places.push({
           ...match,
+          distance,
           colour,
           box,
           geometry: { type: "GeometryCollection", geometries: [geometry] },
@@ -122,7 +131,8 @@ export class Finder {
   // Returns their buttons.
   #show(places, note) {
     const buttons = places.map(({ name, collection, colour, geometry }) => {
-      const source = collection ? [element("small", {}, swatch(colour), collection)] : [];
+      const where = positionText(positions(geometry)[0].slice(0, 2).map((angle) => Number(angle.toFixed(4))));
+      const source = collection ? [element("small", {}, swatch(colour), `${collection}, ${where}`)] : [];
       const button = element("button", { type: "button" }, element("span", {}, name), ...source);
       button.onclick = () => {
         for (const one of buttons) one.ariaCurrent = String(one === button);

@@ -6,7 +6,7 @@ const NAME_LIKE = /name|navn|namn|nimi|naam|^nom|title|label/i;
 const MOST_FIELDS = 24; // A filter may hold 64 properties and patterns in all.
 const MOST_MATCHES = 20;
 
-const quoted = (text, mark) => mark + text.replaceAll(mark, mark + mark) + mark;
+export const quoted = (text, mark) => mark + text.replaceAll(mark, mark + mark) + mark;
 const literal = (text) => quoted(text.replaceAll("\\", "\\\\"), "'");
 const pattern = (text) => quoted(`%${text.replace(/[\\%_]/g, "\\$&")}%`, "'");
 const fold = (text) => text.toUpperCase().toLowerCase();

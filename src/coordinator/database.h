@@ -242,6 +242,8 @@ struct Revert;
 struct Reverted;
 struct Whereabouts;  // In coordinator/workspace/whereabouts.h.
 
+struct IndexReport;
+
 class Database {
  public:
   Database(Rpc& rpc, Router& router, Catalog& catalog, size_t reply_bytes, size_t largest_commit);
@@ -257,6 +259,7 @@ class Database {
                          Instant until);  // See coordinator/rules/proposals.h.
 
   Task<Result<std::vector<CollectionSummary>>> summarise(std::vector<CollectionId> collections);
+  Task<IndexReport> index_progress(const Collection& collection);  // By the hosts that answer.
   // Of every feature, after every acknowledged write. It adds no dependency to a workspace.
   Task<Result<Traits>> survey(Session& session, WorkspaceId workspace, CollectionId collection,
                               bool with_remnants = false);

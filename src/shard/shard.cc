@@ -113,6 +113,7 @@ void Shard::tick(Timestamp long_ago) {
   try {
     state_.store().maintain([&] { return retention_for(context_.catalog.view(), shards_.pins_, state_); });
     if (state_.store().wants_checkpoint()) group_.request_checkpoint();
+    shards_.indexer_.look_at(*this);
     if (leader_) leader_->tick(long_ago);
     const Timestamp cleaned = state_.store().cleaned_horizon();
     if (std::exchange(cleaned_horizon_, cleaned) != cleaned ||

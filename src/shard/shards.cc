@@ -147,6 +147,13 @@ Shard* Shards::replica_of(GroupId group) const {
   return found == by_group_.end() ? nullptr : found->second;
 }
 
+std::vector<GroupId> Shards::served() const {
+  std::vector<GroupId> ids;
+  ids.reserve(serving_.size());
+  for (const auto& [key, shard] : serving_) ids.push_back(shard->id());
+  return ids;
+}
+
 std::vector<ShardInfo> Shards::known_of(Key key) {
   if (extents_.empty()) {
     for (const Shard* shard : replicas_) extents_.push_back(shard->ledger().keys);

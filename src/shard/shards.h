@@ -4,6 +4,7 @@
 #include <deque>
 
 #include "replication/vitals.h"
+#include "shard/index/indexer.h"
 #include "shard/overview/overview.h"
 #include "shard/read/standing_grants.h"
 #include "shard/shard.h"
@@ -30,6 +31,7 @@ class Shards {
     rest_of_round_.cancel();
     folder_.reset();
     overview_.stop();
+    indexer_.stop();
     settler_.stop();
   }
 
@@ -40,6 +42,7 @@ class Shards {
   void add(Shard& shard);
   void remove(Shard& shard);
   [[nodiscard]] Shard* replica_of(GroupId group) const;
+  [[nodiscard]] std::vector<GroupId> served() const;
   std::vector<ShardInfo> known_of(Key key);
   Task<Result<HoldingsRequest::Reply>> holdings(KeyRange keys);
   void changed(Shard& shard);
@@ -63,6 +66,7 @@ class Shards {
   HostFence fence_;
   ShardContext context_;
   Overview overview_;
+  Indexer indexer_{context_, [this](GroupId group) { return replica_of(group); }, [this] { return served(); }};
   StandingGrants standing_grants_{context_.rpc, context_.router,
                                   [this](GroupId group) { return replica_of(group); }};
   StoreContext stores_;

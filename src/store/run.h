@@ -8,6 +8,7 @@
 
 namespace varde::storage {
 
+class RunIndex;
 class Search;
 
 // Enough to plan merges and to skip searches without reading the run. Counts dead rows too.
@@ -117,6 +118,7 @@ class Run {
 struct Part {
   std::shared_ptr<const Run> run;
   Bitmap dead;
+  std::vector<std::shared_ptr<RunIndex>> indexes;  // See store/index/indexes.h.
 
   [[nodiscard]] uint32_t rows() const { return run->summary().rows - dead.count(); }
   [[nodiscard]] bool mostly_dead() const { return dead.count() > rows(); }

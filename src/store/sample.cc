@@ -7,7 +7,7 @@ std::optional<uint64_t> Store::sample_the_map(uint64_t position, uint64_t every,
                                               FunctionRef<void(const GridBox&)> visit) const {
   constexpr int kMostReads = 4;
   uint64_t first = 0;
-  for (const auto& [run, dead] : impl_->live.parts) {
+  for (const auto& [run, dead, indexes] : impl_->live.parts) {
     const uint64_t end = first + run->summary().rows;
     if (position >= end) {
       first = end;

@@ -1,6 +1,7 @@
 // Reading and changing versions.
 #include <ranges>
 
+#include "store/index/hits.h"
 #include "store/search.h"
 #include "store/store_impl.h"
 
@@ -23,7 +24,7 @@ void Tier::freeze() {
 
 std::optional<Tier::Found> Tier::find(const Layer& layer, FeatureId id, Timestamp at) const {
   for (size_t place = parts.size(); place-- > 0;) {
-    const auto& [run, dead] = parts[place];
+    const auto& [run, dead, indexes] = parts[place];
     if (!run->summary().bounds.may_hold(Lifetimes::visible_at(at))) continue;
     if (const auto row = run->find(layer, id, at, dead)) return Found{place, *row};
   }
@@ -34,7 +35,7 @@ std::optional<Tier::Found> Tier::place_of(const Layer& layer, const Version& ver
   Found found{0, {0, version}};
   size_t candidates = 0;
   for (size_t place = 0; place < parts.size(); ++place) {
-    const auto& [run, dead] = parts[place];
+    const auto& [run, dead, indexes] = parts[place];
     const Bounds& bounds = run->summary().bounds;
     if (version.begin < bounds.first_begin || version.begin > bounds.last_begin) continue;
     run->suggest(layer, version.feature.id(), dead, [&](RowNumber row) {
@@ -46,11 +47,25 @@ std::optional<Tier::Found> Tier::place_of(const Layer& layer, const Version& ver
   return candidates == 1 ? found : find(layer, version.feature.id(), version.begin);
 }
 
-bool Tier::scan(const Layer& layer, Search& search) const {
+bool Tier::scan(const Layer& layer, Search& search, const Sought* sought,
+                std::forward_list<Bitmap>& masks) const {
   const bool counted = layer.space == kLiveMap && layer.kind == Layer::Kind::features;
+  const auto scan_part = [&](const Part& part) {
+    constexpr size_t kMostHits = 16'384;  // With more, a page is soon full.
+    std::optional<std::vector<RowNumber>> hits;
+    if (counted && sought != nullptr) hits = hits_in(part, layer.collection, *sought, kMostHits);
+    if (!hits) return part.run->scan(layer, search, part.dead);
+    if (hits->empty()) return true;
+    Bitmap wanted;
+    for (const RowNumber row : *hits) wanted.add(row);
+    if (const auto* table = dynamic_cast<const Memtable*>(part.run.get())) return table->scan(wanted, search);
+    // The trees leave out a node whose rows are all dead.
+    charge(per_kilobyte(30ns, part.run->summary().rows));
+    masks.emplace_front().add_except({0, part.run->summary().rows}, wanted);
+    return part.run->scan(layer, search, masks.front());
+  };
   return std::ranges::all_of(parts, [&](const Part& part) {
-    const bool going =
-        !search.reaches(part.run->summary().bounds) || part.run->scan(layer, search, part.dead);
+    const bool going = !search.reaches(part.run->summary().bounds) || scan_part(part);
     if (const uint64_t visits = std::exchange(search.visits, 0); counted && visits > 0)
       part.run->visits += visits;
     return going;
@@ -102,7 +117,7 @@ void Store::Impl::end(const Layer& layer, const Tier::Found& found, Timestamp at
 void Store::Impl::recount() {
   std::map<Layer, LayerInfo> counted;
   for (const Tier* tier : tiers()) {
-    for (const auto& [run, dead] : tier->parts) {
+    for (const auto& [run, dead, indexes] : tier->parts) {
       for (const storage::Run::LayerPart& part : run->layers(dead)) count_in(counted, part);
     }
   }
@@ -164,7 +179,7 @@ void Store::forget(Layer layer) {
   if (!info) return;
   if (is_drafted(layer)) impl_->drafted -= info.mapped().rows;
   for (Tier* tier : impl_->tiers()) {
-    for (auto& [run, dead] : tier->parts) run->add_rows_of(layer, dead);
+    for (auto& [run, dead, indexes] : tier->parts) run->add_rows_of(layer, dead);
   }
 }
 
@@ -179,7 +194,7 @@ void Store::versions_of(Layer layer, FeatureId id, const Lifetimes& lifetimes,
                         FunctionRef<bool(const Version&)> visit, Form form) const {
   charge(kLookUp);
   for (const Tier* tier : impl_->tiers()) {
-    for (const auto& [run, dead] : std::views::reverse(tier->parts)) {
+    for (const auto& [run, dead, indexes] : std::views::reverse(tier->parts)) {
       if (run->summary().bounds.may_hold(lifetimes) &&
           !run->versions_of(layer, id, lifetimes, form, dead, visit))
         return;
@@ -188,7 +203,8 @@ void Store::versions_of(Layer layer, FeatureId id, const Lifetimes& lifetimes,
 }
 
 void Store::scan(Layer layer, const GridBox& area, const Lifetimes& lifetimes, const KeyRange& keys,
-                 FunctionRef<bool(const Version&)> visit, Form form, const Ranking* ranking) const {
+                 FunctionRef<bool(const Version&)> visit, Form form, const Ranking* ranking,
+ const Sought* sought) const {
   constexpr size_t kBatch = 24;
   const auto visit_each = [&](const VersionBatch& batch) {
     return std::ranges::all_of(batch.versions, [&](const Version& version) {
@@ -196,16 +212,17 @@ void Store::scan(Layer layer, const GridBox& area, const Lifetimes& lifetimes, c
       return visit(version);
     });
   };
-  scan_in_batches(layer, area, lifetimes, keys, ranking != nullptr ? 1 : kBatch, visit_each, form, ranking);
+  scan_in_batches(layer, area, lifetimes, keys, ranking != nullptr ? 1 : kBatch, visit_each, form, ranking, sought);
 }
 
 void Store::scan_in_batches(Layer layer, const GridBox& area, const Lifetimes& lifetimes,
                             const KeyRange& keys, size_t batch, FunctionRef<bool(const VersionBatch&)> visit,
-                            Form form, const Ranking* ranking) const {
+                            Form form, const Ranking* ranking, const Sought* sought) const {
   charge(kLookUp);
   storage::Search search(area, lifetimes, keys, form, ranking, batch, visit);
-  if (!impl_->live.scan(layer, search)) return;
-  if (lifetimes.ended_after >= impl_->last_end || impl_->history.scan(layer, search)) search.finish();
+  std::forward_list<storage::Bitmap> masks;
+  if (!impl_->live.scan(layer, search, sought, masks)) return;
+  if (lifetimes.ended_after >= impl_->last_end || impl_->history.scan(layer, search, sought, masks)) search.finish();
 }
 
 const std::map<Layer, Store::LayerInfo>& Store::layers() const { return impl_->layers; }

@@ -40,6 +40,9 @@ struct Layer {
   }
 };
 
+struct Probe;
+using Sought = std::vector<Probe>;  // See map/feature/index_keys.h.
+
 // Whether a scan's visitor can take coded features, which is how they are stored.
 enum class Form : uint8_t { plain, coded };
 
@@ -146,13 +149,14 @@ class Store {
   // It may skip one whose box, clipped to `area`, lies wholly below or above `keys` on the curve; `visit`
   // may lower keys.end as it goes, and the walk favours low keys so that this prunes well. It may narrow
   // `lifetimes` too. Either takes effect a few visits later. `visit` may read this store but not change it.
+  // In the live map's features, it may also skip those that are not `sought`.
   void scan(Layer layer, const GridBox& area, const Lifetimes& lifetimes, const KeyRange& keys,
             FunctionRef<bool(const Version&)> visit, Form form = Form::plain,
-            const Ranking* ranking = nullptr) const;
+            const Ranking* ranking = nullptr, const Sought* sought = nullptr) const;
   // Likewise, about `batch` versions at a time. More are quicker, but put off what a visit narrows.
   void scan_in_batches(Layer layer, const GridBox& area, const Lifetimes& lifetimes, const KeyRange& keys,
                        size_t batch, FunctionRef<bool(const VersionBatch&)> visit, Form form,
-                       const Ranking* ranking = nullptr) const;
+                       const Ranking* ranking = nullptr, const Sought* sought = nullptr) const;
 
   struct LayerInfo {
     uint64_t rows = 0;   // Live, copies included.
@@ -197,6 +201,7 @@ class Store {
   [[nodiscard]] Timestamp swept_horizon() const;
 
  private:
+  friend class Indexes;
   friend class PatientRead;
   friend class Surveyor;
   friend class Sweep;

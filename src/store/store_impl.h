@@ -1,9 +1,14 @@
 #pragma once
 
+#include <forward_list>
+
 #include "store/memory/memtable.h"
 #include "store/merge/rewrite.h"
 
 namespace varde {
+
+struct WantedIndexes;
+
 namespace storage {
 
 // A store's live runs, or its history.
@@ -22,7 +27,8 @@ struct Tier {
   [[nodiscard]] std::optional<Found> find(const Layer& layer, FeatureId id, Timestamp at) const;
   // Where a version is that is known to be live. It reads no leaf, unless another id has the same hash.
   [[nodiscard]] std::optional<Found> place_of(const Layer& layer, const Version& version) const;
-  bool scan(const Layer& layer, Search& search) const;
+  // `masks` must stay until the search has finished.
+  bool scan(const Layer& layer, Search& search, const Sought* sought, std::forward_list<Bitmap>& masks) const;
 };
 
 // How far clean-up has gone.
@@ -60,7 +66,7 @@ struct Store::Impl : std::enable_shared_from_this<Impl> {
                      std::shared_ptr<const storage::Sieve> sieve);
   bool start_rewrite(storage::Tier& tier, const std::vector<std::weak_ptr<const storage::Run>>& runs,
                      const std::shared_ptr<const storage::Sieve>& sieve);
-  void finish_rewrite(storage::Tier& tier, const storage::Rewrite& rewrite, const storage::Sieve& sieve);
+  void finish_rewrite(storage::Tier& tier, storage::Rewrite& rewrite, const storage::Sieve& sieve);
   void postpone_rewrites(const Error& error);
 
   StoreContext context;
@@ -71,6 +77,7 @@ struct Store::Impl : std::enable_shared_from_this<Impl> {
       kNever;  // No version has ended after this, so a later search looks at no run of history.
   storage::Cleaned cleaned;
   storage::FileUsage::Claims claims;
+  std::shared_ptr<const WantedIndexes> wanted_indexes;
 
   bool checkpointing = false;
   bool wants_checkpoint = false;

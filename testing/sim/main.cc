@@ -20,7 +20,7 @@ struct Options {
   std::optional<std::vector<std::string>> faults;
   std::string broken;
   bool trace = false, destroy = false, zoned = false, long_lived_only = false, side_shows = false,
-       wrong_answers_only = false, archive = false;
+       wrong_answers_only = false, archive = false, indexes = false;
   std::string replay;  // The command, up to the seed.
 };
 
@@ -38,6 +38,7 @@ bool passes(uint64_t seed, const Options& options, Totals& totals) {
   }
   scenario.destruction = options.destroy;
   if (options.side_shows) scenario.zoning = scenario.succession = true;
+  scenario.indexes |= options.indexes;
   if (options.archive) scenario.add_archive();
   if (options.destroy && !scenario.survives_destruction()) return true;
   if (options.long_lived_only && !scenario.long_lived) return true;
@@ -134,6 +135,7 @@ int main(int argc, char** argv) {
   app.add_flag("--long-lived", options.long_lived_only,
                "Skip all seeds but those in which nodes and disks come and go in turn");
   app.add_flag("--rules", options.side_shows, "Let rules and deleted collections come and go in every seed");
+  app.add_flag("--indexes", options.indexes, "Search by attributes and race for unique keys in every seed");
   app.add_flag("--archive", options.archive, "Keep an archive in every seed, and restore it to two moments");
   app.add_flag("--trace", options.trace, "Print every request, fault and log line");
 #ifdef VARDE_BREAKABLE
@@ -149,6 +151,7 @@ int main(int argc, char** argv) {
   if (options.destroy) options.replay += " --destroy";
   if (options.zoned) options.replay += " --zones";
   if (options.side_shows) options.replay += " --rules";
+  if (options.indexes) options.replay += " --indexes";
   if (options.archive) options.replay += " --archive";
   if (options.trace) setenv("SPDLOG_LEVEL", "debug", /*replace=*/0);
   return sim::play_all(options) == 0 ? 0 : 1;

@@ -129,6 +129,7 @@ Scenario Scenario::draw(uint64_t seed) {
   scenario.succession = random.chance(0.08);
   scenario.workload.accounts = scenario.cluster.accounts = random.chance(0.25);
   if (random.chance(0.2)) scenario.add_archive();
+  scenario.indexes = random.chance(0.12);
   return scenario;
 }
 
@@ -167,6 +168,7 @@ std::string Scenario::describe() const {
   if (archive) names.emplace_back("archive");
   if (zoning) names.emplace_back("zoning");
   if (succession) names.emplace_back("succession");
+  if (indexes) names.emplace_back("indexes");
   if (cluster.accounts) names.emplace_back("approval");
   for (const Fault fault : plan.faults) names.emplace_back(kFaultNames[static_cast<size_t>(fault)]);
   return fmt::format(
@@ -192,6 +194,7 @@ Verdict play(const Scenario& scenario) {
   check::Workload workload(cluster, options);
   if (scenario.zoning) side_shows.push_back(check::make_zoning(cluster, options));
   if (scenario.succession) side_shows.push_back(check::make_succession(cluster, options));
+  if (scenario.indexes && !upgrades) side_shows.push_back(check::make_register(cluster, options));
   std::vector<check::Violation> aside;
   Nemesis nemesis(cluster, world.random().next());
 

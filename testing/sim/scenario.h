@@ -20,7 +20,7 @@ struct Scenario {
   Duration lull{};           // The clients stop, and the faults of that moment stay for so much longer.
   bool destruction = false;  // Just after the healing, one node is lost for good.
   int zone_outages = 0;      // They come before the faults of the plan.
-  bool zoning = false, succession = false;  // The workloads of check/side_show.h.
+  bool zoning = false, succession = false, indexes = false;  // The workloads of check/side_show.h.
 
   // Each seed leaves out most faults, so that those it has meet each other often.
   static Scenario draw(uint64_t seed);

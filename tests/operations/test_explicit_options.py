@@ -26,6 +26,7 @@ ARGUMENTS = {
     "checkout": "--collection roads new.gpkg",
     "collection delete": "roads --confirm roads",
     "collection history": "roads",
+    "collection indexes": "roads",
     "collection purge": "roads --confirm roads",
     "collection rules": "roads",
     "collection undelete": "roads --as roads",

@@ -2,8 +2,10 @@
 #include <fmt/format.h>
 #include <unistd.h>
 
+#include <cmath>
 #include <fstream>
 #include <iostream>
+#include <set>
 #include <sstream>
 #include <thread>
 
@@ -22,6 +24,8 @@ struct Options {
   std::optional<bool> enforce, no_overlap, approval;
   std::optional<std::vector<std::string>> crossers;
   std::optional<uint64_t> history_seconds;
+  std::vector<std::string> add, add_unique, drop;  // Indexes, each as its fields with commas between.
+  bool wait = false;
   std::string new_name;
   std::optional<uint64_t> number;  // Of a deleted collection.
 
@@ -162,8 +166,12 @@ void print_rules(simdjson::dom::element rules) {
 }
 
 std::string rules_in(simdjson::simdjson_result<simdjson::dom::element> proposed) {
-  if (!proposed["notCrossedBy"].is_array()) return {};
-  return simdjson::minify(proposed["noOverlap"].value()) + simdjson::minify(proposed["notCrossedBy"].value());
+  std::string text;
+  for (const char* name : {"noOverlap", "notCrossedBy", "indexes"}) {
+    if (simdjson::dom::element member; proposed[name].get(member) == simdjson::SUCCESS)
+      text += simdjson::minify(member);
+  }
+  return text;
 }
 
 // Fails if it sees them refused.
@@ -206,6 +214,67 @@ Status rules(const Options& options) {
   return Done{};
 }
 
+std::string fields_of(simdjson::dom::element index) {
+  std::vector<std::string_view> names;
+  for (const std::string_view name : index["fields"]) names.push_back(name);
+  return fmt::to_string(fmt::join(names, ","));
+}
+
+std::vector<simdjson::dom::element> indexes_in(simdjson::simdjson_result<simdjson::dom::element> described) {
+  std::vector<simdjson::dom::element> all;
+  if (simdjson::dom::array list; described["indexes"].get(list) == simdjson::SUCCESS) {
+    for (const simdjson::dom::element index : list) all.push_back(index);
+  }
+  return all;
+}
+
+Result<Bytes> indexes_body(const Options& options, const Json& collection) {
+  std::vector<Bytes> wanted;
+  std::set<std::string> to_drop(options.drop.begin(), options.drop.end());
+  for (const simdjson::dom::element index : indexes_in(simdjson::dom::element(collection.root()))) {
+    const std::string fields = fields_of(index);
+    if (to_drop.erase(fields) == 0 && std::ranges::count(options.add, fields) == 0 &&
+        std::ranges::count(options.add_unique, fields) == 0) {
+      wanted.push_back(simdjson::minify(index));
+    } else if (index["unique"].get_bool().value() && std::ranges::count(options.add, fields) > 0 &&
+               std::ranges::count(options.drop, fields) == 0) {
+      return fail(Errc::invalid, "the index of {0} is unique: to end that, also pass --drop {0}", fields);
+    }
+  }
+  if (!to_drop.empty()) return fail(Errc::not_found, "'{}' has no index of {}", options.name, *to_drop.begin());
+  for (const bool unique : {false, true}) {
+    for (std::string_view rest : unique ? options.add_unique : options.add) {
+      std::vector<Bytes> names;
+      while (!rest.empty()) names.push_back(json::quote(api::take_until(rest, ',')));
+      wanted.push_back(fmt::format(R"({{"fields":[{}],"unique":{}}})", fmt::join(names, ","), unique));
+    }
+  }
+  return fmt::format(R"({{"indexes":[{}]}})", fmt::join(wanted, ","));
+}
+
+Status indexes(const Options& options) {
+  Json collection = TRY(options.remote.call("GET", options.path()));
+  if (!options.add.empty() || !options.add_unique.empty() || !options.drop.empty())
+    collection = TRY(change_rules(options, TRY(indexes_body(options, collection))));
+  const auto standing = [&] { return indexes_in(simdjson::dom::element(collection.root())); };
+  const auto is_building = [](simdjson::dom::element index) { return text_or_empty(index["state"]) == "building"; };
+  while (options.wait && std::ranges::any_of(standing(), is_building)) {
+    std::this_thread::sleep_for(250ms);
+    collection = TRY(options.remote.call("GET", options.path()));
+  }
+  if (standing().empty()) fmt::print("It has no indexes.\n");
+  for (const simdjson::dom::element index : standing()) {
+    fmt::print("{}  {}{}, {:.0f}% in {:.1f} MB of memory\n", fields_of(index),
+               index["unique"].get_bool().value() ? "unique, " : "", text_or_empty(index["state"]),
+               std::floor(100 * double(index["progress"])), double(index["bytes"]) / 1e6);
+  }
+  for (const simdjson::dom::element index : indexes_in(collection["proposedRules"])) {
+    fmt::print("Proposed, and {}: {}{}\n", text_or_empty(collection["proposedRules"]["state"]), fields_of(index),
+               index["unique"].get_bool().value() ? "  unique" : "");
+  }
+  return Done{};
+}
+
 Status history(const Options& options) {
   const Json collection =
       TRY(options.history_seconds
@@ -225,7 +294,7 @@ Status history(const Options& options) {
 
 void add_collection_command(CLI::App& app) {
   const RemoteCommands<Options> group(app, "collection",
-                                      "List and delete collections, and set their rules and history");
+                                      "List and delete collections, and set their rules, indexes and history");
   Options* options = group.options.get();
   const auto add_named = [&](const char* name, const char* help, Status (*run)(const Options&)) {
     CLI::App* command = group.add(name, help, run);
@@ -247,6 +316,13 @@ void add_collection_command(CLI::App& app) {
           "--not-crossed-by", [options](const auto& names) { options->crossers = names; },
           "The collections whose lines must keep out of its polygons, or '' for none")
       ->delimiter(',');
+  command = add_named("indexes", "Show or change by which fields a collection is searched quickly", indexes);
+  for (const auto& [flag, list, help] :
+       {std::tuple{"--add", &options->add, "The fields of an index to add, such as street,number"},
+        {"--add-unique", &options->add_unique, "Likewise, and no two features may have the same values"},
+        {"--drop", &options->drop, "The fields of an index to drop"}})
+    command->add_option(flag, *list, help)->allow_extra_args(false);
+  command->add_flag("--wait", options->wait, "Wait until they are built");
   add_named("history", "Show or change how long a collection keeps old versions", history)
       ->add_option("--keep", options->history_seconds,
                    "Such as 365d, or 0 for none. Less than before drops the rest for good")

@@ -58,6 +58,21 @@ class Definitions:
             "noOverlap": no_overlap,
             "notCrossedBy": None if crossers is None else list(crossers),
         }
+        self._propose(collection, body)
+
+    def indexes(self, collection: str) -> list[Json]:
+        """Each with its `fields`, whether it is `unique`, its `state` and its `progress`."""
+        return self._transport.send("GET", _path_of(collection)).checked().get("indexes", [])
+
+    def set_indexes(self, collection: str, indexes: Sequence[Json]) -> None:
+        """Replaces them all, such as with [{"fields": ["street", "number"], "unique": True}].
+
+        It waits until the features have been checked against a new unique one, and raises RuleBroken,
+        changing nothing, if some repeat a key.
+        """
+        self._propose(collection, {"indexes": list(indexes)})
+
+    def _propose(self, collection: str, body: Json) -> None:
         path, tries = _path_of(collection), Tries()
         # Only a repeat of the request can tell that the rules stand: a description may be old, or another's.
         while (reply := self._transport.send("PATCH", path, body, tries=tries)).status == 202:

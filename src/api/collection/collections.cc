@@ -4,6 +4,7 @@
 #include "api/collection/approval.h"
 #include "api/collection/dataset.h"
 #include "api/collection/fixed_conversions.h"
+#include "api/collection/indexes.h"
 #include "api/collection/rules.h"
 #include "api/http/json_object.h"
 #include "api/http/json_stream.h"
@@ -158,7 +159,9 @@ Task<std::vector<Summarised>> summarise_all(Call& call, std::vector<Collection> 
 }
 
 Task<Summarised> summarise(Call& call, Collection collection, Duration patience = kCatalogPatience) {
-  co_return std::move((co_await summarise_all(call, std::vector{std::move(collection)}, patience)).front());
+  Summarised one = std::move((co_await summarise_all(call, std::vector{std::move(collection)}, patience)).front());
+  co_await add_progress(call, one.collection, one.rules);
+  co_return one;
 }
 
 // Also checks the workspace in the path.
@@ -194,7 +197,7 @@ Task<Result<Asked>> change(Call& call, const JsonObject& body, const Collection&
   const Description description = Description::of(BytesView(described));
   Collection wanted = was;
   const Asked asked = CO_TRY(co_await change_rules(call, body, wanted, description, deadline));
-  const auto schema = wanted.binding_rules().empty() ? std::optional(description) : std::nullopt;
+  const auto schema = is_to_enforce(wanted) ? std::nullopt : std::optional(description);
   // What comes with new rules waits for them. What comes later must not be undone when they stand.
   if (is_being_checked(wanted) && (asked.proposal != 0 || wanted.proposal->terms)) {
     std::optional<Terms>& terms = wanted.proposal->terms;
@@ -220,7 +223,7 @@ Task<Result<Asked>> change(Call& call, const JsonObject& body, const Collection&
     CO_TRY(co_await call.catalog.describe_collection(was, wanted.description, std::move(errand)));
   } else {
     CO_TRY(co_await call.database.check_can_fence(deadline));
-    if ((was.rules && !wanted.rules) || (was.needs_approval && !wanted.needs_approval))
+    if ((was.rules && was.rules != wanted.rules) || (was.needs_approval && !wanted.needs_approval))
       wanted.ending = CO_TRY(co_await call.database.begin_ending(deadline));
     CO_TRY(co_await call.catalog.redefine_collection(was, wanted, std::move(errand)));
   }
@@ -270,7 +273,7 @@ Reply create_collection(Call& call) {
   const JsonObject body =
       CO_TRY(JsonObject::parse(parser, call.request.body,
                                {"id", "ids", "storageCrs", "title", "description", "schema", "enforce",
-                                "noOverlap", "notCrossedBy", "historySeconds", "requireApproval"}));
+                                "noOverlap", "notCrossedBy", "historySeconds", "requireApproval", "indexes"}));
   if (call.catalog.format() < kFenceFormat) co_await refresh_if_possible(call);
   Collection wanted = CO_TRY(parse_collection(call, body));
   if (const std::string key = CO_TRY(call.retry_key_with_body()); !key.empty())
@@ -298,7 +301,7 @@ Reply patch_collection(Call& call) {
   JsonParser parser;
   const Result<JsonObject> body = JsonObject::parse(parser, call.request.body,
                                                     {"title", "description", "schema", "enforce", "noOverlap",
-                                                     "notCrossedBy", "historySeconds", "requireApproval"});
+                                                     "notCrossedBy", "historySeconds", "requireApproval", "indexes"});
   std::optional<CollectionId> id;
   if (call.earlier) id = static_cast<CollectionId>(parse_hex(call.earlier->note).value_or(0));
   for (;;) {

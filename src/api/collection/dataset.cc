@@ -37,7 +37,7 @@ bool Description::readable(const Collection& collection) {
 
 Description Description::of(const Collection& collection) {
   Description description = of(collection.description.view());
-  if (collection.rules) {
+  if (collection.rules && !collection.rules->only_indexes) {
     description.properties = collection.rules->properties;
     description.keywords = collection.rules->keywords;
     if (description.keywords.empty()) description.keywords = kNoKeywords;

@@ -1,5 +1,6 @@
 #include "api/collection/rules.h"
 
+#include "api/collection/indexes.h"
 #include "api/routes.h"
 #include "coordinator/backup/manifest.h"
 #include "coordinator/rules/suspect.h"
@@ -16,8 +17,8 @@ std::vector<JsonText::Member> members_of(const Violation::Culprit& culprit) {
 
 JsonText list_of(const Violations& violations) {
   return JsonText::array_of(violations, [](const Violation& violation) {
-    constexpr std::array<std::string_view, 5> kRules{"schema", "geometryType", "validity", "noOverlap",
-                                                     "notCrossedBy"};
+    constexpr std::array<std::string_view, 6> kRules{"schema", "geometryType", "validity", "noOverlap",
+                                                     "notCrossedBy", "unique"};
     std::vector<JsonText::Member> members = members_of(violation.feature);
     members.insert(members.end(),
                    {{"field", violation.field},
@@ -33,7 +34,9 @@ std::vector<JsonText::Member> describe(const CatalogView& view, const Rules& rul
     const Collection* lines = view.collection_with(id);
     return lines != nullptr ? JsonText(lines->name) : JsonText();
   };
-  return {{"enforce", true},
+  if (rules.only_indexes) return {{"indexes", describe_indexes(rules.indexes)}};
+  return {{"indexes", describe_indexes(rules.indexes)},
+          {"enforce", true},
           {"noOverlap", rules.no_overlap},
           {"notCrossedBy", JsonText::array_of(rules.not_crossed_by, name_of)}};
 }
@@ -62,15 +65,19 @@ Result<std::set<CollectionId>> find_crossers(const Call& call, const std::vector
 // What the body leaves out stays as it was.
 Task<Result<std::optional<Rules>>> wanted_rules(Call& call, const JsonObject& body,
                                                 const Collection& collection, Description description) {
-  const std::optional<Rules> latest = latest_rules(collection);
+  std::optional<Rules> latest = latest_rules(collection);
+  const std::vector<Index> indexes = CO_TRY(indexes_in(body)).value_or(latest.value_or(Rules{}).indexes);
+  if (!indexes.empty()) CO_TRY(co_await call.database.await_format(kIndexesFormat, call.deadline()));
+  if (latest && latest->only_indexes) latest.reset();
   const auto no_overlap = CO_TRY(body.find<bool>("noOverlap"));
   const auto crossers = CO_TRY(body.find<std::vector<std::string>>("notCrossedBy"));
   if (!CO_TRY(body.find<bool>("enforce")).value_or(latest.has_value())) {
     if (no_overlap == true || (crossers && !crossers->empty()))
       co_return Error{Errc::unprocessable, R"("noOverlap" and "notCrossedBy" need "enforce": true)"};
-    co_return std::nullopt;
+    co_return indexes.empty() ? std::nullopt : std::optional(Rules{.indexes = indexes, .only_indexes = true});
   }
   Rules rules = latest.value_or(Rules{});
+  rules.indexes = indexes;
   if (!latest || CO_TRY(body.find<JsonElement>("schema"))) {
     if (!description.properties.empty() && description.keywords.empty())
       co_return Error{
@@ -90,7 +97,12 @@ Task<Result<std::optional<Rules>>> wanted_rules(Call& call, const JsonObject& bo
 
 // Of two schemas it cannot tell which is the stricter.
 bool may_loosen(const std::optional<Rules>& wanted, const Rules& known) {
-  return !wanted || wanted->properties != known.properties || wanted->keywords != known.keywords ||
+  const auto is_given_up = [&](const Index& index) {
+    return index.unique && (!wanted || std::ranges::count(wanted->indexes, index) == 0);
+  };
+  if (std::ranges::any_of(known.indexes, is_given_up)) return true;
+  if (known.only_indexes) return false;
+  return !wanted || wanted->only_indexes || wanted->properties != known.properties || wanted->keywords != known.keywords ||
          (known.no_overlap && !wanted->no_overlap) ||
          !std::ranges::includes(wanted->not_crossed_by, known.not_crossed_by);
 }
@@ -149,15 +161,16 @@ Task<Result<Asked>> change_rules(Call& call, const JsonObject& body, Collection&
                                  Description description, Instant deadline) {
   const bool is_asked = CO_TRY(body.find<bool>("enforce")) || CO_TRY(body.find<bool>("noOverlap")) ||
                         CO_TRY(body.find<JsonElement>("notCrossedBy")) ||
-                        CO_TRY(body.find<JsonElement>("schema"));
+                        CO_TRY(body.find<JsonElement>("schema")) || CO_TRY(body.find<JsonElement>("indexes"));
   if (!is_asked) co_return Asked{};
   const std::optional<Rules> rules = CO_TRY(co_await wanted_rules(call, body, collection, description));
   if (is_being_checked(collection) && rules == collection.proposal->rules)
     co_return Asked{collection.proposal->id, rules};
   const auto loosens = [&](const Rules* known) { return may_loosen(rules, *known); };
   if (!call.session.admin && std::ranges::any_of(collection.binding_rules(), loosens))
-    co_return Error{Errc::forbidden, "only an admin may end a rule, or change a schema that is enforced"};
-  if (!rules || rules == collection.rules) {
+    co_return Error{Errc::forbidden, "only an admin may end a rule or a unique key, or change a schema that is enforced"};
+  // The features obey such rules already.
+  if (!rules || !may_loosen(collection.rules, *rules)) {
     collection.rules = rules;
     collection.proposal.reset();
     co_return Asked{};
@@ -199,13 +212,18 @@ Result<HttpResponse> refusal_in(const CatalogView& view, const KeyedRequest& rec
   return refuse_violations(record.violations);
 }
 
+bool is_to_enforce(const Collection& collection) {
+  const std::optional<Rules> latest = latest_rules(collection);
+  return latest && !latest->only_indexes;
+}
+
 bool has_sound_rules(const Collection& collection) {
   const auto is_sound = [&](const Rules& rules) {
     return is_minified_object(rules.properties) && is_minified_object(rules.keywords) &&
            rules::Schema::compile(rules.properties, rules.keywords);
   };
   const auto binds = [&](const Rules* rules) {
-    return is_sound(*rules) && rules->not_crossed_by.size() <= kMostCrossers;
+    return is_sound(*rules) && rules->not_crossed_by.size() <= kMostCrossers && check_indexes(rules->indexes);
   };
   return std::ranges::all_of(collection.binding_rules(), binds) &&
          (!collection.proposal || are_sound(collection.proposal->violations));

@@ -37,6 +37,9 @@ inline bool is_being_checked(const Collection& collection) {
   return collection.proposal && collection.proposal->pending();
 }
 
+// Whether its schema is kept with its rules, or will be unless the features are against them.
+bool is_to_enforce(const Collection& collection);
+
 // For a backup from outside.
 bool has_sound_rules(const Collection& collection);
 

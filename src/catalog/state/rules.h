@@ -13,16 +13,27 @@
 
 namespace varde {
 
-// They include that every geometry is valid.
+inline constexpr Format kIndexesFormat = 4;
+
+struct Index {
+  std::vector<std::string> fields;
+  bool unique = false;
+  bool operator==(const Index&) const = default;
+};
+
+// They include that every geometry is valid, unless they have only indexes.
 struct Rules {
   Bytes properties, keywords;  // Of a JSON Schema: its "properties", and its other keywords as an object.
   bool no_overlap = false;
   std::set<CollectionId> not_crossed_by;
+  std::vector<Index> indexes;
+  bool only_indexes = false;  // The members before those are then empty.
+  static constexpr std::tuple kAdded{Added{kIndexesFormat, &Rules::indexes}};
   bool operator==(const Rules&) const = default;
 };
 
 struct Violation {
-  enum class Rule : uint8_t { schema, geometry_type, validity, no_overlap, not_crossed_by };
+  enum class Rule : uint8_t { schema, geometry_type, validity, no_overlap, not_crossed_by, unique };
   struct Culprit {
     std::string collection;
     Bytes id;                       // As JSON. Empty if the server has yet to give it one.

@@ -175,7 +175,7 @@ bool are_sound(const Violations& violations) {
     return sound(culprit.collection) && (culprit.id.empty() || make_feature({}, "null", culprit.id));
   };
   return std::ranges::all_of(violations, [&](const Violation& violation) {
-    return violation.rule <= Violation::Rule::not_crossed_by && names(violation.feature) &&
+    return violation.rule <= Violation::Rule::unique && names(violation.feature) &&
            (!violation.other || names(*violation.other)) && sound(violation.field) && sound(violation.detail);
   });
 }

@@ -30,6 +30,7 @@ void Inspection::restart() {
   edition_ = context_.rule_book.edition(context_.catalog.view());
   violations_.clear();
   neighbourhood_.reset();
+  keys_.reset();
   kept_bytes_ = 0;
   edits_added_ = kNever;
 }
@@ -46,6 +47,10 @@ Task<Status> Inspection::add(std::span<const Item> items, Instant deadline) {
       written = std::make_shared<const Suspect>(
           Suspect{item.key, Bytes(item.after->bytes()), ruling, item.write, item.new_id});
       if (!ruling->schemas.empty()) suspects.push_back(written);
+    }
+    if (!ruling->unique_keys.empty()) {
+      if (!keys_) keys_ = std::make_unique<UniqueKeys>(context_);
+      keys_->replace(item.key, *ruling, item.before, written, violations_);
     }
     if (reach_ != Reach::neighbours || !ruling->concerns_neighbours()) continue;
     if (!neighbourhood_) neighbourhood_ = std::make_unique<Neighbourhood>(context_);
@@ -133,7 +138,24 @@ Task<Status> Inspection::hold(Duration lease, Instant deadline) {
   co_return Done{};
 }
 
+// As with neighbours, a reading that leads to a refusal has to be fresh.
+Task<Status> Inspection::check_keys(Plan& plan, Instant deadline) {
+  context_.clock.observe(plan.after);
+  Timestamp at = context_.clock.now();
+  Result<Violations> found = co_await keys_->check(at, deadline);
+  if (found ? !found->empty() : found.is(Errc::history_gone)) {
+    at = CO_TRY(co_await Reader(context_, deadline).fresh_time({kEverywhere}));
+    found = co_await keys_->check(at, deadline);
+  }
+  violations_ = CO_TRY(std::move(found));
+  if (enforced("keys-are-premises")) keys_->add_premises(at, plan.premises);
+  plan.after = std::max(plan.after, at);
+  co_return Done{};
+}
+
 Task<Status> Inspection::check_neighbours(Plan& plan, Instant deadline) {
+  if (reach_ == Reach::neighbours && keys_ && keys_->takes_any() && violations_.empty())
+    CO_TRY(co_await check_keys(plan, deadline));
   if (!neighbourhood_ || !violations_.empty()) co_return verdict();
   co_await neighbourhood_->prepare();
   if (neighbourhood_->extent().empty()) co_return Done{};

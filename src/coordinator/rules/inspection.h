@@ -3,6 +3,7 @@
 
 #include "coordinator/commit/plan.h"
 #include "coordinator/rules/neighbourhood.h"
+#include "coordinator/rules/unique_keys.h"
 #include "shard/protocol/zone_holds.h"
 
 namespace varde {
@@ -39,8 +40,9 @@ class Inspection {
   // Restarts, and adds everything that a workspace has written, unless it has just that already. The items
   // of `merged`, which are in order, take the place of its own. For one revision they must only grow.
   Task<Status> add_edits_of(const Draft& draft, std::span<const Item> merged, Instant deadline);
-  [[nodiscard]] bool has_neighbours() const { return neighbourhood_ != nullptr; }
-  // Once all are added and obey. If their neighbours allow them, the plan is made to rest on that.
+  [[nodiscard]] bool has_neighbours() const { return neighbourhood_ != nullptr || (keys_ && keys_->takes_any()); }
+  // Once all are added and obey. If their neighbours, and those with the same keys, allow them, the plan is
+  // made to rest on that.
   Task<Status> check_neighbours(Plan& plan, Instant deadline);
 
   [[nodiscard]] const Violations& violations() const { return violations_; }
@@ -58,6 +60,7 @@ class Inspection {
   };
   Task<Result<Violations>> look_around(bool fresh, Instant deadline);
   Task<Status> look_until_current(Instant deadline);
+  Task<Status> check_keys(Plan& plan, Instant deadline);
   Task<Status> hold(Duration lease, Instant deadline);
 
   const Context& context_;
@@ -67,6 +70,7 @@ class Inspection {
   bool has_refreshed_ = false;
   Violations violations_;
   std::unique_ptr<Neighbourhood> neighbourhood_;
+  std::unique_ptr<UniqueKeys> keys_;
   size_t kept_bytes_ = 0;
   std::optional<Cleared> cleared_;  // The last check that found nothing.
   Timestamp edits_added_{};         // The revision of the workspace whose edits it has, all of them.

@@ -2,6 +2,7 @@
 
 #include "coordinator/rules/fence.h"
 #include "coordinator/rules/neighbourhood.h"
+#include "coordinator/rules/unique_keys.h"
 
 namespace varde {
 namespace {
@@ -22,10 +23,14 @@ const Collection* proposer_of(const CatalogView& view, CollectionId id, uint64_t
 // What the proposal demands beyond the rules that the features obey already.
 Ruling novelty_of(const Collection& collection) {
   const Rules& wanted = collection.proposal->rules;
-  const Rules known = collection.rules.value_or(Rules{});
+  const Rules known = collection.rules.value_or(Rules{.only_indexes = true});
   Ruling ruling{.no_overlap = wanted.no_overlap && !known.no_overlap};
-  if (!collection.rules || wanted.properties != known.properties || wanted.keywords != known.keywords)
+  if (!wanted.only_indexes &&
+      (known.only_indexes || wanted.properties != known.properties || wanted.keywords != known.keywords))
     ruling.schemas.push_back(schema_of(wanted));
+  for (const Index& index : wanted.indexes) {
+    if (index.unique && std::ranges::count(known.indexes, index) == 0) ruling.unique_keys[index.fields] = false;
+  }
   std::ranges::set_difference(wanted.not_crossed_by, known.not_crossed_by,
                               std::inserter(ruling.crossers, ruling.crossers.end()));
   return ruling;
@@ -38,7 +43,7 @@ class Audit {
       : context_(context),
         everything_(*Predicate::compile({.collection = collection.id})),
         ruling_(std::make_shared<const Ruling>(novelty_of(collection))) {
-    if (ruling_->schemas.empty() && !ruling_->concerns_neighbours()) from_.reset();
+    if (ruling_->schemas.empty() && !ruling_->concerns_neighbours() && ruling_->unique_keys.empty()) from_.reset();
   }
 
   [[nodiscard]] bool is_done() const { return !from_ || violations.size() == kMostViolations; }
@@ -61,6 +66,7 @@ class Audit {
         co_await Reader(context_, deadline).page(everything_, {ReadTime::exactly(at)}, *from_, limit_, room));
     Violations found;
     Neighbourhood around(context_);
+    UniqueKeys keys(context_);
     for (BytesView rows = page.rows; !rows.empty();) {
       co_await give_way(context_.env);
       std::vector<SharedSuspect> suspects;
@@ -69,6 +75,7 @@ class Audit {
         const FeatureKey key{everything_.query().collection, feature.id()};
         suspects.push_back(std::make_shared<const Suspect>(Suspect{key, Bytes(feature.bytes()), ruling_}));
         if (ruling_->concerns_neighbours() && feature.has_geometry()) around.replace(key, suspects.back());
+        keys.replace(key, *ruling_, std::nullopt, suspects.back(), found);
       }
       CO_TRY(co_await check_each(context_, std::move(suspects), deadline, found));
     }
@@ -78,6 +85,7 @@ class Audit {
       co_await around.prepare();
       std::ranges::move(CO_TRY(co_await around.check(at, deadline)), std::back_inserter(found));
     }
+    std::ranges::move(CO_TRY(co_await keys.check(at, deadline)), std::back_inserter(found));
     for (Violation& violation : found) add(std::move(violation));
     from_ = page.next;
     co_return Done{};
@@ -86,7 +94,7 @@ class Audit {
   // A pair that lies in two pages is found from both sides.
   void add(Violation violation) {
     const auto mirrors = [&](const Violation& known) {
-      return known.rule == violation.rule && known.feature == violation.other &&
+      return known.rule == violation.rule && known.field == violation.field && known.feature == violation.other &&
              known.other == violation.feature;
     };
     if (violations.size() < kMostViolations && std::ranges::none_of(violations, mirrors))

@@ -12,12 +12,15 @@ std::shared_ptr<const Ruling> compile(const CatalogView& view, CollectionId id) 
     for (const Rules* rules : collection.binding_rules()) {
       if (rules->not_crossed_by.contains(id)) ruling.obstacles.insert(collection.id);
       if (collection.id != id) continue;
-      ruling.schemas.push_back(schema_of(*rules));
+      if (!rules->only_indexes) ruling.schemas.push_back(schema_of(*rules));
+      for (const Index& index : rules->indexes) {
+        if (index.unique) ruling.unique_keys[index.fields] |= collection.rules && rules == &*collection.rules;
+      }
       ruling.no_overlap |= rules->no_overlap;
       ruling.crossers.insert(rules->not_crossed_by.begin(), rules->not_crossed_by.end());
     }
   }
-  if (ruling.schemas.empty() && ruling.obstacles.empty()) return nullptr;
+  if (ruling.schemas.empty() && ruling.obstacles.empty() && ruling.unique_keys.empty()) return nullptr;
   return std::make_shared<const Ruling>(std::move(ruling));
 }
 

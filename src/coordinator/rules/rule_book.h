@@ -12,6 +12,8 @@ struct Ruling {
   bool no_overlap = false;
   std::set<CollectionId> crossers;   // Their lines must keep out of its polygons.
   std::set<CollectionId> obstacles;  // Its lines must keep out of their polygons.
+  // The fields of each, and whether the features are known to obey it.
+  std::map<std::vector<std::string>, bool> unique_keys;
 
   [[nodiscard]] bool concerns_neighbours() const {
     return no_overlap || !crossers.empty() || !obstacles.empty();

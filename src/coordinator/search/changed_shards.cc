@@ -2,6 +2,7 @@
 
 #include "coordinator/search/canvass.h"
 #include "coordinator/search/cells.h"
+#include "coordinator/search/sought.h"
 
 namespace varde {
 
@@ -27,6 +28,11 @@ Task<std::vector<KeyRange>> keys_changed_under(const Context& context, const Que
   if (!is_wide(context, area, end)) co_return std::vector{KeyRange{0, end}};
   Question question{.at = at, .collections = {read.collection}, .area = area, .since = since, .net = true};
   question.until = end;
+  if (const Collection* collection = context.catalog.view().collection_with(read.collection);
+      !read.filter.empty() && collection != nullptr && !indexed_fields(*collection).empty()) {
+    if (const Result<Predicate> compiled = co_await context.compiler.compile(read))
+      question.sought = sought_by(context, *compiled);
+  }
   std::vector<KeyRange> changed = (co_await canvass(context, std::move(question))).rest;
   std::erase_if(changed, [&](KeyRange keys) { return keys.begin >= end; });
   if (!changed.empty()) changed.back().end = std::min(changed.back().end, end);

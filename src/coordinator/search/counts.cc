@@ -3,6 +3,7 @@
 #include "coordinator/search/canvass.h"
 #include "coordinator/search/cells.h"
 #include "coordinator/search/receipts.h"
+#include "coordinator/search/sought.h"
 
 namespace varde {
 namespace {
@@ -18,7 +19,8 @@ class Counter {
     const Question question{.at = view_.time.at,
                             .collections = {read_.query().collection},
                             .area = read_.area(),
-                            .overlay = view_.overlay};
+                            .overlay = view_.overlay,
+ .sought = sought_by(context_, read_)};
     keys_ = (co_await canvass(context_, question)).rest;
     const size_t width = widest_wave(read_.query(), kMostAtOnce);
     std::vector<Task<Status>> workers;

@@ -15,14 +15,15 @@ void Itinerary::for_each_cell(KeyRange within, FunctionRef<bool(Key, KeyRange)> 
 
 bool Itinerary::should_look_ahead(Key from) const {
   constexpr size_t kFewest = 3, kHostsToAShard = 8;
-  return in_vain_ >= kFewest && from >= looked_to_ &&
-         in_vain_ * kHostsToAShard >= context_.catalog.hosts().size();
+  return from >= looked_to_ &&
+         (!sought_.empty() ||
+          (in_vain_ >= kFewest && in_vain_ * kHostsToAShard >= context_.catalog.hosts().size()));
 }
 
 Task<> Itinerary::look_ahead(Key from, Timestamp at, std::optional<OverlayView> overlay) {
   constexpr uint32_t kMost = 1024;
   const Question question{
-      .at = at, .collections = {collection_}, .area = area_, .overlay = overlay, .from = from, .most = most_};
+      .at = at, .collections = {collection_}, .area = area_, .overlay = overlay, .from = from, .most = most_, .sought = sought_};
   Canvassed answer = co_await canvass(context_, question);
   stops_ = std::move(answer.rest);
   looked_to_ = answer.looked_to;

@@ -1,5 +1,5 @@
 // The shards that a page of a wide search visits. At first that is each in turn. Once some have had nothing
-// for it, a canvass tells which of the next ones have anything.
+// for it, a canvass tells which of the next ones have anything. With an index, it does so from the start.
 #pragma once
 
 #include "coordinator/search/canvass.h"
@@ -8,8 +8,8 @@ namespace varde {
 
 class Itinerary {
  public:
-  Itinerary(const Context& context, CollectionId collection, GridBox area)
-      : context_(context), collection_(collection), area_(area) {}
+  Itinerary(const Context& context, CollectionId collection, GridBox area, Sought sought)
+      : context_(context), collection_(collection), area_(area), sought_(std::move(sought)) {}
 
   // As in cells.h.
   void for_each_cell(KeyRange within, FunctionRef<bool(Key, KeyRange)> visit) const;
@@ -22,6 +22,7 @@ class Itinerary {
   const Context& context_;
   CollectionId collection_;
   GridBox area_;
+  Sought sought_;
   std::optional<std::vector<KeyRange>> stops_;
   Key looked_to_ = 0;
   size_t in_vain_ = 0;

@@ -6,8 +6,10 @@
 #include <boost/container/small_vector.hpp>
 #include <boost/unordered/unordered_flat_set.hpp>
 
+#include "coordinator/search/canvass.h"
 #include "coordinator/search/cells.h"
 #include "coordinator/search/counts.h"
+#include "coordinator/search/sought.h"
 #include "map/feature/filter.h"
 #include "map/feature/nearness.h"
 
@@ -141,6 +143,7 @@ class Seeker {
 
   Task<Result<Answer>> run() {
     const size_t widest = widest_wave(read_.query(), kWidestWave);
+    if (Sought sought = sought_by(context_, read_); !sought.empty()) CO_TRY(co_await use_indexes(std::move(sought)));
     Meter meter(context_.env);
     bool in_haste = false;  // Every wave is then as wide as can be.
     for (size_t wave = 1;;) {
@@ -192,6 +195,22 @@ class Seeker {
     Position from;
     Key steps;  // To the nearest of its keys, at least.
   };
+
+  // The shards that have nothing for it count as heard to the end.
+  Task<Status> use_indexes(Sought sought) {
+    view_.from = ReadFrom::leader;
+    if (fresh_ || !is_worth_a_canvass(context_, read_.area())) co_return Done{};
+    view_.time = ReadTime::exactly(CO_TRY(co_await reader_.common_time(read_.area(), view_)));
+    const Question question{.at = view_.time.at,
+                            .collections = {read_.query().collection},
+                            .area = read_.area(),
+                            .overlay = view_.overlay,
+                            .sought = std::move(sought)};
+    const Canvassed answer = co_await canvass(context_, question);
+    heard_ = Heard(kBeyondAll);
+    for (const KeyRange keys : answer.rest) heard_.raise(keys, from_);
+    co_return Done{};
+  }
 
   [[nodiscard]] Areas areas_within(double radius) const {
     if (radius >= kHalfRoundTheEarth) return {read_.area() == kEverywhere ? kWholeMap : read_.area()};

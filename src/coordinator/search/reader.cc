@@ -5,6 +5,7 @@
 
 #include "coordinator/search/cells.h"
 #include "coordinator/search/itinerary.h"
+#include "coordinator/search/sought.h"
 #include "shard/protocol/overlay.h"
 
 namespace varde {
@@ -172,7 +173,9 @@ Task<Result<Answer>> Reader::gather(const Predicate& read, View view, Position f
   Position last;
   size_t wave = kFirstWave;
   const size_t widest = widest_wave(read.query(), kWidestWave);
-  Itinerary itinerary(context_, read.query().collection, area);
+  Sought sought = sought_by(context_, read);
+  if (!sought.empty()) view.from = ReadFrom::leader;  // Only it has the index.
+  Itinerary itinerary(context_, read.query().collection, area, std::move(sought));
   bool may_guess =
       !one_shard && from == Position{} && may_guess_the_time(context_, area, view, std::min(wave, widest));
   for (Key next = from.key; next < end;) {
@@ -183,8 +186,10 @@ Task<Result<Answer>> Reader::gather(const Predicate& read, View view, Position f
       view.time = ReadTime::exactly(CO_TRY(co_await common_time(area, view)));
     }
     const Instant began = context_.env.now();
-    if (kind == Layer::Kind::features && itinerary.should_look_ahead(next))
+    if (kind == Layer::Kind::features && !one_shard && !view.time.is_a_guess && itinerary.should_look_ahead(next)) {
       co_await itinerary.look_ahead(next, view.time.at, view.overlay);
+      answer.at = view.time.at;
+    }
     const size_t left = room.is_full(answer.rows.size()) ? 0 : room.left(answer.rows.size());
     const auto bytes = static_cast<uint32_t>(std::min({left, kSearchBytes, kWaveBytes / wave}));
     const auto row_bytes =

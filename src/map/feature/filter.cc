@@ -5,6 +5,7 @@
 
 #include "base/effort.h"
 #include "map/feature/json.h"
+#include "map/feature/property.h"
 #include "map/geo/exact.h"
 
 namespace varde {
@@ -29,16 +30,18 @@ Truth evaluate(const Condition& condition, Subject& subject);
 // Unpacks each part of a feature once, however many conditions name it.
 class Subject {
  public:
-  Subject(Feature feature, Dialect dialect, size_t slots)
-      : feature(feature), dialect(dialect), values_(slots) {}
+  Subject(Feature feature, const Dictionary* dictionary, Dialect dialect, size_t slots)
+      : feature(feature), dialect(dialect), dictionary_(dictionary), values_(slots) {}
 
   const Value& value_of(const Operand& operand) {
     if (operand.kind == Operand::Kind::literal) return operand.literal;
     std::optional<Value>& value = values_[operand.slot];
     if (value) return *value;
     value = compute(operand);
-    if (auto* text = std::get_if<std::string>(&*value); text != nullptr && operand.fold_case)
-      *text = fold_case(*text, dialect);
+    if (auto* text = std::get_if<std::string>(&*value)) {
+      if (operand.fold_case) *text = fold_case(*text, dialect);
+      if (operand.strip_accents) *text = strip_accents(*text);
+    }
     return *value;
   }
 
@@ -59,11 +62,13 @@ class Subject {
         result = calculate(result, operand.operators[i], value_of(operand.numbers[i + 1]));
       return result;
     }
-    const BytesView stored = json::find(feature.properties(), operand.key);
+    const BytesView stored = find_property(feature, dictionary_, operand.key, buffer_);
     const bool is_geometry = stored.empty() && operand.key == "\"geometry\"" && feature.has_geometry();
     return is_geometry ? Opaque{} : stored_value(stored);
   }
 
+  const Dictionary* dictionary_;
+  Bytes buffer_;
   boost::container::small_vector<std::optional<Value>, 4> values_;
   std::optional<Geometry> geometry_;
 };
@@ -184,7 +189,10 @@ std::vector<Box> boxes_of(const Box& bbox) {
 void Filter::weigh(const cql::Operand& operand) {
   cost_ += kStep + 2 * kStep * operand.numbers.size();
   bytes_ += sizeof operand;
-  if (operand.kind == cql::Operand::Kind::property) per_property_kilobyte_ += operand.fold_case ? 5us : 200ns;
+  if (operand.kind == cql::Operand::Kind::property) {
+    cost_ += operand.strip_accents ? 500ns : 0ns;
+    per_property_kilobyte_ += (operand.fold_case ? 5us : 200ns) + (operand.strip_accents ? 30us : 0ns);
+  }
   for (const cql::Operand& number : operand.numbers) weigh(number);
   for (const cql::Condition& inner : operand.condition) weigh(inner);
 }
@@ -193,6 +201,7 @@ void Filter::weigh(const cql::Condition& condition) {
   constexpr Duration kSearch = 300ns, kPlace = 1us, kVertex = 30ns;
   cost_ += kStep;
   bytes_ += sizeof condition;
+  has_places_ |= condition.kind == cql::Condition::Kind::intersects;
   if (condition.pattern) {
     cost_ += kSearch;
     per_property_kilobyte_ += 5us;
@@ -223,8 +232,8 @@ Duration Filter::cost_of_size(Feature feature) const {
          per_kilobyte(per_geometry_kilobyte_, feature.bytes().size() - properties);
 }
 
-bool Filter::accepts(Feature feature) const {
-  cql::Subject subject(feature, dialect_, slots_);
+bool Filter::accepts(Feature feature, const Dictionary* dictionary) const {
+  cql::Subject subject(feature, dictionary, dialect_, slots_);
   return cql::evaluate(root_, subject) == cql::Truth::yes;
 }
 

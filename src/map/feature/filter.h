@@ -10,7 +10,10 @@
 
 namespace varde {
 
+class Dictionary;
+
 inline constexpr size_t kMaxFilterBytes = 256 << 10;
+inline constexpr Format kAccentsFormat = 4;
 
 // The boxes of a bbox: two if its west edge is east of its east edge, as across the antimeridian.
 std::vector<Box> boxes_of(const Box& bbox);
@@ -28,7 +31,7 @@ struct Operand {
   std::vector<Operand> numbers;      // Of arithmetic, which goes from left to right,
   std::string operators;             // with one of these between each two.
   std::vector<Condition> condition;  // One, whose truth is the value.
-  bool fold_case = false;
+  bool fold_case = false, strip_accents = false;  // In that order.
   size_t slot = 0;  // For its value. Operands that read the same property in the same way share one.
 };
 
@@ -62,8 +65,11 @@ class Filter {
  public:
   static Result<Filter> parse(std::string_view text, const std::optional<FilterFrame>& frame);
 
-  // As in SQL, a comparison with null is unknown, and so is its negation.
-  [[nodiscard]] bool accepts(Feature feature) const;
+  // As in SQL, a comparison with null is unknown, and so is its negation. With a dictionary, the feature is
+  // coded.
+  [[nodiscard]] bool accepts(Feature feature, const Dictionary* dictionary = nullptr) const;
+  [[nodiscard]] bool has_places() const { return has_places_; }
+  [[nodiscard]] bool strips_accents() const { return strips_accents_; }
   // A box that every accepted feature's geometry intersects, if the filter implies one.
   [[nodiscard]] std::optional<Box> required_box() const;
   [[nodiscard]] Duration cost() const { return cost_; }  // Of accepts(), for a feature of ordinary size.
@@ -84,6 +90,7 @@ class Filter {
   size_t bytes_ = 0;
   cql::Dialect dialect_{};
   size_t slots_ = 0;
+  bool has_places_ = false, strips_accents_ = false;
   std::vector<Box> covers_;
   std::set<std::string> properties_;
 };

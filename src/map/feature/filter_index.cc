@@ -36,7 +36,10 @@ void for_each_hash(uint32_t subject, const Value& value, const Visit& visit) {
   if (std::holds_alternative<bool>(value)) visit(hash_of_text(subject, *cql::spelling_of(value)));
 }
 
-bool is_property(const Operand& operand) { return operand.kind == Operand::Kind::property; }
+// One that it can read as the filter does.
+bool is_property(const Operand& operand) {
+  return operand.kind == Operand::Kind::property && !operand.strip_accents;
+}
 bool is_literal(const Operand& operand) { return operand.kind == Operand::Kind::literal; }
 
 }  // namespace

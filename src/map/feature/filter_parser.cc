@@ -73,6 +73,7 @@ class Parser {
   size_t slots = 0;
   std::set<std::string> properties;
   std::vector<Box> covers;
+  bool strips_accents = false;
 
  private:
   Status count_pass() {
@@ -128,6 +129,7 @@ class Parser {
                     .literal = tested.literal,
                     .key = tested.key,
                     .fold_case = tested.fold_case,
+                    .strip_accents = tested.strip_accents,
                     .slot = tested.slot};
       Condition both{Kind::all};
       both.terms.push_back(
@@ -207,14 +209,21 @@ class Parser {
   }
 
   Result<Operand> value() {
-    const bool fold = accept_call("CASEI");
+    bool fold = accept_call("CASEI");
+    const bool strip = accept_call("ACCENTI");
+    fold = fold || accept_call("CASEI");
     Operand found = TRY(plain_value());
     if (fold) TRY(expect(")"));
+    if (strip) TRY(expect(")"));
     found.fold_case = fold;
-    if (auto* text = std::get_if<std::string>(&found.literal); text != nullptr && fold)
-      *text = fold_case(*text, dialect);
+    found.strip_accents = strip;
+    strips_accents |= strip;
+    if (auto* text = std::get_if<std::string>(&found.literal)) {
+      if (fold) *text = fold_case(*text, dialect);
+      if (strip) *text = strip_accents(*text);
+    }
     if (found.kind == Operand::Kind::literal) return found;
-    const auto [slot, is_new] = property_slots_.try_emplace({found.key, fold}, slots);
+    const auto [slot, is_new] = property_slots_.try_emplace({found.key, fold, strip}, slots);
     if (is_new) {
       TRY(count_pass());
       ++slots;
@@ -447,7 +456,7 @@ class Parser {
 
   std::string_view rest_;
   const std::optional<FilterFrame>& frame_;
-  std::map<std::pair<Bytes, bool>, size_t> property_slots_;
+  std::map<std::tuple<Bytes, bool, bool>, size_t> property_slots_;
   bool in_pattern_ = false;
   size_t passes_ = 0;
 };
@@ -478,6 +487,7 @@ Result<Filter> Filter::parse(std::string_view text, const std::optional<FilterFr
     filter.cost_ += per_kilobyte(1us, text.size());
   filter.dialect_ = parser.dialect;
   filter.slots_ = parser.slots;
+  filter.strips_accents_ = parser.strips_accents;
   filter.properties_ = std::move(parser.properties);
   filter.covers_ = std::move(parser.covers);
   return filter;

@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 #include <unicode/bytestream.h>
 #include <unicode/casemap.h>
+#include <unicode/normalizer2.h>
+#include <unicode/uchar.h>
 
 #include <algorithm>
 #include <boost/algorithm/string/trim.hpp>
@@ -37,6 +39,19 @@ std::string fold_letters(std::string_view text) {
            folded_end);
   folded.resize(folded_end - folded.data());
   return folded;
+}
+
+// The canonical decomposition, without the characters that are to go.
+template <class Goes>
+icu::UnicodeString decomposed_without(std::string_view text, Goes goes) {
+  UErrorCode status = U_ZERO_ERROR;
+  const icu::UnicodeString all =
+      icu::Normalizer2::getNFDInstance(status)->normalize(icu::UnicodeString::fromUTF8(text), status);
+  icu::UnicodeString kept;
+  for (int32_t at = 0; at < all.length(); at = all.moveIndex32(at, 1)) {
+    if (const UChar32 letter = all.char32At(at); !goes(letter)) kept.append(letter);
+  }
+  return kept;
 }
 
 bool is_whole(Number number) { return std::abs(number) <= 0x1p64L && number == std::trunc(number); }
@@ -78,6 +93,29 @@ std::string fold_case(std::string_view text, Dialect dialect) {
   UErrorCode status = U_ZERO_ERROR;
   icu::CaseMap::utf8Fold(0, text, sink, nullptr, status);
   return folded;
+}
+
+// The two Japanese sound marks make other syllables, and are no accents.
+std::string strip_accents(std::string_view text) {
+  if (std::ranges::all_of(text, [](uint8_t byte) { return byte < 0x80; })) return std::string(text);
+  const auto is_accent = [](UChar32 letter) {
+    return u_charType(letter) == U_NON_SPACING_MARK && letter != 0x3099 && letter != 0x309a;
+  };
+  UErrorCode status = U_ZERO_ERROR;
+  std::string stripped;
+  icu::Normalizer2::getNFCInstance(status)
+      ->normalize(decomposed_without(text, is_accent), status)
+      .toUTF8String(stripped);
+  return stripped;
+}
+
+std::string without_any_marks(std::string_view text) {
+  const auto is_mark = [](UChar32 letter) {
+    return u_charType(letter) == U_NON_SPACING_MARK || u_getCombiningClass(letter) != 0;
+  };
+  std::string bare;
+  decomposed_without(text, is_mark).toUTF8String(bare);
+  return bare;
 }
 
 std::optional<Number> parse_number(std::string_view text) {

@@ -25,6 +25,8 @@ using Number = long double;  // Holds every double and every 64-bit integer.
 using Value = std::variant<Null, Opaque, bool, Number, std::string, Moment>;
 
 std::string fold_case(std::string_view text, Dialect dialect);
+std::string strip_accents(std::string_view text);      // As ACCENTI does.
+std::string without_any_marks(std::string_view text);  // It also takes letters apart, and leaves them so.
 std::optional<Number> parse_number(std::string_view text);
 std::optional<Moment> parse_moment(std::string_view text);  // An RFC 3339 date, or date and time.
 

@@ -66,6 +66,8 @@ Bytes quote(std::string_view text) {
 }
 
 std::string unquote(BytesView string) {
+  if (string.size() >= 2 && string.find('\\') == BytesView::npos)
+    return std::string(string.substr(1, string.size() - 2));
   std::string text;
   for (size_t i = 1; i + 1 < string.size(); ++i) {
     if (string[i] != '\\') {

@@ -22,6 +22,7 @@ LikePattern::LikePattern(std::string_view pattern) {
       if (pattern[at] == '\\' && at + 1 < pattern.size()) ++at;
       entered_by_[static_cast<uint8_t>(pattern[at])].set(++steps_);
       runs_.back() += pattern[at];
+      if (after_percent_.none() && after_wildcard_.none()) prefix_ += pattern[at];
     }
   }
   after_wildcard_ |= after_percent_;

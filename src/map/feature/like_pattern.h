@@ -17,6 +17,8 @@ class LikePattern {
   [[nodiscard]] bool matches(std::string_view text) const;
   // What lies between its wildcards. A text that matches holds each.
   [[nodiscard]] const std::vector<std::string>& runs() const { return runs_; }
+  [[nodiscard]] const std::string& prefix() const { return prefix_; }  // What comes before them.
+  [[nodiscard]] bool has_wildcards() const { return after_wildcard_.any(); }
 
  private:
   using States = std::bitset<kMaxBytes + 1>;  // Bit i: the first i steps have matched.
@@ -26,6 +28,7 @@ class LikePattern {
   States after_wildcard_;               // and these on the later bytes of a character.
   size_t steps_ = 0;
   std::vector<std::string> runs_{1};
+  std::string prefix_;
 };
 
 }  // namespace varde

@@ -24,7 +24,7 @@ void Holdings::set(GroupId shard, KeyRange keys, const Layers& layers) {
     if (layer.kind != Layer::Kind::features && layer.kind != Layer::Kind::edits) continue;
     entry.layers.push_back(layer);
     Holders& holders = layers_[layer];
-    holders.shards[{keys.end, shard}] = {keys, info};
+    holders.shards[{keys.end, shard}] = {keys, info, editions_};
     holders.newest = std::max(holders.newest, info.newest);
     holders.totals.merge(totals_of(keys, info));
     holders.unsurveyed.insert(shard);
@@ -70,6 +70,16 @@ std::optional<KeyRange> Holdings::keys_of(GroupId shard) const {
 
 uint64_t Holdings::edition_of(GroupId shard) const {
   return shards_.contains(shard) ? shards_.at(shard).edition : 0;
+}
+
+std::vector<GroupId> Holdings::set_since(Layer layer, uint64_t edition) const {
+  std::vector<GroupId> ids;
+  if (edition == editions_ || !layers_.contains(layer)) return ids;
+  for (const auto& [place, held] : layers_.at(layer).shards) {
+    charge(kGlance);
+    if (held.edition > edition) ids.push_back(place.second);
+  }
+  return ids;
 }
 
 void Holdings::for_each(Layer layer, Key from,

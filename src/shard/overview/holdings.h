@@ -22,6 +22,9 @@ class Holdings {
   [[nodiscard]] std::vector<KeyRange> ranges() const;
   [[nodiscard]] std::optional<KeyRange> keys_of(GroupId shard) const;
 
+  // The shards that have the layer and have been set since edition() had that value, by their keys.
+  [[nodiscard]] std::vector<GroupId> set_since(Layer layer, uint64_t edition) const;
+  [[nodiscard]] uint64_t edition() const { return editions_; }
   // Visits, in key order, the shards that end after `from`, until `visit` returns false.
   void for_each(Layer layer, Key from,
                 FunctionRef<bool(GroupId, KeyRange, const Store::LayerInfo&)> visit) const;
@@ -40,6 +43,7 @@ class Holdings {
   struct Holding {
     KeyRange keys;
     Store::LayerInfo info;
+    uint64_t edition = 0;
     std::vector<Fields::iterator> fields;
   };
   struct Holders {

@@ -3,6 +3,7 @@
 #include "base/rules.h"
 #include "shard/protocol/pins.h"
 #include "shard/state/history.h"
+#include "store/index/indexes.h"
 
 namespace varde {
 namespace {
@@ -43,11 +44,12 @@ Task<Canvassed> Overview::answer(const Question& question) {
   if (question.at) co_await quorums_.await_ceilings(*question.at, deadline);
   if (question.topic == Topic::traits) co_await survey(question, deadline);
   co_await catch_up();
+  const Named finders = question.sought.empty() ? Named() : co_await probe(question);
   if (!can_answer(question)) co_return Canvassed{};
   if (question.topic == Topic::traits && !to_survey_.empty())
     co_return Canvassed{
         .rest = std::vector(1, KeyRange{}), .is_surveying = true, .coverage = holdings_.coverage()};
-  Canvassed answer = compose(question, pledges);
+  Canvassed answer = compose(question, pledges, finders);
   if (question.topic == Topic::traits) co_await survey_the_rest(question, answer, deadline);
   co_return answer;
 }
@@ -60,6 +62,58 @@ Task<> Overview::catch_up() {
     look_at(stirred.extract(stirred.begin()).value());
     if (!stirred.empty()) co_await meter.pace();
   }
+}
+
+// The shards whose indexes may have what is sought. It ends as catch_up() does. Those that change while it
+// pauses are probed again, and in the end taken to have it.
+Task<Overview::Named> Overview::probe(const Question& question) {
+  constexpr int kRounds = 4;
+  const Layer layer = live_layer(question.collections.front());
+  const Lifetimes lifetimes = question.since ? Lifetimes{} : Lifetimes::visible_at(time_of_the_map(question));
+  Named finders;
+  Meter meter(context_.env);
+  uint64_t probed = 0;
+  for (int round = 0;; ++round) {
+    bool has_paused = false;
+    const std::vector<GroupId> changed = holdings_.set_since(layer, std::exchange(probed, holdings_.edition()));
+    for (const GroupId id : changed) {
+      if (round < kRounds && meter.spent()) {
+        has_paused = true;
+        co_await meter.refill();
+      }
+      if (round == kRounds || may_have(id, question, lifetimes, question.since.value_or(kNever)))
+        finders.insert(id);
+    }
+    if (!has_paused) co_return finders;
+    co_await catch_up();
+  }
+}
+
+bool Overview::may_have(GroupId id, const Question& question, const Lifetimes& lifetimes,
+                        Timestamp changed_after) const {
+  const auto shard = leaders_.find(id);
+  try {
+    return shard != leaders_.end() &&
+           Indexes(shard->second->state().store())
+               .may_have(question.collections.front(), question.sought, lifetimes, changed_after);
+  } catch (const Damaged&) {
+    return true;  // It will find that out for itself.
+  }
+}
+
+// Whether the part may add or replace a version that is sought.
+bool Overview::may_write(GroupId id, const Question& question, const Pending& pending) const {
+  constexpr size_t kFewWrites = 32, kFewBytes = 8 << 10;
+  const Part& part = *pending.part;
+  if (question.sought.empty() || part.landing || part.staged || part.writes.size() > kFewWrites) return true;
+  const auto is_sought = [&](BytesView image) {
+    return image.size() > kFewBytes || may_be_sought(question.sought, Feature(image));
+  };
+  const auto adds = [&](const RowWrite& write) {
+    return write.row.layer == live_layer(question.collections.front()) && write.image && is_sought(*write.image);
+  };
+  return enforced("canvass-pending-keys") &&
+         (std::ranges::any_of(part.writes, adds) || may_have(id, question, Lifetimes::visible_at(kLatest), kNever));
 }
 
 void Overview::look_at(GroupId id) {
@@ -98,7 +152,7 @@ bool Overview::can_answer(const Question& question) const {
   return !view.restoring() && std::ranges::all_of(question.collections, is_kept);
 }
 
-Canvassed Overview::compose(const Question& question, const Quorums::Names& pledges) {
+Canvassed Overview::compose(const Question& question, const Quorums::Names& pledges, const Named& finders) {
   Canvassed answer{.coverage = holdings_.coverage()};
   if (question.lists) answer.led = holdings_.ranges();
   if (question.topic == Topic::totals) {
@@ -122,7 +176,7 @@ Canvassed Overview::compose(const Question& question, const Quorums::Names& pled
       layers.insert(layers.end(),
                     {edit_layer(overlay->space, collection), image_layer(overlay->space, collection)});
     for (const Layer& each : layers)
-      answer.looked_to = std::min(answer.looked_to, name_holders(question, each, named));
+      answer.looked_to = std::min(answer.looked_to, name_holders(question, each, finders, named));
     if (question.topic == Topic::traits) {
       name(holdings_.unsurveyed(layer));
       answer.add(holdings_.traits(layer, named));
@@ -157,8 +211,9 @@ void Overview::name_pending(const Question& question, Named& named) const {
     const Concurrency& concurrency = leaders_.at(id)->leader()->concurrency();
     const auto is_written = [&](CollectionId collection) {
       charge(50ns);
+      const auto matters = [&](const Pending& pending) { return may_write(id, question, pending); };
       return concurrency.blocker(time_of_the_map(question),
-                                 Blocks(Region{live_layer(collection), question.area})) != nullptr;
+                                 Blocks(Region{live_layer(collection), question.area}, matters)) != nullptr;
     };
     if ((question.confirm && concurrency.blocker(kForever, Blocks(question.area, accompanied))) ||
         (question.at && std::ranges::any_of(question.collections, is_written)) ||
@@ -167,7 +222,7 @@ void Overview::name_pending(const Question& question, Named& named) const {
   }
 }
 
-Key Overview::name_holders(const Question& question, Layer layer, Named& named) const {
+Key Overview::name_holders(const Question& question, Layer layer, const Named& finders, Named& named) const {
   // The holdings have the traits of the present, which are those of a workspace's base unless a shard has
   // changed.
   const bool has_traits = question.topic == Topic::traits && layer.space == kLiveMap;
@@ -175,11 +230,13 @@ Key Overview::name_holders(const Question& question, Layer layer, Named& named) 
   const std::optional<Timestamp> since = !has_traits ? question.since : question.overlay ? at : kForever;
   Key looked_to = kEndKey;
   if (since && holdings_.newest(layer) <= *since) return looked_to;
+  const bool is_probed = !question.sought.empty() && layer.space == kLiveMap;
+  if (is_probed && finders.empty()) return looked_to;
   uint32_t count = 0;
   holdings_.for_each(layer, question.from, [&](GroupId id, KeyRange keys, const Store::LayerInfo& info) {
     if (keys.begin >= question.until) return false;
     const bool matters = since ? info.newest > *since : info.rows > 0 || info.newest > at;
-    if (!matters || !info.bounds.touches(question.area)) return true;
+    if (!matters || !info.bounds.touches(question.area) || (is_probed && !finders.contains(id))) return true;
     named.insert(id);
     if (++count == question.most) looked_to = keys.end;
     return count < question.most;

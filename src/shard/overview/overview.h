@@ -22,13 +22,17 @@ class Overview {
   using Named = std::set<GroupId>;  // The shards that must speak for themselves.
 
   Task<Canvassed> answer(const Question& question);
-  Canvassed compose(const Question& question, const Quorums::Names& pledges);
+  Canvassed compose(const Question& question, const Quorums::Names& pledges, const Named& finders);
+  Task<Named> probe(const Question& question);
+  [[nodiscard]] bool may_have(GroupId id, const Question& question, const Lifetimes& lifetimes,
+                              Timestamp changed_after) const;
+  [[nodiscard]] bool may_write(GroupId id, const Question& question, const Pending& pending) const;
   Task<> catch_up();
   void look_at(GroupId id);
   [[nodiscard]] bool can_answer(const Question& question) const;
   void name_unfenced(const Question::Fence& fence, Named& named) const;
   void name_pending(const Question& question, Named& named) const;
-  Key name_holders(const Question& question, Layer layer, Named& named) const;  // Returns how far it looked.
+  Key name_holders(const Question& question, Layer layer, const Named& finders, Named& named) const;  // Returns how far it looked.
 
   Task<> survey(const Question& question, Instant deadline);
   Task<> work_off_surveys(Timestamp at);

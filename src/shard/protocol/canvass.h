@@ -1,6 +1,7 @@
 // A canvass asks each host about all the shards that it leads. shard/README.md has the argument.
 #pragma once
 
+#include "map/feature/index_keys.h"
 #include "shard/protocol/messages.h"
 
 namespace varde {
@@ -72,6 +73,7 @@ struct Question {
     std::vector<HostId> told;  // In order. Empty if every host was.
   };
   std::optional<Fence> fence;
+  Sought sought;  // Of one collection. A host may leave out the shards whose indexes have none of it.
 
   [[nodiscard]] SurveyRequest survey_of(Key key) const;  // The same question of traits, for one shard.
 };

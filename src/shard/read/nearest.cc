@@ -14,9 +14,10 @@ constexpr size_t kSmallBytes = 150;  // Such a feature is never too long to meas
 }  // namespace
 
 Nearest::Nearest(const SearchRequest& request, const Predicate& read, const SearchReply& reply,
-                 const Chart& chart)
+                 const Sought& sought, const Chart& chart)
     : request_(request),
       read_(read),
+ sought_(sought),
       from_(request.nearest->from),
       bound_(request.nearest->near.before.value_or(Position{kEndKey - 1})),
       ruler_({request.nearest->near.longitude, request.nearest->near.latitude}, chart),
@@ -182,7 +183,7 @@ bool Nearest::walk_circles(const ShardState& state, const Stack& stack, Judge& j
     if (last_circle_) circle_ = read_.area();
     walk_.emplace(circle_);
   }
-  const Stack circle(state, request_, circle_, reply.at);
+  const Stack circle(state, request_, circle_, reply.at, sought_);
   // By key, as a walk needs it. Far away, the circle's box has much more than the circle.
   const auto scan = [&](const KeyRange& keys, Walk::Offer offer) {
     const auto rank = [&](const GridBox& box) {
@@ -238,7 +239,7 @@ bool Nearest::step(const ShardState& state, Judge& judge, SearchReply& reply) {
   const Store& store = state.store();
   keys_.begin = reply.begin = state.ledger().keys.begin;
   std::optional<Stack> stack;
-  if (!judge.attempt(store, [&] { stack.emplace(state, request_, read_.area(), reply.at); })) return false;
+  if (!judge.attempt(store, [&] { stack.emplace(state, request_, read_.area(), reply.at, sought_); })) return false;
 
   const bool at_hand = stage_ == Stage::descent;
   if (stage_ != Stage::rows) {

@@ -11,7 +11,8 @@ namespace varde {
 // makes that too long, it walks through ever wider circles instead, since a descent cannot be resumed.
 class Nearest {
  public:
-  Nearest(const SearchRequest& request, const Predicate& read, const SearchReply& reply, const Chart& chart);
+  Nearest(const SearchRequest& request, const Predicate& read, const SearchReply& reply, const Sought& sought,
+ const Chart& chart);
 
   // Does a slice of the work, and returns true once the reply is filled.
   bool step(const ShardState& state, Judge& judge, SearchReply& reply);
@@ -40,6 +41,7 @@ class Nearest {
 
   const SearchRequest& request_;
   const Predicate& read_;
+  const Sought& sought_;
   const Position from_;
   Position bound_;        // The request's, or one below which enough rows have been seen.
   bool bounded_ = false;  // The latter.

@@ -77,26 +77,33 @@ bool search_at_once(const Store& store, const Stack& stack, const SearchRequest&
 
 }  // namespace
 
-bool search_slice(const ShardState& state, const SearchRequest& request, const Predicate& read, Walk& walk,
+bool search_slice(const ShardState& state, const SearchRequest& request, const Predicate& read, const Sought& sought, Walk& walk,
                   Judge& judge, SearchReply& reply) {
   const Store& store = state.store();
   std::optional<Stack> stack;
-  if (!judge.attempt(store, [&] { stack.emplace(state, request, read.area(), reply.at); })) return false;
+  if (!judge.attempt(store, [&] { stack.emplace(state, request, read.area(), reply.at, sought); })) return false;
   if (read.is_plain() && stack->flat() && !walk.begun())
     return search_at_once(store, *stack, request, read, judge, reply);
 
+  // Leaves that are cached for a search of everything had better stay as small as they are stored.
+  const bool takes_coded = stack->form() == Form::coded, sifts = Stride::sifts(read);
+  if (sifts && read.area().contains(stack->bounds().value_or(kEverywhere))) stack->take_coded();
   std::vector<Version> hits;
+  std::deque<Bytes> expanded;
   size_t bytes = reply.rows.size();
   bool knows_hidden = false;
   Expander expander;
-  const auto scan = [&](const KeyRange& keys, Walk::Offer offer) { stack->scan(keys, offer); };
-  const auto visit = [&](const Version& row, size_t level) {
+  const auto scan = [&](const KeyRange& keys, Walk::Offer offer) {
+    stack->scan(sifts ? bounds_of(keys).clipped(read.area()) : read.area(), keys, offer, nullptr);
+  };
+  const auto visit = [&](Version row, size_t level) {
     if (!std::exchange(knows_hidden, true)) stack->find_hidden(walk.keys_at_hand());
     if (stack->hides(row.feature.id(), level)) return true;
     const bool expand = row.dictionary != nullptr && read.filter() != nullptr;
-    if (!judge.matches(read, expand ? expander.expand(row.feature, *row.dictionary) : row.feature) ||
-        judge.missed())
-      return true;
+    const Feature plain = expand ? expander.expand(row.feature, *row.dictionary) : row.feature;
+    if (!judge.matches(read, plain) || judge.missed()) return true;
+    if (expand && !takes_coded)
+      row = {Feature(expanded.emplace_back(plain.bytes())), row.begin, row.end, row.hash};
     hits.push_back(row);
     // It goes one hit beyond what fits, which shows that there is more.
     return reply.count + hits.size() <= request.limit &&
@@ -104,7 +111,7 @@ bool search_slice(const ShardState& state, const SearchRequest& request, const P
   };
   // Folding moves rows between the layers of a stack.
   const std::optional<Layer> layer = stack->flat() ? std::optional(stack->bottom()) : std::nullopt;
-  const bool ended = walk.step(store, judge, {scan, layer, read.cost()}, visit);
+  const bool ended = walk.step(store, judge, {scan, layer, read.cost(), sifts ? &read : nullptr}, visit);
   return !add_rows(request, read, hits, /*sorted=*/true, reply) || ended;
 }
 

@@ -3,22 +3,24 @@
 #include "shard/read/nearest.h"
 #include "shard/read/scans.h"
 #include "shard/read/tally.h"
+#include "store/index/indexes.h"
 
 namespace varde {
 namespace {
 
 class ByPosition {
  public:
-  ByPosition(const SearchRequest& request, const Predicate& read, const SearchReply& reply)
-      : request_(request), read_(read), walk_(read.area(), {request.key, request.first_id}, reply.end) {}
+  ByPosition(const SearchRequest& request, const Predicate& read, const SearchReply& reply, const Sought& sought)
+      : request_(request), read_(read), sought_(sought), walk_(read.area(), {request.key, request.first_id}, reply.end) {}
 
   bool step(const ShardState& state, Judge& judge, SearchReply& reply) {
-    return search_slice(state, request_, read_, walk_, judge, reply);
+    return search_slice(state, request_, read_, sought_, walk_, judge, reply);
   }
 
  private:
   const SearchRequest& request_;
   const Predicate& read_;
+  const Sought& sought_;
   Walk walk_;
 };
 
@@ -37,7 +39,8 @@ Task<Status> Searcher::in_steps(const SearchRequest& request, const Predicate& r
                                 FunctionRef<Status()> check, More... more) {
   if (turn_is_full()) co_await give_way(env_);
   Judge judge(env_, 2 * request.limit);
-  for (Work work(request, read, reply, more...);;) {
+  const Sought sought = Indexes(state_.store()).sought_by(request.query.collection, read.filter());
+  for (Work work(request, read, reply, sought, more...);;) {
     CO_TRY(check());
     if (work.step(state_, judge, reply)) break;
     CO_TRY(co_await judge.wait());

@@ -3,6 +3,7 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 
 #include "base/rules.h"
+#include "map/feature/index_keys.h"
 #include "shard/protocol/overlay.h"
 #include "shard/state/state.h"
 
@@ -12,8 +13,10 @@ namespace varde {
 // its own workspace. Each hides what it has edited in those below.
 class Stack {
  public:
-  Stack(const ShardState& state, const SearchRequest& request, const GridBox& area, Timestamp at)
+  Stack(const ShardState& state, const SearchRequest& request, const GridBox& area, Timestamp at,
+        const Sought& sought)
       : store_(state.store()),
+        sought_(sought.empty() ? nullptr : &sought),
         area_(area),
         form_(request.compact && !request.query.fields ? Form::coded : Form::plain),
         bottom_{kLiveMap, request.kind, request.query.collection},
@@ -27,8 +30,10 @@ class Stack {
 
   [[nodiscard]] bool flat() const { return overlays_.empty(); }
   [[nodiscard]] Layer bottom() const { return bottom_; }
+  [[nodiscard]] Form form() const { return form_; }
+  void take_coded() { form_ = Form::coded; }  // For a reader that keeps few of the rows.
 
-  // Calls visit(version, level), also for most of what is hidden.
+  // Calls visit(version, level), also for most of what is hidden. It may skip what is not sought.
   template <class Visit>
   void scan(const KeyRange& keys, Visit visit) const {
     scan(area_, keys, visit, nullptr);
@@ -57,7 +62,7 @@ class Stack {
           visit(version, 0);
           return true;
         },
-        form_, ranking);
+        form_, ranking, sought_);
   }
 
   // Requires flat().
@@ -126,6 +131,7 @@ class Stack {
   }
 
   const Store& store_;
+  const Sought* sought_;
   GridBox area_;
   Form form_;
   Layer bottom_;

@@ -8,13 +8,13 @@
 
 namespace varde {
 
-// It needs no order, so it takes stretches of keys whose length it adapts to fill a slice. Where that fails,
+// It needs no order, so it strides. Where that fails,
 // as for thousands of rows on one key, and under overlays, it walks by position. Both meet wide features
 // again and again, so once they have passed over as many rows as the layer has, it sweeps that instead.
 class Tally {
  public:
-  Tally(const SearchRequest& request, const Predicate& read, const SearchReply& reply)
-      : request_(request), read_(read), from_(request.key), stride_(reply.end - request.key) {}
+  Tally(const SearchRequest& request, const Predicate& read, const SearchReply& /*reply*/, const Sought& sought)
+      : request_(request), read_(read), sought_(sought), from_(request.key) {}
 
   // Does a slice of the work, and returns true once the reply is filled. After much work or waiting it lowers
   // the reply's end instead of going on.
@@ -30,9 +30,9 @@ class Tally {
 
   const SearchRequest& request_;
   const Predicate& read_;
-  Key from_, stride_;
-  int failures_ = 0;  // In a row.
-  uint64_t passed_over_ = 0;
+  const Sought& sought_;
+  Key from_;
+  Stride stride_;
   std::optional<Walk> walk_;
   std::optional<Sweep> sweep_;
   Interior interior_{read_};

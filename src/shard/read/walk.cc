@@ -10,8 +10,16 @@ constexpr size_t kLargestBatch = 8192;
 
 }  // namespace
 
-void Walk::select(const Rows& rows, size_t count) {
+void Walk::select(Judge& judge, const Rows& rows, size_t count) {
   KeyRange keys{from_.first.key, end_};
+  const bool strides = rows.sifted != nullptr && !stride_.is_stuck();
+  batch_end_.reset();
+  if (strides) {
+    const Key first = next_key_in(area_, keys.begin).value_or(kEndKey);
+    last_batch_ = first >= end_;
+    if (last_batch_) return;
+    keys = stride_.next(first, end_);
+  }
   std::optional<Place> beyond;
   const auto trim = [&] {
     const auto cut = batch_.begin() + static_cast<ptrdiff_t>(count);
@@ -21,7 +29,7 @@ void Walk::select(const Rows& rows, size_t count) {
     batch_.erase(cut, batch_.end());
   };
   size_t offered = 0;
-  rows.scan(keys, [&](const Version& version, size_t tag) {
+  const auto offer = [&](const Version& version, size_t tag) {
     ++offered;
     const Feature feature = version.feature;
     const std::optional<Key> key = feature.first_key_in(area_);
@@ -29,12 +37,20 @@ void Walk::select(const Rows& rows, size_t count) {
     if (place < from_ || place.first.key >= end_ || (beyond && place >= *beyond)) return;
     batch_.push_back({place, version, tag});
     if (batch_.size() > 2 * count) trim();
-  });
+  };
+  if (!strides) {
+    rows.scan(keys, offer);
+  } else if (!stride_.pass(judge.env(), *rows.sifted, keys, rows.scan, offer)) {
+    return batch_.clear();
+  } else if (!judge.missed()) {
+    stride_.succeed(judge.env());
+  }
   if (batch_.size() > count) trim();
   boost::sort::pdqsort(batch_.begin(), batch_.end(),
                        [](const Row& a, const Row& b) { return b.place < a.place; });
   charge(kPlacing * offered + kSorting * batch_.size());
-  last_batch_ = !beyond;
+  if (!beyond && keys.end < end_) batch_end_ = keys.end;
+  last_batch_ = !beyond && !batch_end_;
   // Trees cannot tell rows on one key apart, so each batch passes over them all, and had better be large.
   if (rows.layer) least_batch_ = std::clamp<size_t>(offered / 16, 4, kLargestBatch);
 }
@@ -44,7 +60,7 @@ bool Walk::step(const Store& store, Judge& judge, const Rows& rows, Visit visit)
   if (fresh) {
     const size_t count = std::max(least_batch_, Meter(judge.env()).affords(rows.cost_each + kSorting));
     const Duration before = effort.total;
-    if (!judge.attempt(store, [&] { select(rows, count); })) {
+    if (!judge.attempt(store, [&] { select(judge, rows, count); })) {
       batch_.clear();
       return false;
     }
@@ -75,6 +91,7 @@ bool Walk::step(const Store& store, Judge& judge, const Rows& rows, Visit visit)
       return false;
     }
   }
+  if (batch_end_) from_ = {{*batch_end_}, kNever};
   return last_batch_;
 }
 

@@ -1,7 +1,7 @@
 // The way to go through any number of a store's rows: by position, a slice at a time.
 #pragma once
 
-#include "shard/protocol/judge.h"
+#include "shard/read/stride.h"
 
 namespace varde {
 
@@ -9,13 +9,15 @@ namespace varde {
 // to the store's trees between two steps.
 class Walk {
  public:
-  using Offer = FunctionRef<void(const Version&, size_t tag)>;
+  using Offer = Stride::Offer;
   struct Rows {
     // Offers the rows that may be within the keys, as Store::scan does. No two have the same id and
     // beginning.
-    FunctionRef<void(const KeyRange&, Offer)> scan;
+    Stride::Scan scan;
     std::optional<Layer> layer;  // If they all lie in one, and stay there.
     Duration cost_each{};        // Of a visit, for a feature of ordinary size.
+    // If there is one, Stride::sifts() it, and rows that its filter rejects need not be visited.
+    const Predicate* sifted = nullptr;
   };
   // Returns whether to go on. If the judge has missed something, it must have had no effect, and comes again.
   using Visit = FunctionRef<bool(const Version&, size_t tag)>;
@@ -42,12 +44,14 @@ class Walk {
     Version version;  // Good only during the step that found it.
     size_t tag;
   };
-  void select(const Rows& rows, size_t count);
+  void select(Judge& judge, const Rows& rows, size_t count);
 
   GridBox area_;
   Place from_;
   Key end_;
   std::vector<Row> batch_;  // The next is last.
+  Stride stride_;
+  std::optional<Key> batch_end_;  // If it is known that the batch has all the rows below some key.
   size_t least_batch_ = 4;
   bool begun_ = false, last_batch_ = false;
 };

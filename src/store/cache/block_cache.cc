@@ -33,8 +33,13 @@ Block& BlockCache::add(Block*& slot, uint32_t size, uint32_t child_count) {
   clock_.push_back(slot);
   bytes_ += cost(*slot);
   thread_stats.cache_bytes = bytes_;
-  if (bytes_ > budget_bytes_) trim_soon();
+  if (is_over_budget()) trim_soon();
   return *slot;
+}
+
+void BlockCache::lend(int64_t bytes) {
+  lent_bytes_ += bytes;
+  if (bytes > 0 && is_over_budget()) trim_soon();
 }
 
 Version BlockCache::expanded(Version coded) {
@@ -68,7 +73,7 @@ void BlockCache::remove(Block* block) {
 void BlockCache::trim() {
   trim_posted_ = false;
   kept_ = {};
-  while (bytes_ > budget_bytes_) {
+  while (is_over_budget()) {
     if (++hand_ >= clock_.size()) hand_ = 0;
     if (!std::exchange(clock_[hand_]->used, false)) remove(clock_[hand_]);
   }

@@ -56,6 +56,9 @@ class BlockCache : public std::enable_shared_from_this<BlockCache> {
   void remove(storage::Block* block);
   [[nodiscard]] uint64_t bytes() const { return bytes_; }
   [[nodiscard]] uint64_t budget_bytes() const { return budget_bytes_; }
+  // Attribute indexes take their memory from the budget, and begin no more once they have half.
+  void lend(int64_t bytes);
+  [[nodiscard]] bool can_lend() const { return lent_bytes_ < budget_bytes_ / 2; }
   // For a block on its way in.
   Bytes& scratch() { return scratch_; }
   Bytes& leaf_scratch() { return leaf_scratch_; }
@@ -71,10 +74,13 @@ class BlockCache : public std::enable_shared_from_this<BlockCache> {
  private:
   void trim_soon();
   void trim();
+  [[nodiscard]] bool is_over_budget() const {
+    return bytes_ + std::min(lent_bytes_, budget_bytes_ / 4 * 3) > budget_bytes_;
+  }
 
   Env& env_;
   uint64_t budget_bytes_;
-  uint64_t bytes_ = 0;
+  uint64_t bytes_ = 0, lent_bytes_ = 0;
   std::vector<storage::Block*> clock_;
   size_t hand_ = 0;
   bool trim_posted_ = false;

@@ -229,6 +229,29 @@ bool Memtable::scan(const Layer& layer, Search& search, const Bitmap& dead) cons
   return visit_batch();
 }
 
+bool Memtable::scan(const Bitmap& rows, Search& search) const {
+  std::vector<RowNumber> wanted;
+  rows.for_each_since({}, [&](RowNumber row) {
+    charge(kVisit);
+    const GridBox box = stored(row).feature.box();
+    if (box.touches(search.area) && search.first_key_of(box)) wanted.push_back(row);
+  });
+  size_t allowance = kMostCodedInAScan;
+  for (std::span rest(wanted); !rest.empty();) {
+    const std::span batch = rest.first(std::min(rest.size(), kRowsAtOnce));
+    rest = rest.subspan(batch.size());
+    const auto passed = std::ranges::remove_if(
+        batch, [&](RowNumber row) { return !search.first_key_of(stored(row).feature.box()); });
+    if (!add_to(search, batch.first(batch.size() - passed.size()), {}, allowance)) return false;
+  }
+  return true;
+}
+
+Row Memtable::stored_in(const Layer& layer, size_t slot) const {
+  const RowNumber row = tables_.at(layer).slots[slot].row;
+  return row_at(rows_[row], row);
+}
+
 void Memtable::index_ids(const Table& table) {
   for (auto slot = static_cast<uint32_t>(table.previous.size()); slot < table.slots.size(); ++slot) {
     uint32_t& newest = table.newest.try_emplace(table.slots[slot].id, kNoSlot).first->second;

@@ -30,6 +30,8 @@ class Memtable final : public Run {
   [[nodiscard]] size_t slots(const Layer& layer) const { return tables_.at(layer).slots.size(); }
   void visit_slots(const Layer& layer, size_t first, size_t end, const Bitmap& dead,
                    FunctionRef<void(const Row&)> visit) const;
+  [[nodiscard]] Row stored_in(const Layer& layer, size_t slot) const;  // It may be coded.
+  bool scan(const Bitmap& rows, Search& search) const;                 // Only these, which are of one layer.
 
   [[nodiscard]] bool on_disk() const override { return false; }
   [[nodiscard]] std::vector<LayerPart> layers(const Bitmap& dead) const override;

@@ -96,7 +96,7 @@ Future<Result<Checkpoint>> Store::checkpoint(CheckpointPurpose purpose) {
       if (trim) store.postpone_rewrites(capture->status.error());
       return;
     }
-    for (const Rewrite& flush : capture->flushes) {
+    for (Rewrite& flush : capture->flushes) {
       Tier& tier = flush.summary().history ? store.history : store.live;
       if (!flush.install(tier.parts, store.context.cache)) store.wants_checkpoint = true;
     }

@@ -192,7 +192,7 @@ bool Store::Impl::start_rewrite(Tier& tier, const std::vector<std::weak_ptr<cons
   return true;
 }
 
-void Store::Impl::finish_rewrite(Tier& tier, const Rewrite& rewrite, const Sieve& sieve) {
+void Store::Impl::finish_rewrite(Tier& tier, Rewrite& rewrite, const Sieve& sieve) {
   if (!rewrite.install(tier.parts, context.cache)) return;
   note_replaced(rewrite.input_bytes());
   if (!rewrite.dropped_any()) return;

@@ -23,7 +23,7 @@ struct DumpHeader {
 void Store::sample(size_t count, FunctionRef<void(Feature)> visit) const {
   const uint64_t total = stats().rows;
   uint64_t credit = total / 2;
-  for (const auto& [run, dead] : impl_->live.parts) {
+  for (const auto& [run, dead, indexes] : impl_->live.parts) {
     // The files of a shard that has been split are mostly stretches of dead rows.
     constexpr uint32_t kStretch = 64;
     for (storage::RowRange rows; rows.end < run->summary().rows;) {
@@ -56,6 +56,7 @@ std::unique_ptr<Store> Store::split(KeyRange left, KeyRange right) {
   divide(impl_->history, other->impl_->history);
   other->impl_->layers = impl_->layers;
   other->impl_->cleaned = impl_->cleaned;
+  other->impl_->wanted_indexes = impl_->wanted_indexes;
   for (Impl* half : {impl_.get(), other->impl_.get()}) {
     half->drop_spent_runs(nullptr);
     half->recount();

@@ -2,6 +2,8 @@
 
 #include <thread>
 
+#include "store/index/hits.h"
+
 namespace varde::storage {
 namespace {
 
@@ -31,6 +33,15 @@ Rewrite::Rewrite(std::vector<Part> inputs, FileHandle file, Format format, std::
       layers_[part.layer].push_back(input);
     }
   }
+  for (const auto& [layer, holders] : layers_) {
+    for (const std::shared_ptr<RunIndex>& index : inputs_[holders.front()].indexes) {
+      const auto has_it = [&](size_t input) {
+        return index_of(inputs_[input], index->collection, index->fields) != nullptr;
+      };
+      if (layer == Layer{.collection = index->collection} && std::ranges::all_of(holders, has_it))
+        indexes_[layer].push_back({index.get(), KeyMaker(index->fields)});
+    }
+  }
 }
 
 Status Rewrite::write(Disk& disk) {
@@ -46,6 +57,7 @@ Status Rewrite::write(Disk& disk) {
 }
 
 void Rewrite::merge_layer(const Layer& layer, std::span<const size_t> inputs, SegmentWriter& writer) {
+  const std::span<CarriedIndex> indexes = indexes_.contains(layer) ? indexes_.at(layer) : std::span<CarriedIndex>();
   std::vector<Head> heads;
   for (const size_t input : inputs) {
     Head head{input, inputs_[input].run->cursor(layer, inputs_[input].dead)};
@@ -55,13 +67,17 @@ void Rewrite::merge_layer(const Layer& layer, std::span<const size_t> inputs, Se
     const auto head = std::ranges::min_element(heads, {}, &Head::key);
     const Row& row = *head->row;
     if (!sieve_ || sieve_->keeps(layer, Outline::of(layer, row))) {
-      new_rows_[head->input][row.number] = writer.add(layer, row.version, row.plain_bytes);
+      const RowNumber number = writer.add(layer, row.version, row.plain_bytes);
+      new_rows_[head->input][row.number] = number;
+      for (CarriedIndex& index : indexes)
+        index.keys.add(index.maker.keys_of(row.version.feature, row.version.dictionary), number);
     } else {
       dropped_any_ = true;
     }
     if (!head->advance(heads.size() > 1)) heads.erase(head);
     if (++rows_seen_ % kRowsPerYield == 0) std::this_thread::yield();
   }
+  for (CarriedIndex& index : indexes) index.keys.seal();
 }
 
 uint64_t Rewrite::input_bytes() const {
@@ -70,7 +86,7 @@ uint64_t Rewrite::input_bytes() const {
   return bytes;
 }
 
-bool Rewrite::install(std::vector<Part>& parts, const std::shared_ptr<BlockCache>& cache) const {
+bool Rewrite::install(std::vector<Part>& parts, const std::shared_ptr<BlockCache>& cache) {
   Bitmap dead;
   for (size_t input = 0; input < inputs_.size(); ++input) {
     const auto current = std::ranges::find(parts, inputs_[input].run, &Part::run);
@@ -80,8 +96,16 @@ bool Rewrite::install(std::vector<Part>& parts, const std::shared_ptr<BlockCache
     });
   }
   if (dead.count() < summary_.rows) {
-    *std::ranges::find(parts, inputs_.front().run, &Part::run) = {
-        std::make_shared<Segment>(file_, summary_, cache), std::move(dead)};
+    Part written{std::make_shared<Segment>(file_, summary_, cache), std::move(dead)};
+    for (auto& [layer, indexes] : indexes_) {
+      const Part& input = *std::ranges::find(parts, inputs_[layers_.at(layer).front()].run, &Part::run);
+      for (auto& [like, maker, keys] : indexes) {
+        if (index_of(input, like->collection, like->fields) == nullptr) continue;  // It has been dropped.
+        written.indexes.push_back(
+            std::make_shared<RunIndex>(like->collection, like->fields, cache, std::move(keys)));
+      }
+    }
+    *std::ranges::find(parts, inputs_.front().run, &Part::run) = std::move(written);
   }
   std::erase_if(parts,
                 [&](const Part& part) { return std::ranges::count(inputs_, part.run, &Part::run) > 0; });

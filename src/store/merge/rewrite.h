@@ -2,6 +2,7 @@
 
 #include "store/files/segment.h"
 #include "store/files/segment_writer.h"
+#include "store/index/run_index.h"
 #include "store/merge/sieve.h"
 
 namespace varde::storage {
@@ -23,10 +24,17 @@ class Rewrite {
   [[nodiscard]] bool dropped_any() const { return dropped_any_; }
   // Puts the segment in the place of its inputs, with the rows that have died since marked dead in it.
   // Does nothing, and returns false, if another rewrite or a clean-up has taken one of them first.
-  bool install(std::vector<Part>& parts, const std::shared_ptr<BlockCache>& cache) const;
+  bool install(std::vector<Part>& parts, const std::shared_ptr<BlockCache>& cache);
 
  private:
   static constexpr RowNumber kDropped = UINT32_MAX;
+
+  // An index that all the inputs have is made anew on the way, so that searches never lack it.
+  struct CarriedIndex {
+    const RunIndex* like;
+    KeyMaker maker;
+    SortedKeys keys;
+  };
 
   void merge_layer(const Layer& layer, std::span<const size_t> inputs, SegmentWriter& writer);
 
@@ -38,6 +46,7 @@ class Rewrite {
 
   RunSummary summary_;
   std::vector<std::vector<RowNumber>> new_rows_;  // By input and old row.
+  std::map<Layer, std::vector<CarriedIndex>> indexes_;
   uint64_t rows_seen_ = 0;
   bool dropped_any_ = false;
 };

@@ -1,0 +1,17 @@
+// A collection's indexes in requests and replies. The catalogue keeps them with its rules.
+#pragma once
+
+#include "api/http/call.h"
+#include "api/http/json_object.h"
+#include "api/http/json_text.h"
+
+namespace varde::api {
+
+Result<std::optional<std::vector<Index>>> indexes_in(const JsonObject& body);
+Status check_indexes(const std::vector<Index>& indexes);
+
+JsonText describe_indexes(const std::vector<Index>& indexes);  // Absent if there are none.
+// Gives the member "indexes" of a description the state of each, as the hosts that answer tell it.
+Task<> add_progress(Call& call, const Collection& collection, std::vector<JsonText::Member>& members);
+
+}  // namespace varde::api

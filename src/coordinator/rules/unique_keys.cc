@@ -1,0 +1,172 @@
+#include "coordinator/rules/unique_keys.h"
+
+#include <boost/algorithm/string/replace.hpp>
+
+#include "map/feature/filter.h"
+#include "map/feature/index_keys.h"
+#include "map/feature/json.h"
+
+namespace varde {
+namespace {
+
+using Values = std::vector<Bytes>;
+
+constexpr size_t kLongestValue = 1024;
+// For one search. A text that spells a number may have two prefixes.
+constexpr size_t kMostKeys = kMostPrefixes / 4, kMostBytes = kMaxFilterBytes / 4;
+
+struct KeyOf {
+  Values values;  // Empty if one is null or missing.
+  const std::string* unfit = nullptr;
+};
+
+KeyOf key_of(Feature feature, const IndexFields& fields) {
+  charge((300ns + per_kilobyte(200ns, feature.properties().size())) * fields.size());
+  KeyOf key;
+  for (const std::string& field : fields) {
+    const BytesView stored = json::find(feature.properties(), json::quote(field));
+    if (stored.size() > kLongestValue + 2) return {.unfit = &field};
+    const cql::Value value = cql::stored_value(stored);
+    if (std::holds_alternative<cql::Opaque>(value)) return {.unfit = &field};
+    if (std::holds_alternative<cql::Null>(value)) continue;
+    const auto* number = std::get_if<cql::Number>(&value);
+    key.values.push_back(number != nullptr ? *cql::spelling_of(*number + 0) : Bytes(stored));
+  }
+  return key.values.size() == fields.size() ? key : KeyOf{};
+}
+
+std::string cql_literal(BytesView value) {
+  if (!value.starts_with('"')) return std::string(value);
+  std::string text = json::unquote(value);
+  boost::replace_all(text, "\\", "\\\\");
+  boost::replace_all(text, "'", "''");
+  return fmt::format("'{}'", text);
+}
+
+// It also finds other combinations of the same values, and values of other types.
+class SearchText {
+ public:
+  explicit SearchText(const IndexFields& fields) : fields_(fields), lists_(fields.size()) {}
+
+  void add(const Values& values) {
+    ++keys_;
+    for (size_t i = 0; i < values.size(); ++i) {
+      const auto [literal, is_new] = lists_[i].insert(cql_literal(values[i]));
+      bytes_ += is_new ? literal->size() + 1 : 0;
+    }
+  }
+  [[nodiscard]] bool is_full() const { return keys_ >= kMostKeys || bytes_ >= kMostBytes; }
+
+  [[nodiscard]] Query query(CollectionId collection) const {
+    std::vector<std::string> terms;
+    for (size_t i = 0; i < fields_.size(); ++i) {
+      terms.push_back(fmt::format(R"("{}" IN ({}))", boost::replace_all_copy(fields_[i], "\"", "\"\""),
+                                  fmt::join(lists_[i], ",")));
+    }
+    Query query{.collection = collection, .filter = fmt::to_string(fmt::join(terms, " AND "))};
+    query.fields.emplace();
+    query.filter_frame.emplace().area = kEverywhere;
+    return query;
+  }
+
+ private:
+  const IndexFields& fields_;
+  std::vector<std::set<std::string>> lists_;
+  size_t keys_ = 0, bytes_ = 0;
+};
+
+Violation repetition(const IndexFields& fields, const Values& values, const Violation::Culprit& feature,
+                     Violation::Culprit other) {
+  std::vector<std::string> named;
+  for (size_t i = 0; i < fields.size(); ++i) {
+    const bool is_text = values[i].starts_with('"');
+    named.push_back(fmt::format("{} {}", fields[i], is_text ? json::excerpt(json::unquote(values[i])) : values[i]));
+  }
+  const std::string whose =
+      other.id.empty() && other.write ? fmt::format("the new feature of write {}", *other.write) : describe(other);
+  return {Violation::Rule::unique, feature, fmt::to_string(fmt::join(fields, ",")), std::move(other),
+          fmt::format("{}: it has the same {} as {}", describe(feature), fmt::join(named, " and "), whose)};
+}
+
+}  // namespace
+
+void UniqueKeys::replace(const FeatureKey& key, const Ruling& ruling, std::optional<Feature> before,
+                         const SharedSuspect& after, Violations& violations) {
+  for (const auto& [fields, stands] : ruling.unique_keys) {
+    Claims& claims = indexes_[{key.collection, fields}];
+    if (const auto earlier = claims.extract(key.id)) taken_ -= earlier.mapped().values.empty() ? 0 : 1;
+    KeyOf wanted = after ? key_of(after->feature(), fields) : KeyOf{};
+    // The commit checks that `before` is what it replaces, so a key that stays is like any other feature's.
+    // While the features are being checked, one that moved could be missed.
+    if (stands && wanted.unfit == nullptr && wanted.values == (before ? key_of(*before, fields).values : Values()))
+      continue;
+    Claim& claim = claims[key.id] = {std::move(wanted.values)};
+    if (after) claim.claimant = culprit_of(context_.catalog.view(), *after);
+    taken_ += claim.values.empty() ? 0 : 1;
+    if (wanted.unfit == nullptr || violations.size() == kMostViolations) continue;
+    violations.push_back(
+        {Violation::Rule::unique, claim.claimant, *wanted.unfit, {},
+         fmt::format("{}: {} is part of a unique key, and must be a number, a boolean or a text of at most {} bytes",
+                     describe(claim.claimant), *wanted.unfit, kLongestValue)});
+  }
+}
+
+Task<Status> UniqueKeys::check_index(const Name& name, const Claims& claims, Timestamp at, Instant deadline,
+                                     Violations& violations) {
+  const auto& [collection, fields] = name;
+  const auto report = [&](const Claim& claim, Violation::Culprit other) {
+    if (violations.size() < kMostViolations)
+      violations.push_back(repetition(name.second, claim.values, claim.claimant, std::move(other)));
+  };
+  Meter meter(context_.env);
+  std::map<std::reference_wrapper<const Values>, const Claim*, std::less<Values>> taken;
+  for (const auto& [id, claim] : claims) {
+    if (meter.spent()) co_await meter.refill();
+    charge(500ns);
+    if (claim.values.empty()) continue;
+    const auto [first, is_new] = taken.emplace(claim.values, &claim);
+    if (is_new) continue;
+    const Claim* later = &claim;
+    if (later->claimant.write < first->second->claimant.write) std::swap(later, first->second);
+    report(*later, first->second->claimant);
+  }
+
+  Reader reader(context_, deadline);
+  for (auto next = taken.begin(); next != taken.end() && violations.size() < kMostViolations;) {
+    SearchText text(fields);
+    for (; next != taken.end() && !text.is_full(); ++next) {
+      if (meter.spent()) co_await meter.refill();
+      charge(300ns * fields.size());
+      text.add(next->first);
+    }
+    const Predicate read = CO_TRY(co_await reader.compile(searches_.emplace_back(text.query(collection))));
+    for (std::optional<Position> from{std::in_place}; from && violations.size() < kMostViolations;) {
+      PageRoom room;
+      const Answer page = CO_TRY(co_await reader.page(read, {ReadTime::exactly(at)}, *from, kMostKeys, room));
+      for (BytesView rows = page.rows; !rows.empty();) {
+        if (meter.spent()) co_await meter.refill();
+        const Feature live = take_row(rows).first;
+        const Values values = key_of(live, fields).values;
+        const auto claim = claims.contains(live.id()) ? taken.end() : taken.find(values);
+        if (claim == taken.end()) continue;
+        report(*claim->second, culprit_of(context_.catalog.view(), {{collection, live.id()}, Bytes(live.bytes())}));
+      }
+      from = page.next;
+      if (from || next != taken.end()) CO_TRY(co_await reader.pause());
+    }
+  }
+  co_return Done{};
+}
+
+Task<Result<Violations>> UniqueKeys::check(Timestamp at, Instant deadline) {
+  searches_.clear();
+  Violations violations;
+  for (const auto& [name, claims] : indexes_) CO_TRY(co_await check_index(name, claims, at, deadline, violations));
+  co_return violations;
+}
+
+void UniqueKeys::add_premises(Timestamp at, std::vector<Premise>& premises) const {
+  for (const Query& search : searches_) premises.push_back({search, at});
+}
+
+}  // namespace varde

@@ -1,0 +1,42 @@
+// The unique keys that one commit takes, held against each other and against the live map.
+//
+// It searches the whole collection for them, through its index, and those searches become the commit's
+// premises. So of two commits that race for a key, one reads the other's feature.
+#pragma once
+
+#include "coordinator/rules/suspect.h"
+
+namespace varde {
+
+class UniqueKeys {
+ public:
+  explicit UniqueKeys(const Context& context) : context_(context) {}
+
+  // `after` takes the place of `before`, and of what was given earlier for that feature. Either may be absent.
+  // It adds a violation for a value that cannot be part of a key.
+  void replace(const FeatureKey& key, const Ruling& ruling, std::optional<Feature> before,
+               const SharedSuspect& after, Violations& violations);
+  [[nodiscard]] bool takes_any() const { return taken_ > 0; }
+
+  Task<Result<Violations>> check(Timestamp at, Instant deadline);
+  void add_premises(Timestamp at, std::vector<Premise>& premises) const;  // Of the last check.
+
+ private:
+  using Values = std::vector<Bytes>;  // As JSON, with one spelling for each number.
+  struct Claim {
+    Values values;  // Empty if the feature has no key, or is deleted.
+    Violation::Culprit claimant;
+  };
+  using Name = std::pair<CollectionId, std::vector<std::string>>;  // Of an index.
+  using Claims = std::map<FeatureId, Claim>;  // The live versions of these features no longer count.
+
+  Task<Status> check_index(const Name& name, const Claims& claims, Timestamp at, Instant deadline,
+                           Violations& violations);
+
+  const Context& context_;
+  std::map<Name, Claims> indexes_;
+  size_t taken_ = 0;
+  std::vector<Query> searches_;
+};
+
+}  // namespace varde

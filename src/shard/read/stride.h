@@ -1,0 +1,35 @@
+// Goes through a store's rows in stretches of keys, whose length it adapts to fill a slice. It tests the
+// filter first, on the rows as they are stored, so a row that fails costs neither a position nor a copy.
+#pragma once
+
+#include "shard/protocol/judge.h"
+
+namespace varde {
+
+class Stride {
+ public:
+  using Offer = FunctionRef<void(const Version&, size_t tag)>;
+  using Scan = FunctionRef<void(const KeyRange&, Offer)>;
+
+  // Whether the read has a filter that is cheap enough for that.
+  static bool sifts(const Predicate& read);
+
+  // The next stretch, which begins at `from` and ends by `end`.
+  [[nodiscard]] KeyRange next(Key from, Key end) const;
+  // Offers the rows that may match and have their positions in the stretch. `take` may lower keys.end. False
+  // if that took too long: its findings are then void, and the next stretch is shorter.
+  bool pass(const Env& env, const Predicate& read, KeyRange& keys, Scan scan, Offer take);
+  void succeed(const Env& env);  // After a pass that has missed nothing.
+  // No stretch is short enough, as with thousands of rows on one key.
+  [[nodiscard]] bool is_stuck() const { return failures_ >= 4; }
+
+  uint64_t passed_over = 0;  // About how many rows it has met that belong to other stretches.
+
+ private:
+  Key length_ = kEndKey;
+  Key last_length_ = 0;
+  Duration took_{};
+  int failures_ = 0;  // In a row.
+};
+
+}  // namespace varde

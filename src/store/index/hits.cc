@@ -1,0 +1,36 @@
+#include "store/index/hits.h"
+
+#include "base/rules.h"
+#include "store/memory/memtable.h"
+
+namespace varde::storage {
+
+RunIndex* index_of(const Part& part, CollectionId collection, const IndexFields& fields) {
+  const auto found = std::ranges::find_if(part.indexes, [&](const std::shared_ptr<RunIndex>& index) {
+    return index->collection == collection && index->fields == fields;
+  });
+  return found == part.indexes.end() ? nullptr : found->get();
+}
+
+std::optional<std::vector<RowNumber>> hits_in(const Part& part, CollectionId collection, const Sought& sought,
+                                              size_t most) {
+  constexpr Duration kToCatchUp = 100us;
+  std::optional<std::vector<RowNumber>> fewest;
+  for (const Probe& probe : sought) {
+    RunIndex* index = index_of(part, collection, probe.fields);
+    if (index == nullptr || (!part.run->on_disk() && enforced("index-catches-up") &&
+                             !index->catch_up(dynamic_cast<const Memtable&>(*part.run), kToCatchUp)))
+      continue;
+    std::vector<RowNumber> hits;
+    size_t seen = 0;
+    const bool has_all = index->find(probe, [&](RowNumber row) {
+      if (!part.dead.contains(row)) hits.push_back(row);
+      return ++seen <= most;
+    });
+    if (has_all && (!fewest || hits.size() < fewest->size())) fewest = std::move(hits);
+    if (fewest && fewest->empty()) break;
+  }
+  return fewest;
+}
+
+}  // namespace varde::storage

@@ -1,0 +1,16 @@
+#pragma once
+
+#include "store/index/run_index.h"
+#include "store/run.h"
+
+namespace varde::storage {
+
+// Null if the part has none. A memtable's may be behind.
+RunIndex* index_of(const Part& part, CollectionId collection, const IndexFields& fields);
+
+// The rows of the part that may be sought and are not dead, some perhaps twice. Nothing if no index can tell,
+// or if each has more than `most` entries to look at.
+std::optional<std::vector<RowNumber>> hits_in(const Part& part, CollectionId collection, const Sought& sought,
+                                              size_t most);
+
+}  // namespace varde::storage
