@@ -129,7 +129,7 @@ def measure_mix(trial: Trial, rate: int) -> None:
     for _, (label, indexes) in itertools.product(range(3), zip(costs, ([], PLAIN), strict=True)):
         trial.define(indexes)
         (report,) = trial.cluster.bench("--rate", rate, "--seconds", 10, "--warm-up", 3)
-        costs[label].append(round(report["ops_per_cpu_second"]))
+        costs[label].append(round(report["perCpuSecond"]))
     print(f"\nOperations of the mix in a second of processor time: {json.dumps(costs)}\n")
     trial.define([])
 

@@ -34,7 +34,7 @@ struct LookUp {
   }
 };
 
-void apply(std::span<const Write> writes, Plots& plots) {
+void carry_out(std::span<const Write> writes, Plots& plots) {
   for (const Write& write : writes) {
     const auto was = plots.extract(write.ref.id);
     if (const Image image = write.applied_to(was ? Image(was.mapped()) : Image())) plots[write.ref.id] = *image;
@@ -217,12 +217,12 @@ class Register final : public SideShow {
       if (const auto& grounds = commit.grounds; grounds && grounds->look_up->answer_in(plots_at(at - 1ns)) != grounds->plots)
         return {{"serializable", fmt::format("{} changed before the commit at {} that rests on it",
                                              grounds->look_up->filter(), describe(at))}};
-      apply(commit.writes, plots);
+      carry_out(commit.writes, plots);
       past[at] = std::move(plots);
     }
     for (const Found& found : found_) {
       Plots plots = plots_at(found.at);
-      apply(found.own, plots);
+      carry_out(found.own, plots);
       const std::string what = found.look_up ? found.look_up->filter() : "the register";
       if (found.plots != (found.look_up ? found.look_up->answer_in(plots) : plots))
         return {{"snapshot", fmt::format("{} at {} is not what its commits made it", what, describe(found.at))}};

@@ -69,7 +69,7 @@ def await_built(live: Service, name: str) -> list[Json]:
 
 def spread(live: Service, name: str, count: int = 4000) -> list[Json]:
     """Enough to make more shards than hosts. Each has its place in the list as its code."""
-    return list(live.add(name, *(point(n % 80, n // 80, code=n) for n in range(count))))
+    return list(live.add(name, *(point(n % 80, n // 80 / 2, code=n) for n in range(count))))
 
 
 def address(rng: random.Random, n: int) -> Json:

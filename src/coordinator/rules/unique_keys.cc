@@ -1,5 +1,7 @@
 #include "coordinator/rules/unique_keys.h"
 
+#include <fmt/format.h>
+
 #include <boost/algorithm/string/replace.hpp>
 
 #include "map/feature/filter.h"

@@ -1,5 +1,6 @@
 #include "map/feature/index_keys.h"
 
+#include <fmt/format.h>
 #include <gtest/gtest.h>
 #include <unicode/unistr.h>
 
