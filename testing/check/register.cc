@@ -254,6 +254,7 @@ class Register final : public SideShow {
 }  // namespace
 
 std::unique_ptr<SideShow> make_register(Gateway& gateway, WorkloadOptions options) {
+  options.seed = ~options.seed;  // Or its users would have the retry keys of another side show's.
   return std::make_unique<Register>(gateway, options);
 }
 

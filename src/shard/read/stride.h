@@ -23,7 +23,8 @@ class Stride {
   // No stretch is short enough, as with thousands of rows on one key.
   [[nodiscard]] bool is_stuck() const { return failures_ >= 4; }
 
-  uint64_t passed_over = 0;  // About how many rows it has met that belong to other stretches.
+  // Rows that it has met, and about how many of those belong to other stretches.
+  uint64_t met = 0, passed_over = 0;
 
  private:
   Key length_ = kEndKey;

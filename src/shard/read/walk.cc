@@ -12,7 +12,9 @@ constexpr size_t kLargestBatch = 8192;
 
 void Walk::select(Judge& judge, const Rows& rows, size_t count) {
   KeyRange keys{from_.first.key, end_};
-  const bool strides = rows.sifted != nullptr && !stride_.is_stuck();
+  // Among many wide features, each stretch meets mostly the same ones.
+  const bool is_futile = stride_.passed_over > kLargestBatch + stride_.met / 8 * 7;
+  const bool strides = rows.sifted != nullptr && !stride_.is_stuck() && !is_futile;
   batch_end_.reset();
   if (strides) {
     const Key first = next_key_in(area_, keys.begin).value_or(kEndKey);
