@@ -93,7 +93,11 @@ class Trial:
             {
                 "op": "insert",
                 "collection": "nordkart",
-                "feature": {"type": "Feature", "geometry": one["geometry"], "properties": {"n": next(self.numbers)}},
+                "feature": {
+                    "type": "Feature",
+                    "geometry": one["geometry"],
+                    "properties": {"n": next(self.numbers)},
+                },
             }
             for one in features
         ]
@@ -174,7 +178,9 @@ def measure_postgis(server: Postgis, sample: Sample) -> None:
     connection = psycopg2.connect(server.address)
     connection.autocommit = True
     cursor = connection.cursor()
-    cursor.execute("SET enable_seqscan = on; SET enable_bitmapscan = on; SET max_parallel_workers_per_gather = 2")
+    cursor.execute(
+        "SET enable_seqscan = on; SET enable_bitmapscan = on; SET max_parallel_workers_per_gather = 2"
+    )
 
     def find(condition: str, value: object) -> None:
         cursor.execute(f"SELECT ST_AsGeoJSON(roads.*) FROM roads WHERE {condition}", [value])
@@ -186,7 +192,11 @@ def measure_postgis(server: Postgis, sample: Sample) -> None:
         for name, condition, values in (
             ("one by number", "n = %s", [number for (number,) in cursor.fetchall()]),
             ("100 by name", "name = %s LIMIT 100", names),
-            ("100 by prefix, in any case", "lower(name) LIKE lower(%s) LIMIT 100", [f"{x[:-1]}%" for x in names]),
+            (
+                "100 by prefix, in any case",
+                "lower(name) LIKE lower(%s) LIMIT 100",
+                [f"{x[:-1]}%" for x in names],
+            ),
         ):
             print(f"| {label}: {name} | {timed(values, partial(find, condition))} |", flush=True)
 

@@ -66,7 +66,8 @@ class Shards {
   HostFence fence_;
   ShardContext context_;
   Overview overview_;
-  Indexer indexer_{context_, [this](GroupId group) { return replica_of(group); }, [this] { return served(); }};
+  Indexer indexer_{context_, [this](GroupId group) { return replica_of(group); },
+                   [this] { return served(); }};
   StandingGrants standing_grants_{context_.rpc, context_.router,
                                   [this](GroupId group) { return replica_of(group); }};
   StoreContext stores_;

@@ -204,7 +204,7 @@ void Store::versions_of(Layer layer, FeatureId id, const Lifetimes& lifetimes,
 
 void Store::scan(Layer layer, const GridBox& area, const Lifetimes& lifetimes, const KeyRange& keys,
                  FunctionRef<bool(const Version&)> visit, Form form, const Ranking* ranking,
- const Sought* sought) const {
+                 const Sought* sought) const {
   constexpr size_t kBatch = 24;
   const auto visit_each = [&](const VersionBatch& batch) {
     return std::ranges::all_of(batch.versions, [&](const Version& version) {
@@ -212,7 +212,8 @@ void Store::scan(Layer layer, const GridBox& area, const Lifetimes& lifetimes, c
       return visit(version);
     });
   };
-  scan_in_batches(layer, area, lifetimes, keys, ranking != nullptr ? 1 : kBatch, visit_each, form, ranking, sought);
+  scan_in_batches(layer, area, lifetimes, keys, ranking != nullptr ? 1 : kBatch, visit_each, form, ranking,
+                  sought);
 }
 
 void Store::scan_in_batches(Layer layer, const GridBox& area, const Lifetimes& lifetimes,
@@ -222,7 +223,8 @@ void Store::scan_in_batches(Layer layer, const GridBox& area, const Lifetimes& l
   storage::Search search(area, lifetimes, keys, form, ranking, batch, visit);
   std::forward_list<storage::Bitmap> masks;
   if (!impl_->live.scan(layer, search, sought, masks)) return;
-  if (lifetimes.ended_after >= impl_->last_end || impl_->history.scan(layer, search, sought, masks)) search.finish();
+  if (lifetimes.ended_after >= impl_->last_end || impl_->history.scan(layer, search, sought, masks))
+    search.finish();
 }
 
 const std::map<Layer, Store::LayerInfo>& Store::layers() const { return impl_->layers; }

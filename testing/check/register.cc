@@ -37,7 +37,8 @@ struct LookUp {
 void carry_out(std::span<const Write> writes, Plots& plots) {
   for (const Write& write : writes) {
     const auto was = plots.extract(write.ref.id);
-    if (const Image image = write.applied_to(was ? Image(was.mapped()) : Image())) plots[write.ref.id] = *image;
+    if (const Image image = write.applied_to(was ? Image(was.mapped()) : Image()))
+      plots[write.ref.id] = *image;
   }
 }
 
@@ -97,7 +98,8 @@ class Register final : public SideShow {
     const Reply page = co_await user.ask(ours(get(target)), {200, 410});
     if (page.status != 200 || !page.document.next.empty()) co_return std::nullopt;
     const Document& found = page.document;
-    co_return Found{look_up, found.snapshot.value(), {found.features.begin(), found.features.end()}, found.receipt};
+    co_return Found{
+        look_up, found.snapshot.value(), {found.features.begin(), found.features.end()}, found.receipt};
   }
 
   static LookUp draw_look_up(Random& random) {
@@ -116,7 +118,8 @@ class Register final : public SideShow {
     Random& random = user.random();
     const bool is_old = !found_.empty() && random.chance(0.3);
     const Duration sent = recorder_.gateway.now();
-    const std::string snapshot = is_old ? "&snapshot=" + describe(found_[random.below(found_.size())].at) : "";
+    const std::string snapshot =
+        is_old ? "&snapshot=" + describe(found_[random.below(found_.size())].at) : "";
     std::optional<Found> found = co_await find(user, draw_look_up(random), "", snapshot);
     if (!found) co_return;
     if (!is_old) found->fresh_at = sent;
@@ -127,7 +130,8 @@ class Register final : public SideShow {
     if (!unique_from_) {
       co_await look(user);
       std::vector<Write> writes;
-      for (const std::string& id : repeats_in(known_)) writes.push_back({Write::Op::erase, {Layer::roads, id}});
+      for (const std::string& id : repeats_in(known_))
+        writes.push_back({Write::Op::erase, {Layer::roads, id}});
       if (!writes.empty()) co_await commit(user, std::move(writes), std::nullopt);
     }
     const std::array<std::string_view, 3> others{"", R"(,{"fields":["b"]})", R"(,{"fields":["b","a"]})"};
@@ -156,7 +160,8 @@ class Register final : public SideShow {
       write.item.fields[0] = 1 + (random.chance(0.6) ? shared : random).below(kNumbers);
       write.item.fields[1] = 1 + (random.chance(0.6) ? shared : random).below(kKinds);
       if (random.below(kNumbers / 2) >= plots.size()) continue;
-      write.ref.id = plots.extract(std::next(plots.begin(), static_cast<ptrdiff_t>(random.below(plots.size())))).key();
+      write.ref.id =
+          plots.extract(std::next(plots.begin(), static_cast<ptrdiff_t>(random.below(plots.size())))).key();
       write.op = std::array{erase, erase, update, update}[random.below(4)];
       if (write.op == update) write.parts = 1 << random.below(4);
     }
@@ -165,14 +170,16 @@ class Register final : public SideShow {
 
   Task<Reply> send(User& user, const std::string& root, const std::vector<std::string>& receipts,
                    std::vector<Write>& writes) {
-    Reply reply = co_await settle(user, ours(post(root + "/transactions", transaction_body(receipts, writes))),
-                                  {200, 404, 409, 410, 422});
+    Reply reply =
+        co_await settle(user, ours(post(root + "/transactions", transaction_body(receipts, writes))),
+                        {200, 404, 409, 410, 422});
     if (reply.status == 200) user.take_ids(reply, writes);
     co_return reply;
   }
 
   Task<> commit(User& user, std::vector<Write> writes, std::optional<Found> grounds) {
-    const Reply reply = co_await send(user, "", grounds ? std::vector{grounds->receipt} : std::vector<std::string>(), writes);
+    const Reply reply =
+        co_await send(user, "", grounds ? std::vector{grounds->receipt} : std::vector<std::string>(), writes);
     if (reply.status == 409) refused_.push_back(grounds.value());
     if (reply.status == 200)
       commits_.emplace(reply.document.commit.value(), Commit{writes, reply.call.answered, grounds});
@@ -211,10 +218,13 @@ class Register final : public SideShow {
 
   [[nodiscard]] std::vector<Violation> judge() const override {
     std::map<Timestamp, Plots> past{{kNever, {}}};
-    const auto plots_at = [&](Timestamp at) -> const Plots& { return std::prev(past.upper_bound(at))->second; };
+    const auto plots_at = [&](Timestamp at) -> const Plots& {
+      return std::prev(past.upper_bound(at))->second;
+    };
     for (const auto& [at, commit] : commits_) {
       Plots plots = past.rbegin()->second;
-      if (const auto& grounds = commit.grounds; grounds && grounds->look_up->answer_in(plots_at(at - 1ns)) != grounds->plots)
+      if (const auto& grounds = commit.grounds;
+          grounds && grounds->look_up->answer_in(plots_at(at - 1ns)) != grounds->plots)
         return {{"serializable", fmt::format("{} changed before the commit at {} that rests on it",
                                              grounds->look_up->filter(), describe(at))}};
       carry_out(commit.writes, plots);
@@ -225,13 +235,19 @@ class Register final : public SideShow {
       carry_out(found.own, plots);
       const std::string what = found.look_up ? found.look_up->filter() : "the register";
       if (found.plots != (found.look_up ? found.look_up->answer_in(plots) : plots))
-        return {{"snapshot", fmt::format("{} at {} is not what its commits made it", what, describe(found.at))}};
-      const auto was_acknowledged = [&](const auto& commit) { return commit.second.acknowledged < found.fresh_at; };
+        return {
+            {"snapshot", fmt::format("{} at {} is not what its commits made it", what, describe(found.at))}};
+      const auto was_acknowledged = [&](const auto& commit) {
+        return commit.second.acknowledged < found.fresh_at;
+      };
       if (std::any_of(commits_.upper_bound(found.at), commits_.end(), was_acknowledged))
-        return {{"freshness", fmt::format("{} at {} lacks an acknowledged commit", what, describe(found.at))}};
+        return {
+            {"freshness", fmt::format("{} at {} lacks an acknowledged commit", what, describe(found.at))}};
     }
     for (const Found& grounds : refused_) {
-      const auto differs = [&](const auto& state) { return grounds.look_up->answer_in(state.second) != grounds.plots; };
+      const auto differs = [&](const auto& state) {
+        return grounds.look_up->answer_in(state.second) != grounds.plots;
+      };
       if (std::none_of(past.upper_bound(grounds.at), past.end(), differs))
         return {{"refusal", fmt::format("the receipt of {} at {} clashed, but its answer never changed",
                                         grounds.look_up->filter(), describe(grounds.at))}};
@@ -239,7 +255,8 @@ class Register final : public SideShow {
     if (!unique_from_) return {};
     for (auto state = std::prev(past.upper_bound(*unique_from_)); state != past.end(); ++state) {
       if (const std::vector<std::string> repeats = repeats_in(state->second); !repeats.empty())
-        return {{"rules", fmt::format("at {}, plot {} repeats a unique key", describe(state->first), repeats.front())}};
+        return {{"rules", fmt::format("at {}, plot {} repeats a unique key", describe(state->first),
+                                      repeats.front())}};
     }
     return {};
   }

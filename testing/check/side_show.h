@@ -41,7 +41,8 @@ class SideShow {
 
 // Short and long edits race to break rules that come and go. No snapshot under the rules may break them.
 std::unique_ptr<SideShow> make_zoning(Gateway& gateway, WorkloadOptions options);
-// Searches by attributes, with their receipts, and a unique key, while indexes come and go. It needs format 4.
+// Searches by attributes, with their receipts, and a unique key, while indexes come and go. It needs
+// format 4.
 std::unique_ptr<SideShow> make_register(Gateway& gateway, WorkloadOptions options);
 // A collection is deleted and made anew under its writers. Nothing may cross from one to the next.
 std::unique_ptr<SideShow> make_succession(Gateway& gateway, WorkloadOptions options);

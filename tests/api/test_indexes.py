@@ -23,7 +23,18 @@ Make = Callable[..., Cluster]
 
 INDEXES = [{"fields": ["street", "number"]}, {"fields": ["code"]}]
 UNIQUE = [{"fields": ["code"], "unique": True}]
-STREETS = ["Storgata", "STORGATA", "Storgaten", "Åsveien", "åsveien", "Asveien", "Straße", "STRASSE", "İpek", "it's"]
+STREETS = [
+    "Storgata",
+    "STORGATA",
+    "Storgaten",
+    "Åsveien",
+    "åsveien",
+    "Asveien",
+    "Straße",
+    "STRASSE",
+    "İpek",
+    "it's",
+]
 STREETS += ["", "x" * 70 + "a", "x" * 70 + "b", 301, None, ["Storgata"]]
 CODES = [301, "301", "0301", " 301 ", 301.0, "3.01e2", -0.0, 0, True, "true", 1, 2**63, "A12", None, {"a": 1}]
 FILTERS = [
@@ -114,7 +125,9 @@ def test_an_indexed_search_gives_the_answer_of_the_scan(live: Service) -> None:
 
 
 def test_accents_are_ignored_only_on_request(live: Service, roads: str) -> None:
-    live.add(roads, *(point(0, 0, name=name) for name in ["Été", "E\u0301te\u0301", "Ete", "ete", "øre", "が"]))
+    live.add(
+        roads, *(point(0, 0, name=name) for name in ["Été", "E\u0301te\u0301", "Ete", "ete", "øre", "が"])
+    )
 
     def count(text: str) -> int:
         return len(live.features(roads, filter=text))
@@ -149,13 +162,15 @@ def test_a_unique_key_is_refused_by_every_way_in(live: Service) -> None:
     (violation,) = live.commit(update(name, ids[1], code=3999.0), status=422)["violations"]
     assert (violation["rule"], violation["id"], violation["other"]["id"]) == ("unique", ids[1], ids[3999])
     assert ids[1] in violation["detail"] and ids[3999] in violation["detail"]
-    twins = [insert(name, point(x, 0, code="it's \\ \"new\"")) for x in (0, 70)]
+    twins = [insert(name, point(x, 0, code='it\'s \\ "new"')) for x in (0, 70)]
     (violation,) = live.commit(*twins, status=422)["violations"]
     assert (violation["write"], violation["other"]["write"]) == (1, 0)
     live.commit(twins[0])
     live.commit(twins[1], status=422)
     for unfit in ([1], {"a": 1}, "x" * 1025):
-        assert "part of a unique key" in live.commit(insert(name, point(0, 0, code=unfit)), status=422)["detail"]
+        assert (
+            "part of a unique key" in live.commit(insert(name, point(0, 0, code=unfit)), status=422)["detail"]
+        )
 
     live.commit(update(name, ids[1], code=2), update(name, ids[2], code=1))
     live.commit(move(name, ids[3], 50, 50), update(name, ids[4], lanes=2))

@@ -12,7 +12,9 @@ def test_every_match_is_listed_with_its_place(own_map: Service, page: Page) -> N
     own_map.collection(id="houses", indexes=indexes)
     own_map.add("houses", *(point(n, 60, gate="Store Åsvei", nr=12, id=9000 + n) for n in range(40)))
     own_map.add("houses", point(5, 50, gate="Store Åsvei", nr=120), feature(None, gate="Store Åsvei", nr=12))
-    own_map.add("houses", point(7, 40, gate=MARKUP), point(8, 40, gate="a_b\\'"), point(9, 40, name="Town hall"))
+    own_map.add(
+        "houses", point(7, 40, gate=MARKUP), point(8, 40, gate="a_b\\'"), point(9, 40, name="Town hall")
+    )
     page.visit(own_map.url)
     page.wait_for("#layers", "houses")
 

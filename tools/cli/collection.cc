@@ -241,7 +241,8 @@ Result<Bytes> indexes_body(const Options& options, const Json& collection) {
       return fail(Errc::invalid, "the index of {0} is unique: to end that, also pass --drop {0}", fields);
     }
   }
-  if (!to_drop.empty()) return fail(Errc::not_found, "'{}' has no index of {}", options.name, *to_drop.begin());
+  if (!to_drop.empty())
+    return fail(Errc::not_found, "'{}' has no index of {}", options.name, *to_drop.begin());
   for (const bool unique : {false, true}) {
     for (std::string_view rest : unique ? options.add_unique : options.add) {
       std::vector<Bytes> names;
@@ -257,7 +258,9 @@ Status indexes(const Options& options) {
   if (!options.add.empty() || !options.add_unique.empty() || !options.drop.empty())
     collection = TRY(change_rules(options, TRY(indexes_body(options, collection))));
   const auto standing = [&] { return indexes_in(simdjson::dom::element(collection.root())); };
-  const auto is_building = [](simdjson::dom::element index) { return text_or_empty(index["state"]) == "building"; };
+  const auto is_building = [](simdjson::dom::element index) {
+    return text_or_empty(index["state"]) == "building";
+  };
   while (options.wait && std::ranges::any_of(standing(), is_building)) {
     std::this_thread::sleep_for(250ms);
     collection = TRY(options.remote.call("GET", options.path()));
@@ -269,8 +272,8 @@ Status indexes(const Options& options) {
                std::floor(100 * double(index["progress"])), double(index["bytes"]) / 1e6);
   }
   for (const simdjson::dom::element index : indexes_in(collection["proposedRules"])) {
-    fmt::print("Proposed, and {}: {}{}\n", text_or_empty(collection["proposedRules"]["state"]), fields_of(index),
-               index["unique"].get_bool().value() ? "  unique" : "");
+    fmt::print("Proposed, and {}: {}{}\n", text_or_empty(collection["proposedRules"]["state"]),
+               fields_of(index), index["unique"].get_bool().value() ? "  unique" : "");
   }
   return Done{};
 }
@@ -293,8 +296,8 @@ Status history(const Options& options) {
 }  // namespace
 
 void add_collection_command(CLI::App& app) {
-  const RemoteCommands<Options> group(app, "collection",
-                                      "List and delete collections, and set their rules, indexes and history");
+  const RemoteCommands<Options> group(
+      app, "collection", "List and delete collections, and set their rules, indexes and history");
   Options* options = group.options.get();
   const auto add_named = [&](const char* name, const char* help, Status (*run)(const Options&)) {
     CLI::App* command = group.add(name, help, run);

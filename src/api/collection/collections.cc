@@ -160,7 +160,8 @@ Task<std::vector<Summarised>> summarise_all(Call& call, std::vector<Collection> 
 }
 
 Task<Summarised> summarise(Call& call, Collection collection, Duration patience = kCatalogPatience) {
-  Summarised one = std::move((co_await summarise_all(call, std::vector{std::move(collection)}, patience)).front());
+  Summarised one =
+      std::move((co_await summarise_all(call, std::vector{std::move(collection)}, patience)).front());
   co_await add_progress(call, one.collection, one.rules);
   co_return one;
 }
@@ -272,10 +273,10 @@ Reply list_collections(Call& call) {
 
 Reply create_collection(Call& call) {
   JsonParser parser;
-  const JsonObject body =
-      CO_TRY(JsonObject::parse(parser, call.request.body,
-                               {"id", "ids", "storageCrs", "title", "description", "schema", "enforce",
-                                "noOverlap", "notCrossedBy", "historySeconds", "requireApproval", "indexes"}));
+  const JsonObject body = CO_TRY(
+      JsonObject::parse(parser, call.request.body,
+                        {"id", "ids", "storageCrs", "title", "description", "schema", "enforce", "noOverlap",
+                         "notCrossedBy", "historySeconds", "requireApproval", "indexes"}));
   if (call.catalog.format() < kFenceFormat) co_await refresh_if_possible(call);
   Collection wanted = CO_TRY(parse_collection(call, body));
   CO_TRY(require_role(call.session, Account::Role::editor, wanted.name));
@@ -302,9 +303,10 @@ Reply get_collection(Call& call) {
 Reply patch_collection(Call& call) {
   const Instant deadline = call.deadline();
   JsonParser parser;
-  const Result<JsonObject> body = JsonObject::parse(parser, call.request.body,
-                                                    {"title", "description", "schema", "enforce", "noOverlap",
-                                                     "notCrossedBy", "historySeconds", "requireApproval", "indexes"});
+  const Result<JsonObject> body =
+      JsonObject::parse(parser, call.request.body,
+                        {"title", "description", "schema", "enforce", "noOverlap", "notCrossedBy",
+                         "historySeconds", "requireApproval", "indexes"});
   std::optional<CollectionId> id;
   if (call.earlier) id = static_cast<CollectionId>(parse_hex(call.earlier->note).value_or(0));
   for (;;) {

@@ -61,12 +61,17 @@ Task<> add_progress(Call& call, const Collection& collection, std::vector<JsonTe
     const IndexProgress progress = found == report.indexes.end() ? IndexProgress{} : found->second;
     const bool is_ready = progress.indexed == progress.rows;
     std::vector<JsonText::Member> told = members_of(index);
-    told.insert(told.end(), {{"state", is_ready ? "ready" : progress.lacks_memory ? "short-of-memory" : "building"},
-                             {"progress", is_ready ? 1 : static_cast<double>(1000 * progress.indexed / progress.rows) / 1000},
-                             {"bytes", progress.bytes}});
+    told.insert(
+        told.end(),
+        {{"state", is_ready                ? "ready"
+                   : progress.lacks_memory ? "short-of-memory"
+                                           : "building"},
+         {"progress", is_ready ? 1 : static_cast<double>(1000 * progress.indexed / progress.rows) / 1000},
+         {"bytes", progress.bytes}});
     return JsonText::object(told);
   };
-  std::ranges::find(members, "indexes", &JsonText::Member::first)->second = JsonText::array_of(indexes, describe);
+  std::ranges::find(members, "indexes", &JsonText::Member::first)->second =
+      JsonText::array_of(indexes, describe);
 }
 
 }  // namespace varde::api

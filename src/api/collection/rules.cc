@@ -32,8 +32,8 @@ Violations as_shown_to(const Session& session, Violations violations) {
 
 JsonText list_of(const Call& call, const Violations& violations) {
   return JsonText::array_of(as_shown_to(call.session, violations), [](const Violation& violation) {
-    constexpr std::array<std::string_view, 6> kRules{"schema", "geometryType", "validity", "noOverlap",
-                                                     "notCrossedBy", "unique"};
+    constexpr std::array<std::string_view, 6> kRules{"schema",    "geometryType", "validity",
+                                                     "noOverlap", "notCrossedBy", "unique"};
     std::vector<JsonText::Member> members = members_of(violation.feature);
     members.insert(members.end(),
                    {{"field", violation.field},
@@ -120,8 +120,8 @@ bool may_loosen(const std::optional<Rules>& wanted, const Rules& known) {
   };
   if (std::ranges::any_of(known.indexes, is_given_up)) return true;
   if (known.only_indexes) return false;
-  return !wanted || wanted->only_indexes || wanted->properties != known.properties || wanted->keywords != known.keywords ||
-         (known.no_overlap && !wanted->no_overlap) ||
+  return !wanted || wanted->only_indexes || wanted->properties != known.properties ||
+         wanted->keywords != known.keywords || (known.no_overlap && !wanted->no_overlap) ||
          !std::ranges::includes(wanted->not_crossed_by, known.not_crossed_by);
 }
 
@@ -190,7 +190,8 @@ Task<Result<Asked>> change_rules(Call& call, const JsonObject& body, Collection&
     co_return Asked{collection.proposal->id, rules};
   const auto loosens = [&](const Rules* known) { return may_loosen(rules, *known); };
   if (!call.session.admin && std::ranges::any_of(collection.binding_rules(), loosens))
-    co_return Error{Errc::forbidden, "only an admin may end a rule or a unique key, or change a schema that is enforced"};
+    co_return Error{Errc::forbidden,
+                    "only an admin may end a rule or a unique key, or change a schema that is enforced"};
   // The features obey such rules already.
   if (!rules || !may_loosen(collection.rules, *rules)) {
     collection.rules = rules;

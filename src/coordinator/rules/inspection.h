@@ -40,7 +40,9 @@ class Inspection {
   // Restarts, and adds everything that a workspace has written, unless it has just that already. The items
   // of `merged`, which are in order, take the place of its own. For one revision they must only grow.
   Task<Status> add_edits_of(const Draft& draft, std::span<const Item> merged, Instant deadline);
-  [[nodiscard]] bool has_neighbours() const { return neighbourhood_ != nullptr || (keys_ && keys_->takes_any()); }
+  [[nodiscard]] bool has_neighbours() const {
+    return neighbourhood_ != nullptr || (keys_ && keys_->takes_any());
+  }
   // Once all are added and obey. If their neighbours, and those with the same keys, allow them, the plan is
   // made to rest on that.
   Task<Status> check_neighbours(Plan& plan, Instant deadline);

@@ -29,7 +29,8 @@ Ruling novelty_of(const Collection& collection) {
       (known.only_indexes || wanted.properties != known.properties || wanted.keywords != known.keywords))
     ruling.schemas.push_back(schema_of(wanted));
   for (const Index& index : wanted.indexes) {
-    if (index.unique && std::ranges::count(known.indexes, index) == 0) ruling.unique_keys[index.fields] = false;
+    if (index.unique && std::ranges::count(known.indexes, index) == 0)
+      ruling.unique_keys[index.fields] = false;
   }
   std::ranges::set_difference(wanted.not_crossed_by, known.not_crossed_by,
                               std::inserter(ruling.crossers, ruling.crossers.end()));
@@ -43,7 +44,8 @@ class Audit {
       : context_(context),
         everything_(*Predicate::compile({.collection = collection.id})),
         ruling_(std::make_shared<const Ruling>(novelty_of(collection))) {
-    if (ruling_->schemas.empty() && !ruling_->concerns_neighbours() && ruling_->unique_keys.empty()) from_.reset();
+    if (ruling_->schemas.empty() && !ruling_->concerns_neighbours() && ruling_->unique_keys.empty())
+      from_.reset();
   }
 
   [[nodiscard]] bool is_done() const { return !from_ || violations.size() == kMostViolations; }
@@ -94,8 +96,8 @@ class Audit {
   // A pair that lies in two pages is found from both sides.
   void add(Violation violation) {
     const auto mirrors = [&](const Violation& known) {
-      return known.rule == violation.rule && known.field == violation.field && known.feature == violation.other &&
-             known.other == violation.feature;
+      return known.rule == violation.rule && known.field == violation.field &&
+             known.feature == violation.other && known.other == violation.feature;
     };
     if (violations.size() < kMostViolations && std::ranges::none_of(violations, mirrors))
       violations.push_back(std::move(violation));

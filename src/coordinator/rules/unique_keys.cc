@@ -82,10 +82,12 @@ Violation repetition(const IndexFields& fields, const Values& values, const Viol
   std::vector<std::string> named;
   for (size_t i = 0; i < fields.size(); ++i) {
     const bool is_text = values[i].starts_with('"');
-    named.push_back(fmt::format("{} {}", fields[i], is_text ? json::excerpt(json::unquote(values[i])) : values[i]));
+    named.push_back(
+        fmt::format("{} {}", fields[i], is_text ? json::excerpt(json::unquote(values[i])) : values[i]));
   }
-  const std::string whose =
-      other.id.empty() && other.write ? fmt::format("the new feature of write {}", *other.write) : describe(other);
+  const std::string whose = other.id.empty() && other.write
+                                ? fmt::format("the new feature of write {}", *other.write)
+                                : describe(other);
   return {Violation::Rule::unique, feature, fmt::to_string(fmt::join(fields, ",")), std::move(other),
           fmt::format("{}: it has the same {} as {}", describe(feature), fmt::join(named, " and "), whose)};
 }
@@ -100,16 +102,21 @@ void UniqueKeys::replace(const FeatureKey& key, const Ruling& ruling, std::optio
     KeyOf wanted = after ? key_of(after->feature(), fields) : KeyOf{};
     // The commit checks that `before` is what it replaces, so a key that stays is like any other feature's.
     // While the features are being checked, one that moved could be missed.
-    if (stands && wanted.unfit == nullptr && wanted.values == (before ? key_of(*before, fields).values : Values()))
+    if (stands && wanted.unfit == nullptr &&
+        wanted.values == (before ? key_of(*before, fields).values : Values()))
       continue;
     Claim& claim = claims[key.id] = {std::move(wanted.values)};
     if (after) claim.claimant = culprit_of(context_.catalog.view(), *after);
     taken_ += claim.values.empty() ? 0 : 1;
     if (wanted.unfit == nullptr || violations.size() == kMostViolations) continue;
     violations.push_back(
-        {Violation::Rule::unique, claim.claimant, *wanted.unfit, {},
-         fmt::format("{}: {} is part of a unique key, and must be a number, a boolean or a text of at most {} bytes",
-                     describe(claim.claimant), *wanted.unfit, kLongestValue)});
+        {Violation::Rule::unique,
+         claim.claimant,
+         *wanted.unfit,
+         {},
+         fmt::format(
+             "{}: {} is part of a unique key, and must be a number, a boolean or a text of at most {} bytes",
+             describe(claim.claimant), *wanted.unfit, kLongestValue)});
   }
 }
 
@@ -151,7 +158,8 @@ Task<Status> UniqueKeys::check_index(const Name& name, const Claims& claims, Tim
         const Values values = key_of(live, fields).values;
         const auto claim = claims.contains(live.id()) ? taken.end() : taken.find(values);
         if (claim == taken.end()) continue;
-        report(*claim->second, culprit_of(context_.catalog.view(), {{collection, live.id()}, Bytes(live.bytes())}));
+        report(*claim->second,
+               culprit_of(context_.catalog.view(), {{collection, live.id()}, Bytes(live.bytes())}));
       }
       from = page.next;
       if (from || next != taken.end()) CO_TRY(co_await reader.pause());
@@ -163,7 +171,8 @@ Task<Status> UniqueKeys::check_index(const Name& name, const Claims& claims, Tim
 Task<Result<Violations>> UniqueKeys::check(Timestamp at, Instant deadline) {
   searches_.clear();
   Violations violations;
-  for (const auto& [name, claims] : indexes_) CO_TRY(co_await check_index(name, claims, at, deadline, violations));
+  for (const auto& [name, claims] : indexes_)
+    CO_TRY(co_await check_index(name, claims, at, deadline, violations));
   co_return violations;
 }
 

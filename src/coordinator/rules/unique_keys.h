@@ -12,8 +12,8 @@ class UniqueKeys {
  public:
   explicit UniqueKeys(const Context& context) : context_(context) {}
 
-  // `after` takes the place of `before`, and of what was given earlier for that feature. Either may be absent.
-  // It adds a violation for a value that cannot be part of a key.
+  // `after` takes the place of `before`, and of what was given earlier for that feature. Either may be
+  // absent. It adds a violation for a value that cannot be part of a key.
   void replace(const FeatureKey& key, const Ruling& ruling, std::optional<Feature> before,
                const SharedSuspect& after, Violations& violations);
   [[nodiscard]] bool takes_any() const { return taken_ > 0; }

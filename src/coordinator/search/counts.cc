@@ -20,7 +20,7 @@ class Counter {
                             .collections = {read_.query().collection},
                             .area = read_.area(),
                             .overlay = view_.overlay,
- .sought = sought_by(context_, read_)};
+                            .sought = sought_by(context_, read_)};
     keys_ = (co_await canvass(context_, question)).rest;
     const size_t width = widest_wave(read_.query(), kMostAtOnce);
     std::vector<Task<Status>> workers;

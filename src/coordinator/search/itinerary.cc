@@ -22,8 +22,13 @@ bool Itinerary::should_look_ahead(Key from) const {
 
 Task<> Itinerary::look_ahead(Key from, Timestamp at, std::optional<OverlayView> overlay) {
   constexpr uint32_t kMost = 1024;
-  const Question question{
-      .at = at, .collections = {collection_}, .area = area_, .overlay = overlay, .from = from, .most = most_, .sought = sought_};
+  const Question question{.at = at,
+                          .collections = {collection_},
+                          .area = area_,
+                          .overlay = overlay,
+                          .from = from,
+                          .most = most_,
+                          .sought = sought_};
   Canvassed answer = co_await canvass(context_, question);
   stops_ = std::move(answer.rest);
   looked_to_ = answer.looked_to;

@@ -143,7 +143,8 @@ class Seeker {
 
   Task<Result<Answer>> run() {
     const size_t widest = widest_wave(read_.query(), kWidestWave);
-    if (Sought sought = sought_by(context_, read_); !sought.empty()) CO_TRY(co_await use_indexes(std::move(sought)));
+    if (Sought sought = sought_by(context_, read_); !sought.empty())
+      CO_TRY(co_await use_indexes(std::move(sought)));
     Meter meter(context_.env);
     bool in_haste = false;  // Every wave is then as wide as can be.
     for (size_t wave = 1;;) {

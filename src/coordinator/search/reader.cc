@@ -186,7 +186,8 @@ Task<Result<Answer>> Reader::gather(const Predicate& read, View view, Position f
       view.time = ReadTime::exactly(CO_TRY(co_await common_time(area, view)));
     }
     const Instant began = context_.env.now();
-    if (kind == Layer::Kind::features && !one_shard && !view.time.is_a_guess && itinerary.should_look_ahead(next)) {
+    if (kind == Layer::Kind::features && !one_shard && !view.time.is_a_guess &&
+        itinerary.should_look_ahead(next)) {
       co_await itinerary.look_ahead(next, view.time.at, view.overlay);
       answer.at = view.time.at;
     }

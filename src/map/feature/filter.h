@@ -26,11 +26,11 @@ struct Operand {
   enum class Kind : uint8_t { literal, property, arithmetic, condition };
 
   Kind kind{};
-  Value literal;                     // Already folded, if it is to be.
-  Bytes key;                         // Of a property, as stored JSON spells it.
-  std::vector<Operand> numbers;      // Of arithmetic, which goes from left to right,
-  std::string operators;             // with one of these between each two.
-  std::vector<Condition> condition;  // One, whose truth is the value.
+  Value literal;                                  // Already folded, if it is to be.
+  Bytes key;                                      // Of a property, as stored JSON spells it.
+  std::vector<Operand> numbers;                   // Of arithmetic, which goes from left to right,
+  std::string operators;                          // with one of these between each two.
+  std::vector<Condition> condition;               // One, whose truth is the value.
   bool fold_case = false, strip_accents = false;  // In that order.
   size_t slot = 0;  // For its value. Operands that read the same property in the same way share one.
 };

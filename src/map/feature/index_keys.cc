@@ -89,12 +89,13 @@ std::optional<Choice> choice_in(const Condition& condition, BytesView name) {
                                            : reads(operands[1], name) && add_operand(choice, operands[0]));
       break;
     case Condition::Kind::in:
-      is_known = reads(operands[0], name) &&
-                 std::all_of(operands.begin() + 1, operands.end(),
-                             [&](const Operand& member) { return add_operand(choice, member); }) &&
-                 (!condition.literals ||
-                  std::ranges::all_of(condition.literals->all(),
-                                      [&](const Value& member) { return add_literal(choice, member); }));
+      is_known =
+          reads(operands[0], name) &&
+          std::all_of(operands.begin() + 1, operands.end(),
+                      [&](const Operand& member) { return add_operand(choice, member); }) &&
+          (!condition.literals || std::ranges::all_of(condition.literals->all(), [&](const Value& member) {
+            return add_literal(choice, member);
+          }));
       break;
     case Condition::Kind::like:
       if (!reads(operands[0], name)) break;
@@ -147,11 +148,12 @@ void cut(Bytes& key) { key.resize(std::min(key.size(), KeyMaker::kLongestKey)); 
 std::string coarse_text(std::string_view text) {
   if (std::ranges::all_of(text, [](uint8_t byte) { return byte < 0x80; })) {
     std::string lower(text);
-    for (char& letter : lower) letter = letter >= 'A' && letter <= 'Z' ? static_cast<char>(letter | 0x20) : letter;
+    for (char& letter : lower)
+      letter = letter >= 'A' && letter <= 'Z' ? static_cast<char>(letter | 0x20) : letter;
     return lower;
   }
-  std::string coarse = cql::without_any_marks(
-      cql::fold_case(cql::fold_case(cql::without_any_marks(text), cql::Dialect::current), cql::Dialect::qgis));
+  std::string coarse = cql::without_any_marks(cql::fold_case(
+      cql::fold_case(cql::without_any_marks(text), cql::Dialect::current), cql::Dialect::qgis));
   // CASEI makes this letter of a mark that ACCENTI drops.
   boost::replace_all(coarse, "\u03b9", "");
   return coarse;
@@ -166,7 +168,8 @@ Sought sought_by(const Filter& filter, std::span<const IndexFields> indexes) {
   Sought sought;
   for (const IndexFields& fields : indexes) {
     std::vector<Bytes> prefixes;
-    if (!filter.properties().contains(fields.front()) || !add_prefixes(filter.root(), quoted(fields), prefixes))
+    if (!filter.properties().contains(fields.front()) ||
+        !add_prefixes(filter.root(), quoted(fields), prefixes))
       continue;
     prefixes.emplace_back(kKeyOfStubs);
     std::ranges::for_each(prefixes, cut);

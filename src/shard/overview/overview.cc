@@ -75,7 +75,8 @@ Task<Overview::Named> Overview::probe(const Question& question) {
   uint64_t probed = 0;
   for (int round = 0;; ++round) {
     bool has_paused = false;
-    const std::vector<GroupId> changed = holdings_.set_since(layer, std::exchange(probed, holdings_.edition()));
+    const std::vector<GroupId> changed =
+        holdings_.set_since(layer, std::exchange(probed, holdings_.edition()));
     for (const GroupId id : changed) {
       if (round < kRounds && meter.spent()) {
         has_paused = true;
@@ -110,10 +111,11 @@ bool Overview::may_write(GroupId id, const Question& question, const Pending& pe
     return image.size() > kFewBytes || may_be_sought(question.sought, Feature(image));
   };
   const auto adds = [&](const RowWrite& write) {
-    return write.row.layer == live_layer(question.collections.front()) && write.image && is_sought(*write.image);
+    return write.row.layer == live_layer(question.collections.front()) && write.image &&
+           is_sought(*write.image);
   };
-  return enforced("canvass-pending-keys") &&
-         (std::ranges::any_of(part.writes, adds) || may_have(id, question, Lifetimes::visible_at(kLatest), kNever));
+  return enforced("canvass-pending-keys") && (std::ranges::any_of(part.writes, adds) ||
+                                              may_have(id, question, Lifetimes::visible_at(kLatest), kNever));
 }
 
 void Overview::look_at(GroupId id) {

@@ -32,7 +32,8 @@ class Overview {
   [[nodiscard]] bool can_answer(const Question& question) const;
   void name_unfenced(const Question::Fence& fence, Named& named) const;
   void name_pending(const Question& question, Named& named) const;
-  Key name_holders(const Question& question, Layer layer, const Named& finders, Named& named) const;  // Returns how far it looked.
+  Key name_holders(const Question& question, Layer layer, const Named& finders,
+                   Named& named) const;  // Returns how far it looked.
 
   Task<> survey(const Question& question, Instant deadline);
   Task<> work_off_surveys(Timestamp at);

@@ -17,7 +17,7 @@ Nearest::Nearest(const SearchRequest& request, const Predicate& read, const Sear
                  const Sought& sought, const Chart& chart)
     : request_(request),
       read_(read),
- sought_(sought),
+      sought_(sought),
       from_(request.nearest->from),
       bound_(request.nearest->near.before.value_or(Position{kEndKey - 1})),
       ruler_({request.nearest->near.longitude, request.nearest->near.latitude}, chart),
@@ -239,7 +239,8 @@ bool Nearest::step(const ShardState& state, Judge& judge, SearchReply& reply) {
   const Store& store = state.store();
   keys_.begin = reply.begin = state.ledger().keys.begin;
   std::optional<Stack> stack;
-  if (!judge.attempt(store, [&] { stack.emplace(state, request_, read_.area(), reply.at, sought_); })) return false;
+  if (!judge.attempt(store, [&] { stack.emplace(state, request_, read_.area(), reply.at, sought_); }))
+    return false;
 
   const bool at_hand = stage_ == Stage::descent;
   if (stage_ != Stage::rows) {

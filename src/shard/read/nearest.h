@@ -12,7 +12,7 @@ namespace varde {
 class Nearest {
  public:
   Nearest(const SearchRequest& request, const Predicate& read, const SearchReply& reply, const Sought& sought,
- const Chart& chart);
+          const Chart& chart);
 
   // Does a slice of the work, and returns true once the reply is filled.
   bool step(const ShardState& state, Judge& judge, SearchReply& reply);

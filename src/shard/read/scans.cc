@@ -77,11 +77,12 @@ bool search_at_once(const Store& store, const Stack& stack, const SearchRequest&
 
 }  // namespace
 
-bool search_slice(const ShardState& state, const SearchRequest& request, const Predicate& read, const Sought& sought, Walk& walk,
-                  Judge& judge, SearchReply& reply) {
+bool search_slice(const ShardState& state, const SearchRequest& request, const Predicate& read,
+                  const Sought& sought, Walk& walk, Judge& judge, SearchReply& reply) {
   const Store& store = state.store();
   std::optional<Stack> stack;
-  if (!judge.attempt(store, [&] { stack.emplace(state, request, read.area(), reply.at, sought); })) return false;
+  if (!judge.attempt(store, [&] { stack.emplace(state, request, read.area(), reply.at, sought); }))
+    return false;
   if (read.is_plain() && stack->flat() && !walk.begun())
     return search_at_once(store, *stack, request, read, judge, reply);
 

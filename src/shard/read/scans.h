@@ -12,8 +12,8 @@ namespace varde {
 // come.
 
 // Adds the matches at reply.at, up to reply.end and the request's limits.
-bool search_slice(const ShardState& state, const SearchRequest& request, const Predicate& read, const Sought& sought, Walk& walk,
-                  Judge& judge, SearchReply& reply);
+bool search_slice(const ShardState& state, const SearchRequest& request, const Predicate& read,
+                  const Sought& sought, Walk& walk, Judge& judge, SearchReply& reply);
 
 // Adds the changes to the answer of `read` in one collection.
 bool changes_slice(const Store& store, const ChangesRequest& request, CollectionId collection,

@@ -10,8 +10,12 @@ namespace {
 
 class ByPosition {
  public:
-  ByPosition(const SearchRequest& request, const Predicate& read, const SearchReply& reply, const Sought& sought)
-      : request_(request), read_(read), sought_(sought), walk_(read.area(), {request.key, request.first_id}, reply.end) {}
+  ByPosition(const SearchRequest& request, const Predicate& read, const SearchReply& reply,
+             const Sought& sought)
+      : request_(request),
+        read_(read),
+        sought_(sought),
+        walk_(read.area(), {request.key, request.first_id}, reply.end) {}
 
   bool step(const ShardState& state, Judge& judge, SearchReply& reply) {
     return search_slice(state, request_, read_, sought_, walk_, judge, reply);

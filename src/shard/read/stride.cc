@@ -56,8 +56,8 @@ bool Stride::pass(const Env& env, const Predicate& read, KeyRange& keys, Scan sc
   if (keys.end != 0) return true;
   // A scan favours low keys, so about half of what it had time for lies below their median.
   std::ranges::sort(sample);
-  length_ =
-      std::clamp<Key>(sample.empty() ? 0 : sample[sample.size() / 2] - stretch.begin, 1, (last_length_ + 1) / 2);
+  length_ = std::clamp<Key>(sample.empty() ? 0 : sample[sample.size() / 2] - stretch.begin, 1,
+                            (last_length_ + 1) / 2);
   ++failures_;
   return false;
 }

@@ -40,7 +40,8 @@ bool Tally::stride(const Store& store, const Stack& stack, Judge& judge, SearchR
     SearchReply part;
     const auto take = [&](const Version& row, size_t /*level*/) { consider(judge, row, part); };
     bool in_time = false;
-    if (!judge.attempt(store, [&] { in_time = stride_.pass(judge.env(), read_, keys, scan, take); }) || !in_time)
+    if (!judge.attempt(store, [&] { in_time = stride_.pass(judge.env(), read_, keys, scan, take); }) ||
+        !in_time)
       return false;
     reply.count += part.count;
     reply.digest += part.digest;
@@ -100,7 +101,8 @@ bool Tally::step(const ShardState& state, Judge& judge, SearchReply& reply) {
   const Store& store = state.store();
   if (sweep_) return sweep(store, judge, reply);
   std::optional<Stack> stack;
-  if (!judge.attempt(store, [&] { stack.emplace(state, request_, read_.area(), reply.at, sought_); })) return false;
+  if (!judge.attempt(store, [&] { stack.emplace(state, request_, read_.area(), reply.at, sought_); }))
+    return false;
   if (const auto layer = store.layers().find(stack->bottom());
       stack->flat() && layer != store.layers().end() &&
       stride_.passed_over > layer->second.rows + layer->second.old_versions) {

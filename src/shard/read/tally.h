@@ -13,7 +13,8 @@ namespace varde {
 // again and again, so once they have passed over as many rows as the layer has, it sweeps that instead.
 class Tally {
  public:
-  Tally(const SearchRequest& request, const Predicate& read, const SearchReply& /*reply*/, const Sought& sought)
+  Tally(const SearchRequest& request, const Predicate& read, const SearchReply& /*reply*/,
+        const Sought& sought)
       : request_(request), read_(read), sought_(sought), from_(request.key) {}
 
   // Does a slice of the work, and returns true once the reply is filled. After much work or waiting it lowers

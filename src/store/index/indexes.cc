@@ -25,7 +25,8 @@ size_t rows_behind(const Part& part, const RunIndex& index) {
 }
 
 // On any thread.
-std::variant<SortedKeys, Damaged> read_keys(const Part& part, CollectionId collection, const IndexFields& fields) {
+std::variant<SortedKeys, Damaged> read_keys(const Part& part, CollectionId collection,
+                                            const IndexFields& fields) {
   try {
     SortedKeys keys;
     KeyMaker maker(fields);

@@ -45,7 +45,8 @@ void SortedKeys::add(std::span<const Bytes> keys, RowNumber row) {
 
 // Afterwards each text is there once, and in order.
 void SortedKeys::seal() {
-  boost::sort::pdqsort(entries_.begin(), entries_.end(), [&](Entry a, Entry b) { return key_of(a) < key_of(b); });
+  boost::sort::pdqsort(entries_.begin(), entries_.end(),
+                       [&](Entry a, Entry b) { return key_of(a) < key_of(b); });
   Bytes packed;
   uint32_t last = 0;
   for (Entry& entry : entries_) {
@@ -72,7 +73,10 @@ bool SortedKeys::find(const Probe& probe, FunctionRef<bool(RowNumber)> visit) co
 
 RunIndex::RunIndex(CollectionId collection, IndexFields fields, std::shared_ptr<BlockCache> cache,
                    SortedKeys sorted)
-    : collection(collection), fields(std::move(fields)), cache_(std::move(cache)), sorted_(std::move(sorted)) {
+    : collection(collection),
+      fields(std::move(fields)),
+      cache_(std::move(cache)),
+      sorted_(std::move(sorted)) {
   grow(sizeof *this + sorted_.bytes());
 }
 

@@ -57,7 +57,8 @@ Status Rewrite::write(Disk& disk) {
 }
 
 void Rewrite::merge_layer(const Layer& layer, std::span<const size_t> inputs, SegmentWriter& writer) {
-  const std::span<CarriedIndex> indexes = indexes_.contains(layer) ? indexes_.at(layer) : std::span<CarriedIndex>();
+  const std::span<CarriedIndex> indexes =
+      indexes_.contains(layer) ? indexes_.at(layer) : std::span<CarriedIndex>();
   std::vector<Head> heads;
   for (const size_t input : inputs) {
     Head head{input, inputs_[input].run->cursor(layer, inputs_[input].dead)};

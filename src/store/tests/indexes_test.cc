@@ -15,7 +15,9 @@ const IndexFields kFields{"code"};
 
 class Life {
  public:
-  explicit Life(uint64_t seed, uint64_t cache_bytes = 64 << 20) : host_(seed, cache_bytes), random_(seed) { want(true); }
+  explicit Life(uint64_t seed, uint64_t cache_bytes = 64 << 20) : host_(seed, cache_bytes), random_(seed) {
+    want(true);
+  }
 
   void step() {
     const uint64_t roll = random_.below(100);
@@ -60,14 +62,15 @@ class Life {
       const uint64_t number = random_.below(kIds);
       const Bytes shape = shape_of(number, fmt::format(R"({{"code":"0{}"}})", random_.below(kCodes)));
       store_.erase(layer, id_of(number), now_);
-      if (random_.chance(0.9)) store_.insert(layer, Feature(with_id(Feature(shape), id_of(number), "")), now_);
+      if (random_.chance(0.9))
+        store_.insert(layer, Feature(with_id(Feature(shape), id_of(number), "")), now_);
     }
   }
 
   // Returns how many rows the indexed scan has visited in vain.
   size_t check(Timestamp at) {
-    const Filter filter =
-        *Filter::parse(fmt::format("code IN ({}, '0{}')", random_.below(kCodes), random_.below(kCodes)), FilterFrame{});
+    const Filter filter = *Filter::parse(
+        fmt::format("code IN ({}, '0{}')", random_.below(kCodes), random_.below(kCodes)), FilterFrame{});
     const Sought sought = sought_by(filter, {&kFields, 1});
     size_t in_vain = 0;
     const auto scan = [&](const Sought* through) {

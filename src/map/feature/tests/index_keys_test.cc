@@ -32,27 +32,33 @@ Filter parse(const std::string& text) { return *Filter::parse(text, FilterFrame{
 
 TEST(IndexKeys, OfAnAcceptedFeatureAreSought) {
   const std::string long_text(80, 'x');
-  const std::vector<std::string> texts{"", "a",     "A",    "á",  "ab", "ß",      "SS",      "1",           "01",
-                                       "1.0", " 1", "1́", "true", "-0", "1e0", long_text, long_text + "y"};
+  const std::vector<std::string> texts{"",     "a",  "A",   "á",       "ab",           "ß",
+                                       "SS",   "1",  "01",  "1.0",     " 1",           "1́",
+                                       "true", "-0", "1e0", long_text, long_text + "y"};
   const std::vector<std::string> others{"1", "1.0", "0", "-0.0", "10", "0.5", "true", "false"};
   const std::vector<IndexFields> indexes{{"a"}, {"b", "a"}, {"a", "b", "c"}};
   Random random(1);
   const auto one_of = [&](const auto& all) { return std::string(all[random.below(all.size())]); };
   const auto wrapped = [&](const std::string& operand) {
-    return fmt::format(fmt::runtime(one_of(std::array{"{}", "{}", "CASEI({})", "ACCENTI({})", "ACCENTI(CASEI({}))"})),
-                       operand);
+    return fmt::format(
+        fmt::runtime(one_of(std::array{"{}", "{}", "CASEI({})", "ACCENTI({})", "ACCENTI(CASEI({}))"})),
+        operand);
   };
-  const auto literal = [&] { return random.chance(0.3) ? one_of(others) : wrapped("'" + one_of(texts) + "'"); };
+  const auto literal = [&] {
+    return random.chance(0.3) ? one_of(others) : wrapped("'" + one_of(texts) + "'");
+  };
   const auto condition = [&](const auto& self, int depth) -> std::string {
     if (depth > 0 && random.chance(0.7))
-      return fmt::format("({} {} {})", self(self, depth - 1), one_of(std::array{"AND", "AND", "OR", "AND NOT"}),
-                         self(self, depth - 1));
+      return fmt::format("({} {} {})", self(self, depth - 1),
+                         one_of(std::array{"AND", "AND", "OR", "AND NOT"}), self(self, depth - 1));
     const std::string field = wrapped(one_of(std::array{"a", "a", "b", "c"}));
     if (random.chance(0.3))
-      return fmt::format("{} LIKE {}", field, wrapped("'" + one_of(texts) + one_of(std::array{"", "%", "_", "%y"}) + "'"));
+      return fmt::format("{} LIKE {}", field,
+                         wrapped("'" + one_of(texts) + one_of(std::array{"", "%", "_", "%y"}) + "'"));
     std::vector<std::string> list(1 + random.below(12));
     std::ranges::generate(list, literal);
-    return random.chance(0.5) ? fmt::format("{} IN ({})", field, fmt::join(list, ",")) : list[0] + " = " + field;
+    return random.chance(0.5) ? fmt::format("{} IN ({})", field, fmt::join(list, ","))
+                              : list[0] + " = " + field;
   };
   const auto value = [&] {
     return random.chance(0.6) ? json::quote(one_of(texts)) : random.chance(0.8) ? one_of(others) : "null";
@@ -64,7 +70,8 @@ TEST(IndexKeys, OfAnAcceptedFeatureAreSought) {
     const Filter filter = parse(text);
     const Sought sought = sought_by(filter, indexes);
     for (int count = 0; count < 100 && !sought.empty(); ++count) {
-      const Bytes row = *make_feature({}, fmt::format(R"({{"a":{},"b":{},"c":{}}})", value(), value(), value()));
+      const Bytes row =
+          *make_feature({}, fmt::format(R"({{"a":{},"b":{},"c":{}}})", value(), value(), value()));
       const bool is_sought = may_be_sought(sought, Feature(row));
       ruled_out += is_sought ? 0 : 1;
       if (!filter.accepts(Feature(row))) continue;
@@ -96,7 +103,9 @@ TEST(FindProperty, ReadsACodedFeatureAsAPlainOne) {
   Random random(1);
   Coder coder;
   const std::array values{"1", R"("x")", R"("a\":")", R"("")", "null", R"({"k1":"y"})", R"(["z"])"};
-  const auto key = [](uint64_t number) { return json::quote(std::string(number == 2 ? 200 : 1, 'k') + std::to_string(number)); };
+  const auto key = [](uint64_t number) {
+    return json::quote(std::string(number == 2 ? 200 : 1, 'k') + std::to_string(number));
+  };
   for (int round = 0; round < 2000; ++round) {
     // More keys than a dictionary has codes.
     const std::set<uint64_t> keys{random.below(3), random.below(12), random.below(600)};
