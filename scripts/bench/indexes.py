@@ -169,8 +169,8 @@ def measure_postgis(server: Postgis, sample: Sample) -> None:
     server.sql("ALTER SYSTEM SET synchronous_commit = local", "SELECT pg_reload_conf()")
     server.load()
     server.sql(
-        "CREATE UNLOGGED TABLE roads AS SELECT n, shape, survey, kind, class, name, source, updated, accuracy_cm, "
-        "geom FROM nordkart, json_to_record(properties::json) "
+        "CREATE UNLOGGED TABLE roads AS SELECT n, shape, survey, kind, class, name, source, updated, "
+        "accuracy_cm, geom FROM nordkart, json_to_record(properties::json) "
         "AS fields(kind text, class text, name text, source text, updated date, accuracy_cm integer)",
         "DROP TABLE nordkart CASCADE",
         "VACUUM (FREEZE, ANALYZE) roads",

@@ -1,4 +1,4 @@
-"""Attribute indexes and unique keys, on real nodes. A twin collection without indexes gives the scan's answer."""
+"""Attribute indexes and unique keys, on real nodes. A twin without indexes gives the scan's answer."""
 
 import itertools
 import json

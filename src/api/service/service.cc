@@ -39,7 +39,6 @@ HttpResponse conformance(bool with_cql) {
       "cql2/1.0/conf/basic-cql2",
       "cql2/1.0/conf/advanced-comparison-operators",
       "cql2/1.0/conf/case-insensitive-comparison",
-      "cql2/1.0/conf/accent-insensitive-comparison",
       "cql2/1.0/conf/basic-spatial-functions",
   };
   if (!with_cql) std::erase_if(names, [](std::string_view name) { return name.starts_with("cql2/"); });
