@@ -2,9 +2,8 @@
 
 #include <fmt/format.h>
 
-#include <boost/algorithm/string/replace.hpp>
-
 #include "map/feature/filter.h"
+#include "map/feature/filter_text.h"
 #include "map/feature/index_keys.h"
 #include "map/feature/json.h"
 
@@ -38,11 +37,7 @@ KeyOf key_of(Feature feature, const IndexFields& fields) {
 }
 
 std::string cql_literal(BytesView value) {
-  if (!value.starts_with('"')) return std::string(value);
-  std::string text = json::unquote(value);
-  boost::replace_all(text, "\\", "\\\\");
-  boost::replace_all(text, "'", "''");
-  return fmt::format("'{}'", text);
+  return value.starts_with('"') ? cql::quoted_text(json::unquote(value)) : std::string(value);
 }
 
 // It also finds other combinations of the same values, and values of other types.
@@ -62,8 +57,7 @@ class SearchText {
   [[nodiscard]] Query query(CollectionId collection) const {
     std::vector<std::string> terms;
     for (size_t i = 0; i < fields_.size(); ++i) {
-      terms.push_back(fmt::format(R"("{}" IN ({}))", boost::replace_all_copy(fields_[i], "\"", "\"\""),
-                                  fmt::join(lists_[i], ",")));
+      terms.push_back(fmt::format("{} IN ({})", cql::quoted_name(fields_[i]), fmt::join(lists_[i], ",")));
     }
     Query query{.collection = collection, .filter = fmt::to_string(fmt::join(terms, " AND "))};
     query.fields.emplace();
