@@ -21,7 +21,7 @@ KeyRange Stride::next(Key from, Key end) const {
 
 bool Stride::pass(const Env& env, const Predicate& read, KeyRange& keys, Scan scan, Offer take) {
   const KeyRange stretch = keys;
-  const Duration longest = 2 * env.slice();
+  const Duration began = effort.total, until = began + 2 * env.slice();
   const Filter* filter = sifts(read) ? read.filter() : nullptr;
   const auto may_match = [&](const Version& row) {
     const size_t size = row.feature.bytes().size();
@@ -31,7 +31,9 @@ bool Stride::pass(const Env& env, const Predicate& read, KeyRange& keys, Scan sc
   };
   std::vector<Key> sample;
   size_t rows = 0;
-  const auto examine = [&](const Version& row, size_t tag) {
+  scan(keys, [&](const Version& row, size_t tag) {
+    if (effort.total > until) keys.end = 0;
+    if (keys.end == 0) return;
     const bool is_sampled = rows++ % kSampled == 0, is_wanted = may_match(row);
     if (!is_sampled && !is_wanted) return;
     const std::optional<Key> key = row.feature.first_key_in(read.area());
@@ -41,16 +43,9 @@ bool Stride::pass(const Env& env, const Predicate& read, KeyRange& keys, Scan sc
     }
     if (is_sampled) sample.push_back(*key);
     if (is_wanted) take(row, tag);
-  };
-  // Only the rows count, since a shorter stretch would not make the rest cheaper.
-  took_ = 0ns;
-  scan(keys, [&](const Version& row, size_t tag) {
-    if (took_ > longest) keys.end = 0;
-    if (keys.end == 0) return;
-    const Duration before = effort.total;
-    examine(row, tag);
-    took_ += kVisit + effort.total - before;
   });
+  took_ = effort.total - began;
+  last_rows_ = rows;
   met += rows;
   last_length_ = stretch.end - stretch.begin;
   if (keys.end != 0) return true;
@@ -62,11 +57,12 @@ bool Stride::pass(const Env& env, const Predicate& read, KeyRange& keys, Scan sc
   return false;
 }
 
+// What a pass costs without rows is no reason to keep it short.
 void Stride::succeed(const Env& env) {
-  if (took_ > env.slice()) {
+  if (took_ > env.slice() && last_rows_ > 1) {
     length_ = (last_length_ + 1) / 2;
-  } else if (took_ < env.slice() / 4) {
-    const Key growth = took_ < env.slice() / 32 ? 8 : 2;
+  } else if (took_ < env.slice() / 4 || last_rows_ <= 1) {
+    const Key growth = last_rows_ == 0 ? 8 : 2;
     length_ = std::min(length_, kEndKey / growth) * growth;
   }
   failures_ = 0;

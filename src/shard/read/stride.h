@@ -29,6 +29,7 @@ class Stride {
  private:
   Key length_ = kEndKey;
   Key last_length_ = 0;
+  size_t last_rows_ = 0;
   Duration took_{};
   int failures_ = 0;  // In a row.
 };
