@@ -60,14 +60,13 @@ Task<> add_progress(Call& call, const Collection& collection, std::vector<JsonTe
     const auto found = report.indexes.find(index.fields);
     const IndexProgress progress = found == report.indexes.end() ? IndexProgress{} : found->second;
     const bool is_ready = progress.indexed == progress.rows;
+    const uint64_t thousandths = is_ready ? 1000 : 1000 * progress.indexed / progress.rows;
     std::vector<JsonText::Member> told = members_of(index);
-    told.insert(
-        told.end(),
-        {{"state", is_ready                ? "ready"
-                   : progress.lacks_memory ? "short-of-memory"
-                                           : "building"},
-         {"progress", is_ready ? 1 : static_cast<double>(1000 * progress.indexed / progress.rows) / 1000},
-         {"bytes", progress.bytes}});
+    told.insert(told.end(), {{"state", is_ready                ? "ready"
+                                       : progress.lacks_memory ? "short-of-memory"
+                                                               : "building"},
+                             {"progress", static_cast<double>(thousandths) / 1000},
+                             {"bytes", progress.bytes}});
     return JsonText::object(told);
   };
   std::ranges::find(members, "indexes", &JsonText::Member::first)->second =
