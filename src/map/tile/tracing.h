@@ -1,0 +1,36 @@
+// From a feature's stored coordinates to a tile's units.
+#pragma once
+
+#include <array>
+
+#include "map/feature/feature.h"
+#include "map/geo/chart.h"
+#include "map/tile/figure.h"
+#include "map/tile/tile_id.h"
+
+namespace varde::tile {
+
+// A plain value, for any thread.
+class Tracing {
+ public:
+  // The tile is `extent` units across, and figures are cut off `margin` units beyond its edges.
+  Tracing(TileId tile, Chart chart, uint32_t extent, uint32_t margin, double tolerance, double smallest = 0);
+
+  // Fitted to units, unless they are below the smallest size. It spends: see allowance.h.
+  [[nodiscard]] std::vector<Figure> trace(Feature feature) const;
+  [[nodiscard]] Duration cost(Feature feature) const;  // Beside what it spends.
+
+ private:
+  [[nodiscard]] bool to_units(Figure& figure) const;
+  [[nodiscard]] double south_of(double latitude) const;
+
+  Chart chart_;
+  Box degrees_, units_;  // With the margin.
+  double world_;         // Its width in units.
+  Vertex corner_;
+  double tolerance_, smallest_;
+  double middle_ = 0;               // The tile's latitude,
+  std::array<double, 4> series_{};  // and how y goes with the distance from it.
+};
+
+}  // namespace varde::tile
