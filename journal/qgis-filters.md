@@ -36,3 +36,11 @@ whole service, so the request for the collection leaves a note under the layer's
 
 The fourth is mended through the queryables. QGIS matches them in any case and sends their spelling, so `TRUE` is listed as `tRUE`, and the
 parser reads that back. Names that differ only in case are left out, since QGIS sent `Ref` for `"ref"`.
+
+## Indexes
+
+Without CQL2, QGIS sends each `"field" = literal` of a top-level `AND` as a parameter of that name, if the OpenAPI document lists it for the collection. Unlike its CQL2 compiler, that code keeps the rest
+to test itself. So indexed fields are offered that way, and none of the faults above returns. Offering them as CQL2 queryables would serve `IN` and `LIKE` too, but brings back the first.
+
+Only `string` and `integer` are offered: for `number` QGIS writes a double with six digits. GDAL within QGIS reads the same document, and would send those fields in an older CQL,
+although its own `=` ignores case. The parameters therefore stand behind a JSON pointer with an empty step, which QGIS follows and GDAL does not.

@@ -71,6 +71,7 @@ Status read_parameters(Call& call, const Route& route, std::string_view query) {
     if (value.empty() || value == "f=json" || value == "f=geojson") continue;  // Many OGC clients add these.
     const std::string_view name = take_until(value, '=');
     if (std::ranges::find(route.parameters, name) == route.parameters.end()) {
+      if (route.handler == search_items && call.profile->habits().names_fields) continue;
       return fail(Errc::invalid, "unknown query parameter '{}'; this request takes {}", name,
                   route.parameters.empty() ? "none" : fmt::to_string(fmt::join(route.parameters, ", ")));
     }

@@ -26,6 +26,7 @@ class Profile {
     bool reads_no_headers = false;      // So each feature has its ETag as a member.
     bool repeats_headers = false;       // It sends an If-Match with every request, or with none.
     bool needs_features_first = false;  // Before a page's other members.
+    bool names_fields = false;          // As parameters of a search, which its search() reads.
   };
 
   virtual ~Profile() = default;

@@ -148,11 +148,15 @@ class Gdal final : public Profile {
 
 }  // namespace
 
+Bytes items_for_gdal(BytesView more_parameters) {
+  return Bytes(R"({"get":{"parameters":[{"$ref":"#/components/parameters/limit"},)"
+               R"({"name":"filter-lang","in":"query","schema":{"enum":["cql-text"]}})")
+      .append(more_parameters)
+      .append("]}}");
+}
+
 Reply get_openapi_for_gdal(Call& call) {
-  co_return openapi_document(
-      call, JsonText::raw(R"({"/collections/{collectionId}/items":{"get":{"parameters":[)"
-                          R"({"$ref":"#/components/parameters/limit"},)"
-                          R"({"name":"filter-lang","in":"query","schema":{"enum":["cql-text"]}}]}}})"));
+  co_return openapi_document(call, JsonText::object({{kItemsPath, JsonText::raw(items_for_gdal(""))}}));
 }
 
 const Profile& gdal_profile() {

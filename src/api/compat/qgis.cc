@@ -5,6 +5,7 @@
 #include "api/compat/gdal.h"
 #include "api/compat/page_values.h"
 #include "api/compat/qgis_digits.h"
+#include "api/compat/qgis_fields.h"
 #include "api/compat/qgis_filters.h"
 #include "api/compat/qgis_saves.h"
 #include "api/compat/qgis_schema.h"
@@ -38,14 +39,18 @@ HttpResponse with_escapes(HttpResponse response) {
   return response;
 }
 
-// GDAL within QGIS comes here too, by way of the landing page. A layer reads only the limits of a page.
+// GDAL within QGIS comes here too, by way of the landing page.
 Reply get_openapi_for_qgis(Call& call) {
-  return call.opening ? get_openapi_for_gdal(call) : get_openapi(call);
+  return call.opening ? get_openapi_with_fields(call) : get_openapi(call);
 }
 
 class Qgis final : public Profile {
  public:
-  [[nodiscard]] Habits habits() const override { return gdal_profile().habits(); }  // That reads its pages.
+  [[nodiscard]] Habits habits() const override {
+    Habits habits = gdal_profile().habits();  // That reads its pages.
+    habits.names_fields = true;
+    return habits;
+  }
 
   [[nodiscard]] const std::vector<Route>& routes() const override {
     static const std::vector<Route> table = [] {
@@ -100,6 +105,7 @@ class Qgis final : public Profile {
   Task<Result<Page>> search(Call& call, const Search& asked) const override {
     Search search = asked;
     CO_TRY(mend_filter_from_qgis(call, search.query));
+    CO_TRY(co_await add_field_parameters(call, search.query));
     Page page = CO_TRY(co_await first_rows(call, call.session, search));
     // A save is taken to have seen every commit up to the opening, whose node's clock may be ahead of this
     // one.
