@@ -159,7 +159,7 @@ def measure_varde(cluster: Varde, given: argparse.Namespace) -> Sample:
 
 
 class LonePostgis(Postgis):
-    SERVERS = ("primary",)
+    SERVERS = ("primary",)  # type: ignore[assignment]
 
     def sql(self, *statements: str) -> str:
         return super().sql("SET synchronous_commit = local", *statements)

@@ -73,7 +73,8 @@ application.initQgis()
 urls, found = [], []
 signal = QgsNetworkAccessManager.instance().requestAboutToBeCreated[QgsNetworkRequestParameters]
 signal.connect(lambda asked: urls.append(asked.request().url().toString()))
-for source, provider in (("url='{live.url}' typename='{roads}'", "OAPIF"), ("OAPIF:{live.url}|layername={roads}", "ogr")):
+sources = {{"OAPIF": "url='{live.url}' typename='{roads}'", "ogr": "OAPIF:{live.url}|layername={roads}"}}
+for provider, source in sources.items():
     layer = QgsVectorLayer(source, "roads", provider)
     assert layer.isValid() and layer.setSubsetString('"n" = 3')
     urls.clear()
