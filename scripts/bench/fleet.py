@@ -42,6 +42,7 @@ from servers import GATES, Report, Setup, Varde, p99, run
 NODE_PORT, FLOOR_PORT = 7400, 7402
 TABLETS = 40_000  # At the national rate.
 QUIET_FLOOR = 5  # Above this p99, in milliseconds, the floor sets the gates.
+MOST_STOLEN, MOST_LATE = 0.05, 5  # Of a sound generator's time, and its p99 in milliseconds.
 PATIENCE = 900
 LONGEST_ENDING = 120  # Seconds that a load generator gets after its last operation.
 DAYS: dict[str, list[object]] = {
@@ -212,7 +213,7 @@ class Generator:
                 beside.enter_context(self.carrying_on())
                 with self.carrying_on():
                     beside.enter_context(companion)
-            terms = self.meet()
+            terms, before = self.meet(), samples.machine()
             if self.first:
                 print(f"\n== {step} is measured from {terms['start'] + warm_up}")
             common = ["--records", self.records, "--seconds", seconds, "--warm-up", warm_up, *self.part]
@@ -232,7 +233,11 @@ class Generator:
                     generator.wait(terms["start"] + warm_up + float(seconds) + LONGEST_ENDING - time.time())
                 generator.kill()
             mine = [record.name for record in set(self.records.glob("*.run")) - earlier]
-            records = self.meet(mine)["brought"]
+            brought = self.meet([mine, samples.stolen([before, samples.machine()])])["brought"]
+        records = {name: theirs for name, (theirs, _) in brought.items()}
+        for name, (_, stolen) in brought.items():
+            if stolen > MOST_STOLEN:
+                print(f"the host of {name} took {stolen:.0%} of its time, which counts as latency")
         found, wanted = sum(map(len, records.values())), len(generators) * len(self.given.generators)
         if found < wanted:
             print(f"FAILED: only {found} of {wanted} load generators left a record of {step}")
@@ -271,7 +276,9 @@ class Generator:
         report = json.loads(reports.read_text().splitlines()[-1])
         timeline = report["timeline"]
         began = timeline[0]["time"]
-        if step.startswith("floor") and report["offered"] < 1.01 * self.given.rate:
+        if step.startswith("floor") and report["lateP99"] > MOST_LATE:
+            print("this floor sets no gates, since the generators were late")
+        elif step.startswith("floor") and report["offered"] < 1.01 * self.given.rate:
             (self.results / f"{began}-floor-gates.json").write_text(json.dumps(report))
         servers = self.sampled(step, began, timeline[-1]["time"] + 1)
         operations = 0 if step.startswith("floor") else report["operations"]
@@ -328,7 +335,7 @@ def main() -> None:
     parser.add_argument("--office", type=float, default=1, help="its users a second [%(default)s]")
     parser.add_argument("--features", default="200M", help="[%(default)s]")
     parser.add_argument("--rate", type=int, default=NATIONAL_RATE, help="[%(default)s]")
-    parser.add_argument("--reply-bytes", type=int, default=14_000, help="the floor's mean [%(default)s]")
+    parser.add_argument("--reply-bytes", type=int, default=12_000, help="the floor's mean [%(default)s]")
     parser.add_argument("--warm-up", type=int, default=20, help="seconds before each step [%(default)s]")
     parser.add_argument("--threads", type=int, default=os.cpu_count(), help="of a generator [%(default)s]")
     parser.add_argument("--node-options", default="", help="more options of varde node")

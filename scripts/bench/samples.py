@@ -25,6 +25,7 @@ METRICS = {
     "followed": "varde_follower_searches_total",
     "missed": "varde_follower_misses_total",
     "grants": "varde_grants_asked_total",
+    "syncs": "varde_log_write_seconds_count",
     "proposals": "varde_proposals_total",
 }
 SATURATED = 0.95
@@ -38,13 +39,16 @@ def packets() -> int:
     return sum(int(values[names.index(name)]) for name in ("InSegs", "OutSegs"))
 
 
+def machine() -> Sample:
+    ticks = [int(field) for field in Path("/proc/stat").read_text().split(maxsplit=9)[1:9]]
+    return {"time": time.time(), "ticks": sum(ticks), "idle": ticks[3] + ticks[4], "stolen": ticks[7]}
+
+
 def take_samples(url: str) -> Iterator[Sample]:
     """Counters of the machine, and of its node while that answers."""
     while True:
         time.sleep(1 - time.time() % 1)
-        ticks = [int(field) for field in Path("/proc/stat").read_text().split(maxsplit=9)[1:9]]
-        sample = {"time": time.time(), "ticks": sum(ticks), "idle": ticks[3] + ticks[4], "stolen": ticks[7]}
-        sample["packets"] = packets()
+        sample = machine() | {"packets": packets()}
         lines = (fetch(f"{url}/metrics", timeout=0.8) or b"").decode().splitlines()
         values = dict(line.rsplit(" ", 1) for line in lines if line[0] != "#")
         yield sample | {name: float(values[metric]) for name, metric in METRICS.items() if metric in values}
@@ -64,6 +68,11 @@ def busy(samples: list[Sample]) -> float:
     return 1 - growth(samples, "idle") / max(growth(samples, "ticks"), 1)
 
 
+def stolen(samples: list[Sample]) -> float:
+    """The share of a virtual machine's time that its host took."""
+    return growth(samples, "stolen") / max(growth(samples, "ticks"), 1)
+
+
 def saturated_by_second(servers: dict[str, list[Sample]]) -> dict[int, list[str]]:
     seconds: dict[int, list[str]] = {}
     for name, samples in servers.items():
@@ -79,12 +88,11 @@ def summary(servers: dict[str, list[Sample]], seconds: float, operations: float)
 
     columns: dict[str, Callable[[list[Sample]], float]] = {
         "the machine busy, %": lambda samples: 100 * busy(samples),
-        "of which its host took, %": lambda samples: (
-            100 * growth(samples, "stolen") / max(growth(samples, "ticks"), 1)
-        ),
+        "of which its host took, %": lambda samples: 100 * stolen(samples),
         "Varde's CPU, % of a core": lambda samples: 100 * growth(samples, "cpu") / seconds,
         "requests a second": lambda samples: (growth(samples, "reads") + growth(samples, "writes")) / seconds,
         "KB a second to peers": lambda samples: growth(samples, "sent") / seconds / 1000,
+        "writes of the log a second": lambda samples: growth(samples, "syncs") / seconds,
         "packets a second": lambda samples: growth(samples, "packets") / seconds,
         "searches a second as follower": lambda samples: growth(samples, "followed") / seconds,
         "elections": lambda samples: growth(samples, "elections"),

@@ -60,6 +60,13 @@ def test_the_office_gives_right_answers_beside_the_mix(bench, tmp_path):
     assert all(report[request]["count"] > 0 for request in ("first page", "conflicts", "street commit"))
 
 
+def test_the_office_checks_its_clashes(bench, tmp_path):
+    bench(*SHORT, "--office", 100, "--hot-city", "--rank", 8, "--json", tmp_path / "report")
+    report = json.loads((tmp_path / "report").read_text())
+    assert (report["wrong"], report["failed"]) == (0, 0)
+    assert report["conflicts"]["count"] > report["street commit"]["count"]
+
+
 def test_simultaneous_runs_merge(bench, tmp_path):
     earlier = set(bench.records.iterdir())
     shared = (*SHORT, "--seed", 5, "--start-at", int(time.time()) + 2)

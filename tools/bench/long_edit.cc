@@ -48,8 +48,8 @@ class LongEdit {
 
   Async<Status> work() {
     if (plan_.city_wide) {
-      if (const auto all = co_await read_roads(plan_.area(), Search::Detail::count); !all)
-        co_return all.error();
+      // A capital's roads take minutes. If the run ends first, so does the edit.
+      CO_TRY(co_await read_roads(plan_.area(), Search::Detail::count, now() + host_.time_left()));
     }
     for (uint32_t row = 0; row < plan_.rows; ++row) {
       if (!co_await host_.reach(static_cast<double>(row) / plan_.rows)) co_return Done{};
@@ -64,10 +64,13 @@ class LongEdit {
     co_return landed;
   }
 
-  Async<Result<Answer>> read_roads(const Box& box, Search::Detail detail) {
-    return tablet_.search(
-        {box, detail, service_,
-         plan_.contested ? "&filter=kind%3D%27road%27" : "&filter=kind%3D%27road%27&properties=n,shape"});
+  Async<Result<Answer>> read_roads(const Box& box, Search::Detail detail, Instant until = Instant::max()) {
+    return tablet_.search({.box = box,
+                           .detail = detail,
+                           .service = service_,
+                           .parameters = plan_.contested ? "&filter=kind%3D%27road%27"
+                                                         : "&filter=kind%3D%27road%27&properties=n,shape",
+                           .until = until});
   }
 
   Async<Status> redraw_row(uint32_t row) {

@@ -140,13 +140,18 @@ Async<Result<bool>> Office::work_in(std::string service, Timestamp base, Traffic
     }
     conflicts = CO_TRY(co_await timed(Operation::conflicts, listing, watch));
   }
-  CO_TRY(co_await check_clash(std::move(read), conflicts));
+  CO_TRY(co_await check_clash(service, std::move(read), conflicts));
   co_return false;
 }
 
-Async<Status> Office::check_clash(Sample read, BytesView conflicts) {
+Async<Status> Office::check_clash(std::string service, Sample read, BytesView conflicts) {
   if (lists_none(conflicts)) co_return Done{};  // What refused the commit has been undone since.
-  const std::string then = fmt::format("&snapshot={}", plain_member(conflicts, "upTo"));
+  // Only a rebase tells the time of a listing.
+  const Bytes rebased = CO_TRY(co_await desk_.client().fetch(
+      json_request("POST", service + "/rebase",
+                   fmt::format(R"({{"upTo":"{}","others":"theirs"}})", plain_member(conflicts, "upTo"))),
+      {.repeatable = true}));
+  const std::string then = fmt::format("&snapshot={}", plain_member(rebased, "base"));
   Sample live =
       sample_of(read.box, CO_TRY(co_await desk_.search({read.box, Search::Detail::digests, {}, then})));
   expect(!std::ranges::is_permutation(read.features, live.features, {}, &Found::digest, &Found::digest),

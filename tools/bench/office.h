@@ -19,7 +19,7 @@ class Office {
   Async<Result<Bytes>> timed(Operation operation, HttpRequest request, Stopwatch& watch);
   Async<Result<bool>> work_in(std::string service, Timestamp base, Traffic& traffic,
                               Stopwatch& watch);  // Whether it has committed.
-  Async<Status> check_clash(Sample read, BytesView conflicts);
+  Async<Status> check_clash(std::string service, Sample read, BytesView conflicts);
   void check_description(BytesView json);
   void expect(bool holds, std::string_view otherwise);
 

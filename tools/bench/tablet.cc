@@ -113,7 +113,7 @@ Async<Result<Answer>> Tablet::search(Search search) {
     if (!body) co_return body.error();
     answer.bytes += body->size();
     cursor = CO_TRY((geojson_ ? add_geojson_page : add_binary_page)(answer, *body, search.detail));
-  } while (!cursor.empty());
+  } while (!cursor.empty() && std::chrono::steady_clock::now() < search.until);
   co_return answer;
 }
 

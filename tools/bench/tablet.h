@@ -28,6 +28,7 @@ struct Search {
   std::string_view parameters;   // More of them, each after a '&'.
   std::string* token = nullptr;  // As in CallOptions.
   Answerer answerer{};
+  Instant until = Instant::max();  // Pages that are left by then are not read.
 };
 
 struct Write {
