@@ -1,35 +1,59 @@
 #!/usr/bin/python3
-"""Runs the mix by turns with one token and with many, on three nodes with TLS.
+"""Runs the mix with one token and with many, on two clusters of three nodes with TLS.
 
-It leaves out the long edits, which have one token either way and would only dilute the difference.
+They run at the same time on the same cores, so that a busy machine slows both alike, and they swap parts after each
+run. It leaves out the long edits, which have one token either way and would only dilute the difference.
 """
 
 import argparse
+import json
+import math
 import os
-import random
+import ssl
 import statistics
 import sys
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, closing
 from dataclasses import replace
+from http.client import HTTPSConnection
 from pathlib import Path
+from tempfile import TemporaryDirectory
 from typing import Any
 
 import requests
-from servers import HERE, PROGRAMS, Setup, Varde, varde
+from servers import HERE, PROGRAMS, Setup, Varde, run, varde
 
 os.environ.setdefault("VARDE", str(PROGRAMS / "varde"))
 sys.path.append(str(HERE.parent.parent / "tests"))
-from provider import running_provider  # noqa: E402
+from provider import Provider, running_provider  # noqa: E402
 
 GROUPS = 350
+COMPARED = [("many accounts", "one account"), ("many JWTs", "one JWT"), ("one account", "one plain editor")]
 ALL_OF_IT = [-179, -89, 179, 89]  # Every write is checked against an area, and none is refused.
 
 
-class Registrar:
-    def __init__(self, cluster: Varde) -> None:
+class Registry:
+    """A cluster that has just been started, with its map and its users."""
+
+    def __init__(self, cluster: Varde, provider: Provider, signed_on: list[str]) -> None:
         self.cluster, self.local = cluster, threading.local()
+        self.credentials = [f"{name}={os.environ[name]}" for name in ("VARDE_CA", "VARDE_TOKEN")]
+        cluster.load()
+        self.put("/issuer", provider.settings)
+        for number in range(GROUPS):
+            area = [*ALL_OF_IT[:3], 89 - number / 1000]
+            self.put(f"/groups/town{number}", {"role": "editor", "collections": ["nordkart"], "area": area})
+        with ThreadPoolExecutor(16) as pool:
+            accounts = list(pool.map(self.account, range(len(signed_on))))
+        self.crowds = {
+            "one plain editor": [os.environ["VARDE_TOKEN"]],
+            "one account": accounts[:1],
+            "many accounts": accounts,
+            "one JWT": signed_on[:1],
+            "many JWTs": signed_on,
+        }
 
     def put(self, path: str, body: object) -> Any:
         if not hasattr(self.local, "http"):
@@ -41,70 +65,61 @@ class Registrar:
         reply.raise_for_status()
         return reply.content and reply.json()
 
-    def accounts(self, count: int) -> list[str]:
-        def make(number: int) -> str:
-            return str(self.put(f"/accounts/user{number}", {"groups": [f"town{number % GROUPS}"]})["token"])
+    def account(self, number: int) -> str:
+        return str(self.put(f"/accounts/user{number}", {"groups": [f"town{number % GROUPS}"]})["token"])
 
-        with ThreadPoolExecutor(16) as pool:
-            return list(pool.map(make, range(count)))
+    def show_every_token_to_every_node(self) -> None:
+        def show(url: str) -> None:
+            tls = ssl.create_default_context(cafile=self.cluster.folder / "tls/ca.crt")
+            with closing(HTTPSConnection(url.removeprefix("https://"), context=tls)) as link:
+                for token in self.crowds["many accounts"] + self.crowds["many JWTs"]:
+                    link.request("GET", "/conformance", headers={"Authorization": f"Bearer {token}"})
+                    link.getresponse().read()
 
-    def signed_on(self, count: int) -> list[str]:
-        with running_provider(self.cluster.folder / "provider") as provider:
-            self.put("/issuer", provider.settings)
-            ends = time.time() + 86_400
-            return [provider.token(f"user{n}", f"town{n % GROUPS}", exp=ends) for n in range(count)]
+        with ThreadPoolExecutor() as pool:
+            list(pool.map(show, (node["url"] for node in self.cluster.listing())))
+
+    def per_cpu(self, crowd: str, seconds: int, rate: int) -> float:
+        tokens, report = self.cluster.folder / "tokens", self.cluster.folder / "report"
+        tokens.write_text("\n".join(self.crowds[crowd]))
+        load = ["--rate", rate, "--edits", 0, "--warm-up", 1, "--seconds", seconds, "--threads", 1]
+        command = ["env", *self.credentials, *self.cluster.generator(), *load, "--accounts", tokens]
+        run(self.cluster.setup.as_client(*command, "--json", report), quiet=True)
+        result = json.loads(report.read_text().splitlines()[-1])
+        if result["failed"]:
+            raise RuntimeError(f"{result['failed']} operations failed with {crowd}")
+        return float(result["perCpuSecond"])
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     Setup.add_arguments(parser, features="1M")
     parser.add_argument("--tokens", type=int, default=40_000, help="[%(default)s]")
-    parser.add_argument("--repeats", type=int, default=7, help="[%(default)s]")
-    parser.add_argument("--seconds", type=int, default=10, help="of each run [%(default)s]")
+    parser.add_argument("--repeats", type=int, default=5, help="of each pair of runs [%(default)s]")
+    parser.add_argument("--seconds", type=int, default=5, help="of each run [%(default)s]")
+    parser.add_argument("--rate", type=int, default=4000, help="at each cluster [%(default)s]")
     given = parser.parse_args()
-    with varde(replace(Setup.of(given), tls=True)) as cluster:
-        cluster.load()
-        registrar = Registrar(cluster)
-        for number in range(GROUPS):
-            area = [*ALL_OF_IT[:3], 89 - number / 1000]
-            registrar.put(
-                f"/groups/town{number}", {"role": "editor", "collections": ["nordkart"], "area": area}
-            )
-        accounts, signed_on = registrar.accounts(given.tokens), registrar.signed_on(given.tokens)
-        crowds = {
-            "one plain editor": [os.environ["VARDE_TOKEN"]],
-            "one account": accounts[:1],
-            "many accounts": accounts,
-            "one JWT": signed_on[:1],
-            "many JWTs": signed_on,
-        }
-
-        def per_cpu(name: str, seconds: int) -> float:
-            file = Path(cluster.folder / "tokens")
-            file.write_text("\n".join(crowds[name]))
-            load = ["--clients", 96, "--edits", 0, "--warm-up", 1, "--seconds", seconds]
-            [report] = cluster.bench(*load, "--accounts", file)
-            if report["failed"]:
-                raise RuntimeError(f"{report['failed']} operations failed with {name}")
-            return float(report["perCpuSecond"])
-
-        first = [per_cpu("many JWTs", 15) for _ in range(4)]  # Until each node has seen nearly all of them.
-        rounds = [
-            {name: per_cpu(name, given.seconds) for name in random.sample(list(crowds), len(crowds))}
-            for _ in range(given.repeats)
+    setup = replace(Setup.of(given), tls=True)
+    with ExitStack() as stack:
+        folder = Path(stack.enter_context(TemporaryDirectory()))
+        provider, ends = stack.enter_context(running_provider(folder)), time.time() + 86_400
+        signed_on = [provider.token(f"user{n}", f"town{n % GROUPS}", exp=ends) for n in range(given.tokens)]
+        both = [
+            Registry(stack.enter_context(varde(one)), provider, signed_on) for one in (setup, setup.beside())
         ]
-    print("ops per CPU-second while each node first sees each JWT:", *(f"{figure:.0f}" for figure in first))
-    for name in crowds:
-        print(f"{name:18}", *(f"{one[name]:7.0f}" for one in rounds))
-    for name, base in (
-        ("one account", "one plain editor"),
-        ("many accounts", "one account"),
-        ("many JWTs", "one JWT"),
-    ):
-        costs = sorted(1 - one[name] / one[base] for one in rounds)
-        print(
-            f"{name} against {base}: {statistics.median(costs):.1%}, from {costs[0]:.1%} to {costs[-1]:.1%}"
-        )
+        pool = stack.enter_context(ThreadPoolExecutor())
+        list(pool.map(Registry.show_every_token_to_every_node, both))
+
+        def ratio(*crowds: str) -> float:
+            first, second = pool.map(
+                lambda one, crowd: one.per_cpu(crowd, given.seconds, given.rate), both, crowds
+            )
+            return first / second
+
+        for crowd, base in COMPARED:
+            costs = [math.sqrt(ratio(base, crowd) / ratio(crowd, base)) - 1 for _ in range(given.repeats)]
+            each = " ".join(f"{cost:.1%}" for cost in costs)
+            print(f"{crowd} against {base}: {statistics.median(costs):.1%} more CPU ({each})", flush=True)
 
 
 if __name__ == "__main__":
