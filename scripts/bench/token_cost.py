@@ -1,8 +1,8 @@
 #!/usr/bin/python3
 """Runs the mix with one token and with many, on two clusters of three nodes with TLS.
 
-They run at the same time on the same cores, so that a busy machine slows both alike, and they swap parts after each
-run. It leaves out the long edits, which have one token either way and would only dilute the difference.
+They run at the same time on the same cores, so that a busy machine slows both alike, and swap parts after
+each run. It leaves out the long edits, which have one token either way and would only dilute the difference.
 """
 
 import argparse
@@ -111,9 +111,7 @@ def main() -> None:
         list(pool.map(Registry.show_every_token_to_every_node, both))
 
         def ratio(*crowds: str) -> float:
-            first, second = pool.map(
-                lambda one, crowd: one.per_cpu(crowd, given.seconds, given.rate), both, crowds
-            )
+            first, second = pool.map(Registry.per_cpu, both, crowds, [given.seconds] * 2, [given.rate] * 2)
             return first / second
 
         for crowd, base in COMPARED:
