@@ -9,6 +9,7 @@ import argparse
 import math
 import statistics
 from collections.abc import Callable, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
 from pathlib import Path
 
@@ -164,10 +165,12 @@ class Comparison:
         ours.give_each_node_a_core()
         peaks = self.run(ours, *self.saturate), self.with_best_pool(theirs, *self.saturate)
         curves: dict[str, list[Report]] = {ours.name: [], theirs.name: []}
-        first, second = (
-            self.highest_rate(database, peak(1)["rate"], curves[database.name])
-            for database, peak in zip((ours, theirs), peaks, strict=True)
-        )
+
+        def search(database: Database, peak: Callable[[int], Report]) -> float:
+            return self.highest_rate(database, peak(1)["rate"], curves[database.name])
+
+        with ThreadPoolExecutor(2 if self.given.postgis_cpus else 1) as pool:
+            first, second = pool.map(search, (ours, theirs), peaks)
         if self.given.plot:
             self.given.plot.write_text(plot_latency(curves))
         target = 8 if self.given.tls or self.given.node_threads > 1 else 10
@@ -207,6 +210,12 @@ def main() -> None:
         default=8,
         help="of Varde's generator, which needs a core for each 8,000 operations a second [%(default)s]",
     )
+    parser.add_argument(
+        "--postgis-cpus",
+        nargs=2,
+        metavar=("SERVERS", "CLIENT"),
+        help="give PostGIS cores of its own, and run its gated trials beside Varde's, on the same disk",
+    )
     parser.add_argument("--repeats", type=int, default=3, help="[%(default)s]")
     parser.add_argument("--plot", type=Path, help="write latency against throughput to this SVG file")
     parser.add_argument("--trials", type=int, default=5, help="short open loops of each [%(default)s]")
@@ -232,7 +241,9 @@ def main() -> None:
 
     if "costs" in given.only or "gates" in given.only:
         faster = replace(setup, threads=given.varde_threads)
-        with varde(faster) as ours, postgis(setup.beside()) as theirs:
+        servers, client = given.postgis_cpus or (setup.server_cpus, setup.client_cpus)
+        beside = replace(setup.beside(), server_cpus=servers, client_cpus=client)
+        with varde(faster) as ours, postgis(beside) as theirs:
             comparison.load(ours, theirs)
             if "costs" in given.only:
                 comparison.costs(ours, theirs)

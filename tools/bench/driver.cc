@@ -180,7 +180,8 @@ class Lane : Stopwatch {
   Async<> keep_an_edit_open() {
     Random& random = edit_traffic_.random();
     const Duration lifetime = from_seconds(options_.traffic.edit_seconds);
-    Instant next = schedule_.opening_from + random.between({}, schedule_.opening_end - schedule_.opening_from);
+    Instant next =
+        schedule_.opening_from + random.between({}, schedule_.opening_end - schedule_.opening_from);
     for (Duration left = random.between({}, lifetime); co_await wait_until(next); left = lifetime) {
       const Instant start = now();
       edit_traffic_.set_time(std::max(start, schedule_.start) - schedule_.start);
