@@ -7,6 +7,7 @@ packages under [bench] in scripts/packages.txt; `make compare` sees to both.
 
 import argparse
 import math
+import random
 import statistics
 from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
@@ -78,11 +79,8 @@ class Comparison:
         self.rows.append(f"| {measure} | {spread(ours)} | {spread(theirs)} | {ratio} | {target}x |")
 
     def alternate(self, ours: Callable[[int], Report], theirs: Callable[[int], Report]) -> list[list[Report]]:
-        """Each is given the same seeds."""
-        runs = [
-            (ours(seed), theirs(seed))
-            for seed in range(len(self.rows) * 100, len(self.rows) * 100 + self.given.repeats)
-        ]
+        """Each is given the same new seeds."""
+        runs = [(ours(seed), theirs(seed)) for seed in random.sample(range(10**9), self.given.repeats)]
         return [list(side) for side in zip(*runs, strict=True)]
 
     def run(self, database: Database, *options: object) -> Callable[[int], Report]:
