@@ -278,6 +278,20 @@ def test_a_collection_from_just_before_its_rules_ended_has_them(own_map, tmp_pat
     wait_until(lambda: own_map.get("/collections/copy").get("enforce"))
 
 
+def test_a_moment_just_after_a_collection_got_history_and_rules_has_them(own_map, make_cluster, tmp_path):
+    folder = tmp_path / "archive"
+    [road] = own_map.add("roads", point(1, 1, code=1))
+    start(own_map, folder, stepSeconds=15)
+    wanted = {"historySeconds": 3600, "indexes": [{"fields": ["code"], "unique": True}]}
+    own_map.call("PATCH", "/collections/roads", 200, json=wanted)
+    after = archived(own_map, own_map.commit(update("roads", road, code=2))["commit"])
+    restored = Service(make_cluster(nodes=1).url)
+    varde("restore", folder, "--at", after, "--url", restored.url)
+    assert restored.get("/collections/roads")["historySeconds"] == 3600
+    assert len(restored.get(f"/collections/roads/items/{road}/history")["versions"]) == 2
+    restored.call("POST", "/collections/roads/items", 422, json=point(2, 2, code=2))
+
+
 def test_an_undeleted_collection_reaches_the_archive(make_cluster, tmp_path):
     live, folder = Service(make_cluster(nodes=1).url), tmp_path / "archive"
     roads = live.collection()

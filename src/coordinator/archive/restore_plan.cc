@@ -66,14 +66,22 @@ Manifest between(Manifest earlier, CatalogueCopy later, Timestamp at) {
     // Its features need not have obeyed the rules just then, so the restored cluster checks them.
     if (collection.rules && (is_new || now.ending != collection.ending))
       collection.proposal = Proposal{hash64(encode(at), id), *std::exchange(collection.rules, {})};
+    // What the later one adds may have been promised by then.
+    collection.history = std::max(collection.history, now.history);
+    collection.needs_approval |= now.needs_approval;
+    const bool is_proposing = collection.proposal && collection.proposal->pending();
+    if (!is_proposing && now.rules && now.rules != collection.rules) {
+      const Terms terms{now.description, collection.history, collection.needs_approval};
+      collection.proposal = Proposal{hash64(encode(at), id), *now.rules, {}, terms};
+    }
     if (collection.proposal)
       std::erase_if(collection.proposal->rules.not_crossed_by,
                     [&](CollectionId other) { return !alive.contains(other); });
     if (collection.conversion && recipes.contains(collection.conversion->epsg))
       collection.conversion = recipes.at(collection.conversion->epsg);
     earlier.definitions.revised[id] = earlier.definitions.revision;
-    if (is_new && later.manifest.history.horizons.contains(id))
-      earlier.history.horizons[id] = std::min(at, later.manifest.history.horizons.at(id));
+    if (later.manifest.history.horizons.contains(id))
+      earlier.history.horizons.try_emplace(id, std::min(at, later.manifest.history.horizons.at(id)));
   }
   earlier.tombstones = std::move(tombstones);
   earlier.history.eras = std::move(later.manifest.history.eras);
