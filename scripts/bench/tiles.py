@@ -13,6 +13,8 @@ import random
 import statistics
 import threading
 import time
+from collections.abc import Callable
+from functools import partial
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -29,11 +31,18 @@ PREPARE = [
     "CREATE INDEX ON tiled USING gist (geom)",
     "VACUUM (FREEZE, ANALYZE) tiled",
 ]
-AS_MVT = """
-SELECT ST_AsMVT(rows, 'nordkart') FROM (
-  SELECT n, properties, ST_AsMVTGeom(geom, ST_TileEnvelope(%(z)s, %(x)s, %(y)s), 4096, 64) AS geom FROM tiled
-  WHERE geom && ST_TileEnvelope(%(z)s, %(x)s, %(y)s, margin => 64.0 / 4096)) rows
-"""
+TILE = "ST_TileEnvelope(%(z)s, %(x)s, %(y)s)"
+AROUND = "ST_TileEnvelope(%(z)s, %(x)s, %(y)s, margin => 64.0 / 4096)"
+AS_MVT = "SELECT ST_AsMVT(rows, 'nordkart') FROM (SELECT n, {}, ST_AsMVTGeom({}, {}) FROM {} WHERE geom && {}) rows"
+PREPARED = AS_MVT.format("properties", "geom", f"{TILE}, 4096, 64", "tiled", AROUND)
+# The table of the other benchmarks, which is in degrees as Varde's is.
+AS_STORED = AS_MVT.format(
+    "properties::jsonb",
+    "ST_Transform(geom, 3857)",
+    f"{TILE}, 4096, 64",
+    "nordkart",
+    f"ST_Transform({AROUND}, 4326)",
+)
 
 
 class Fetched(NamedTuple):
@@ -93,33 +102,45 @@ class Rival:
         )
         return [json.loads(text)["coordinates"] for [text] in self.cursor.fetchall()]
 
-    def get(self, place: Place) -> Fetched:
+    def get(self, place: Place, query: str = PREPARED) -> Fetched:
         began = time.perf_counter()
-        self.cursor.execute(AS_MVT, dict(zip("zyx", place, strict=True)))
+        self.cursor.execute(query, dict(zip("zyx", place, strict=True)))
         return Fetched(bytes(self.cursor.fetchone()[0]), 1000 * (time.perf_counter() - began), None)
 
 
+def cost(
+    places: list[Place], get: Callable[[Place], Fetched], used: Callable[[], float]
+) -> tuple[float, float]:
+    """Milliseconds of CPU and kilobytes, for each tile."""
+    before = used()
+    size = statistics.mean(len(get(place).body) for place in places)
+    return 1000 * (used() - before) / len(places), size / 1000
+
+
 def compare_detail(cluster: Varde, rival: Rival, count: int) -> None:
-    print("zoom  features  Varde KB  PostGIS KB  Varde CPU ms  PostGIS CPU ms  ratio")
+    print(
+        "CPU ms and KB of a tile\nzoom  features             Varde PostGIS as stored          prepared        ratios"
+    )
     tiles = Tiles(cluster)
     for zoom in (14, 16, 18) * 3:
         places = [place_of(position, zoom) for position in rival.positions(count * (zoom - 13))]
         counts = []
         for place in places:  # This also warms both caches.
+            rival.get(place, AS_STORED)
             counts.append(ours := count_features(tiles.get(place).body))
             # PostGIS drops what rounds to nothing, and its search goes by boxes.
             if abs(ours - (theirs := count_features(rival.get(place).body))) > 2 + ours / 100:
                 raise RuntimeError(f"tile {place} has {ours} features, and {theirs} in PostGIS")
-        began = cluster_seconds(cluster)
-        our_bytes = statistics.mean(len(tiles.get(place).body) for place in places)
-        our_time, began = cluster_seconds(cluster) - began, cpu_seconds(rival.pid)
-        their_bytes = statistics.mean(len(rival.get(place).body) for place in places)
-        their_time = cpu_seconds(rival.pid) - began
-        print(
-            f"{zoom:4}{statistics.mean(counts):10.0f}{our_bytes / 1000:10.0f}{their_bytes / 1000:12.0f}"
-            f"{1000 * our_time / len(places):14.2f}{1000 * their_time / len(places):16.2f}"
-            f"{our_time / their_time:7.3f}"
-        )
+        runs = [
+            cost(places, tiles.get, lambda: cluster_seconds(cluster)),
+            *(
+                cost(places, partial(rival.get, query=query), lambda: cpu_seconds(rival.pid))
+                for query in (AS_STORED, PREPARED)
+            ),
+        ]
+        figures = "".join(f"{spent:12.2f}{kilobytes:6.0f}" for spent, kilobytes in runs)
+        ratios = "".join(f"{runs[0][0] / spent:7.2f}" for spent, _ in runs[1:])
+        print(f"{zoom:4}{statistics.mean(counts):10.0f}{figures}{ratios}")
 
 
 def time_wide(cluster: Varde, rival: Rival, count: int) -> None:

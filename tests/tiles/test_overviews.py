@@ -5,7 +5,7 @@ import random
 import pytest
 from cluster import varde, wait_until
 from mvt import EXTENT, Tile, degrees, place_of, units
-from service import Service, delete, feature, insert, line, point
+from service import Service, delete, feature, insert, line, point, update
 from shapely.geometry import MultiPoint, Point, box
 from shapely.ops import transform, unary_union
 from shapely.prepared import prep
@@ -101,6 +101,47 @@ def test_an_overview_follows_commits_and_its_etag_only_the_picture(cluster, live
             Tile(Service(node.url), collection, REGION, **{"If-None-Match": first.etag}).reply.status_code
             == 304
         )
+
+
+def test_amended_overviews_equal_new_ones(live):
+    """A rule that changes nothing has a pyramid of its own drawn."""
+    draw, collection = random.Random(4), live.collection()
+
+    def shape_at(x, y):
+        reach = draw.choice([1e-4, 2e-3, 2e-2])
+        shapes = (
+            point(x, y),
+            line((x, y), (x + reach, y + reach / 3)),
+            feature(box(x, y, x + reach, y + reach).__geo_interface__),
+        )
+        return draw.choices(shapes, [30, 1, 1])[0]
+
+    made = load(live, collection, [shape_at(*at) for at in spots(20000, 5)])
+    places = [place_of(*TOWN, zoom) for zoom in (8, 10)]
+    before = [Tile(live, collection, place).etag for place in places]
+    chosen = draw.sample(made, 600)
+    for seed in (6, 7):  # Features go from one quarter to another, and change their kinds.
+        moves = [
+            {**update(collection, one), "patch": {"geometry": shape_at(*at)["geometry"]}}
+            for one, at in zip(chosen, spots(len(chosen), seed, 0.2), strict=True)
+        ]
+        last = live.commit(*moves[100:], *(delete(collection, one) for one in chosen[:100]))
+        amended, chosen = [caught_up(live, collection, last, place) for place in places], chosen[100:]
+    live.call("PATCH", f"/collections/{collection}", 200, json={"tiles": [{"fields": []}]})
+    for tile, etag in zip(amended, before, strict=True):
+        assert tile.is_overview and etag != tile.etag == Tile(live, collection, tile.place).etag
+
+
+def test_overviews_that_do_not_fit_in_memory_are_drawn_again(make_cluster):
+    live = Service(make_cluster(nodes=1, memory="64MB").url)
+    draw, collection = random.Random(8), live.collection()
+    walks = [[(x + n * 4e-4, y + draw.uniform(0, 4e-4)) for n in range(30)] for x, y in spots(60000, 8, 0.4)]
+    load(live, collection, [line(*((round(x, 6), round(y, 6)) for x, y in walk)) for walk in walks])
+    assert not shows(Tile(live, collection, REGION), QUIET)
+    for spot in (QUIET, TOWN):
+        assert shows(caught_up(live, collection, live.commit(insert(collection, point(*spot)))), spot)
+    for zoom in range(9, 13):
+        assert shows(Tile(live, collection, place_of(*TOWN, zoom)), TOWN)
 
 
 def test_a_landing_arrives_and_a_workspace_is_not_shown_before(live):

@@ -2,8 +2,8 @@
 
 #include "coordinator/search/reader.h"
 #include "map/feature/json.h"
-#include "map/tile/canvas.h"
 #include "map/tile/tracing.h"
+#include "shard/protocol/overlay.h"
 
 namespace varde {
 namespace {
@@ -16,8 +16,10 @@ constexpr Weight kMostThatDivides =
 constexpr Weight kHeaviestDetail = 48 << 20;
 constexpr size_t kMostDetailBytes = 8 << 20;
 constexpr uint32_t kDeepestDivision = 20;
+constexpr Weight kHeaviestStreetSketch =
+    8 * kLightTile;  // No client is likely to need a sheet of those zooms.
 constexpr uint32_t kPageRows = 4096;
-constexpr double kMargin = double(kBuffer) / kExtent, kDetailTolerance = 1;
+constexpr double kMargin = double(kBuffer) / kExtent;
 constexpr Duration kFinishing = 5ms, kKilobyteOfProperties = 5us;
 
 Weight weight_of(Feature feature) { return std::max<Weight>(feature.bytes().size(), kLeastWeight); }
@@ -41,6 +43,7 @@ class Pages {
     Page page = CO_TRY(co_await database_.search(session_, search_));
     search_.cursor = std::move(page.next);
     drawing.at = page.snapshot;
+    drawing.features += page.count;
     for_each_row(page.rows,
                  [&](Feature feature, Timestamp /*version*/) { drawing.weight += weight_of(feature); });
     held.push_back(std::move(page.rows));
@@ -64,15 +67,17 @@ class Pen {
   static Task<Result<Pen>> of(const Context& context, const Look& look, TileId id,
                               std::optional<uint32_t> canvas_extent) {
     const Chart chart = CO_TRY(Chart::of(look.storage));
-    Pen pen(context.env, canvas_extent ? Tracing(id, chart, *canvas_extent, *canvas_extent,
-                                                 Canvas::kTolerance, Canvas::kSmallestShape)
-                                       : Tracing(id, chart, kExtent, kBuffer, kDetailTolerance));
+    Pen pen(context.env, canvas_extent
+                             ? Tracing(id, chart, *canvas_extent, *canvas_extent, Canvas::kTolerance)
+                             : Tracing(id, chart));
     if (!look.filter.empty()) pen.filter_ = CO_TRY(co_await context.compiler.compile(filter_of(look)));
     if (look.fields || canvas_extent) pen.keys_.emplace();
     for (const std::string& field : look.fields.value_or(std::vector<std::string>()))
       pen.keys_->push_back(json::quote(field));
     co_return pen;
   }
+
+  void keep_to(Predicate search) { only_ = std::move(search); }  // For features that no search has found.
 
   Task<> draw(const std::vector<Bytes>& pages, Draw draw) {
     Meter meter(env_);
@@ -100,6 +105,7 @@ class Pen {
   Pen(Env& env, Tracing tracing) : env_(env), tracing_(tracing) {}
 
   [[nodiscard]] std::vector<Figure> trace(Feature feature) const {
+    if (only_ && !only_->matches(feature)) return {};
     return !filter_ || filter_->matches(feature) ? tracing_.trace(feature) : std::vector<Figure>();
   }
 
@@ -116,7 +122,7 @@ class Pen {
 
   Env& env_;
   Tracing tracing_;
-  std::optional<Predicate> filter_;
+  std::optional<Predicate> filter_, only_;
   std::optional<std::vector<Bytes>> keys_;
   Bytes shown_;
 };
@@ -124,7 +130,10 @@ class Pen {
 Task<> write(Pen& pen, const std::vector<Bytes>& pages, MvtWriter& writer) {
   co_await pen.draw(pages, [&](Feature feature, const Figure& figure, BytesView properties) {
     const BytesView chosen = feature.client_id();
-    writer.add(figure, properties, chosen.empty() ? format_id(feature.id()) : name_of_client_id(chosen));
+    if (!chosen.empty()) return writer.add(figure, properties, name_of_client_id(chosen));
+    std::array<char, kIdChars> id{};
+    write_id(id.data(), feature.id());
+    writer.add(figure, properties, {id.data(), id.size()});
   });
 }
 
@@ -132,6 +141,10 @@ Task<> paint(Pen& pen, const std::vector<Bytes>& pages, Canvas& canvas) {
   co_await pen.draw(pages, [&](Feature feature, Figure figure, BytesView properties) {
     canvas.add(feature.id(), std::move(figure), properties);
   });
+}
+
+Task<Bytes> sketch_of(Env& env, std::shared_ptr<const Canvas> canvas) {
+  return run_whole(env, kFinishing, [canvas = std::move(canvas)] { return Canvas(*canvas).sketch(); });
 }
 
 }  // namespace
@@ -204,7 +217,8 @@ Task<Result<std::optional<Drawing>>> Draughtsman::sketch(const Look& look, TileI
   Session session{.token = at_least};
   Pages pages(database_, session, kLiveMap, look, query);
   Pen pen = CO_TRY(co_await Pen::of(context_, look, id, Canvas::kSketchExtent));
-  Canvas canvas(Canvas::kSketchExtent);
+  const auto canvas = std::make_shared<Canvas>(Canvas::kSketchExtent);
+  const Weight most = id.zoom < kFirstDetailedZoom ? kLightTile : kHeaviestStreetSketch;
   for (Weight small = 0; !pages.ended();) {
     CO_TRY(co_await pages.read());
     for_each_row(pages.held.back(), [&](Feature feature, Timestamp /*version*/) {
@@ -213,14 +227,38 @@ Task<Result<std::optional<Drawing>>> Draughtsman::sketch(const Look& look, TileI
           box.max_y - box.min_y <= area.max_y - area.min_y)
         small += std::min(weight_of(feature), kMostThatDivides);
     });
-    if (small > kLightTile && id.zoom < kDeepestDivision) co_return std::nullopt;
-    if (pages.ended() || pages.drawing.weight > kLightTile)
-      co_await paint(pen, std::exchange(pages.held, {}), canvas);
+    if (small > most && id.zoom < kDeepestDivision) co_return std::nullopt;
+    if (pages.ended() || pages.drawing.weight > most)
+      co_await paint(pen, std::exchange(pages.held, {}), *canvas);
   }
   if (pages.drawing.weight == 0) co_return std::move(pages.drawing);
-  auto finish = [canvas = std::move(canvas)]() mutable { return std::move(canvas).sketch(); };
-  pages.drawing.bytes = co_await run_whole(context_.env, kFinishing, std::move(finish));
+  pages.drawing.bytes = co_await sketch_of(context_.env, canvas);
+  pages.drawing.canvas = std::make_shared<Canvas>(*canvas);  // A copy has no spare room.
   co_return std::move(pages.drawing);
+}
+
+// It must hold just what the query finds, since it will hear of no change to anything else.
+Task<Result<Bytes>> Draughtsman::amend(const Look& look, TileId id, const Query& query,
+                                       std::shared_ptr<Canvas> canvas, std::vector<FeatureId> changed,
+                                       Timestamp at) {
+  Reader reader(context_, context_.deadline());
+  Pen pen = CO_TRY(co_await Pen::of(context_, look, id, Canvas::kSketchExtent));
+  pen.keep_to(CO_TRY(co_await reader.compile(query)));
+  canvas->erase(changed);
+  const auto redraw = [&](size_t first, size_t count) -> Task<Result<bool>> {
+    std::vector<FetchRequest::Wanted> wanted;
+    for (const FeatureId feature : std::span(changed).subspan(first, count))
+      wanted.push_back({{live_layer(look.collection), feature}});
+    const FetchRequest::Reply reply = CO_TRY(co_await reader.fetch(std::move(wanted), ReadTime::exactly(at)));
+    std::vector<Bytes> rows(1);
+    for (const FetchRequest::Found& found : reply.found) {
+      if (found.row) append_row(rows.front(), found.row->feature(), found.row->version);
+    }
+    co_await paint(pen, rows, *canvas);
+    co_return true;
+  };
+  CO_TRY(co_await reader.in_batches(changed.size(), redraw));
+  co_return co_await sketch_of(context_.env, canvas);
 }
 
 }  // namespace varde

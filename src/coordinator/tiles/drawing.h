@@ -3,17 +3,22 @@
 
 #include "coordinator/context.h"
 #include "coordinator/tiles/look.h"
+#include "map/tile/canvas.h"
 
 namespace varde {
 
+inline constexpr uint32_t kFirstDetailedZoom = 14;
+
 // What it takes to read and draw some features: their bytes, but at least 256 for each.
 using Weight = uint64_t;
-inline constexpr Weight kLightTile = 3 << 20;
+inline constexpr Weight kLightTile = 3 << 19;
 
 struct Drawing {
   Bytes bytes;
   Timestamp at{};
   Weight weight = 0;
+  uint64_t features = 0;
+  std::shared_ptr<tile::Canvas> canvas;  // Of a sketch, if it can be amended.
 };
 
 class Draughtsman {
@@ -29,6 +34,11 @@ class Draughtsman {
   // As in map/tile/canvas.h, at `at_least` or later. Only what is smaller than the tile counts as too much,
   // since dividing it would not help with the rest.
   Task<Result<std::optional<Drawing>>> sketch(const Look& look, tile::TileId id, Timestamp at_least);
+  // Draws these features again as they are at `at`, and gives the new sketch. After a failure the canvas is
+  // useless.
+  Task<Result<Bytes>> amend(const Look& look, tile::TileId id, const Query& query,
+                            std::shared_ptr<tile::Canvas> canvas, std::vector<FeatureId> changed,
+                            Timestamp at);
 
  private:
   const Context& context_;

@@ -26,6 +26,7 @@ constexpr Duration kKeptUp = 24h, kUnused = 10min, kTidying = 1s;
 constexpr Duration kRedrawnAfter = 6h;  // Features that an override has lost leave no trace in the feed.
 constexpr Duration kJoining = 10ms;
 constexpr size_t kMostSheets = 100'000;
+constexpr uint64_t kMostChanges = 8192;
 
 // Any key will do, but this one is near the features.
 Key keeper_of(const Look& look, TileId id) {
@@ -42,17 +43,26 @@ SheetRequest::News within(SheetRequest::News news, const GridBox& area) {
   return news;
 }
 
-// Only a shard that cannot answer is an error. One that lacks the history may have changed.
-Task<Result<bool>> has_changed(const Context& context, const Query& query, Timestamp since,
-                               const SheetRequest::News& news) {
-  if (since >= news.until || (since >= news.since && news.changed.empty())) co_return false;
+// Nothing if they are more than `most`, or the history is gone.
+Task<Result<std::optional<std::vector<FeatureId>>>> changed_features(const Context& context,
+                                                                     const Query& query, Timestamp since,
+                                                                     const SheetRequest::News& news,
+                                                                     uint32_t most) {
+  std::vector<FeatureId> changed;
+  if (since >= news.until || (since >= news.since && news.changed.empty())) co_return changed;
   const ChangesRequest request{
-      .queries = {query}, .since = since, .until = news.until, .net = true, .limit = 1};
+      .queries = {query}, .since = since, .until = news.until, .net = true, .limit = most + 1};
   const auto replies =
       co_await sweep_changes(context, {Predicate::area_of(query)}, request, context.deadline());
-  if (replies.is(Errc::history_gone)) co_return true;
-  co_return std::ranges::any_of(CO_TRY(replies),
-                                [](const ChangesRequest::Reply& reply) { return !reply.marks.empty(); });
+  if (replies.is(Errc::history_gone)) co_return std::nullopt;
+  if (!replies) co_return replies.error();
+  for (const ChangesRequest::Reply& reply : *replies) {
+    for (const auto& [mark, client_id] : reply.marks) changed.push_back(mark.id);
+  }
+  if (changed.size() > most) co_return std::nullopt;
+  std::ranges::sort(changed);
+  changed.erase(std::unique(changed.begin(), changed.end()), changed.end());
+  co_return changed;
 }
 
 }  // namespace
@@ -65,7 +75,12 @@ struct Overviews::Quarter {
   Instant drawn;
   Weight weight = 0;
   uint64_t digest = 0;
-  std::optional<Bytes> sketch;  // It is dropped when memory is short.
+  // These are dropped when memory is short.
+  std::optional<Bytes> sketch;
+  std::shared_ptr<Canvas> canvas;
+  // How many more changes may be drawn into it, in a round and in all. Then it is quicker to draw it anew, or
+  // time to weigh it again.
+  uint32_t most_at_once = 0, most_in_all = 0;
 
   void take(Bytes bytes) {
     digest = hash64(bytes);
@@ -105,10 +120,31 @@ struct Overviews::Sheet {
   [[nodiscard]] bool has_tile() const { return tile && tile->first == digest(); }
   [[nodiscard]] size_t bytes() const {
     size_t bytes = tile ? tile->second.size() : 0;
-    for (const Quarter& quarter : quarters) bytes += quarter.sketch ? quarter.sketch->size() : 0;
+    for (const Quarter& quarter : quarters)
+      bytes += (quarter.sketch ? quarter.sketch->size() : 0) + (quarter.canvas ? quarter.canvas->bytes() : 0);
     return bytes;
   }
+  size_t shed(bool pictures_too) {  // Returns the bytes that it frees.
+    const size_t before = bytes();
+    if (pictures_too) tile.reset();
+    for (Quarter& quarter : quarters) {
+      quarter.canvas = nullptr;
+      if (pictures_too) quarter.sketch.reset();
+    }
+    return before - bytes();
+  }
 };
+
+// One at a time, which bounds the memory that they take, and their share of the loop.
+template <class T>
+Task<T> Overviews::in_turn(Task<T> work) {
+  const Future<Done> turn = turns_.emplace_back(context_.env);
+  if (turns_.size() > 1) co_await turn;
+  T result = co_await work;
+  turns_.pop_front();
+  if (!turns_.empty()) turns_.front().set(Done{});
+  co_return std::move(result);
+}
 
 Overviews::Overviews(const Context& context, Draughtsman& draughtsman, size_t memory_bytes)
     : context_(context), draughtsman_(draughtsman), memory_bytes_(memory_bytes) {
@@ -242,14 +278,16 @@ Task<Status> Overviews::renew_quarter(const Look& look, TileId id, Quarter& quar
   const bool is_lacking = quarter.as_of == kNever || (fills && !quarter.sketch);
   if (!quarter.is_divided) {
     if (!is_lacking && context_.env.now() < quarter.drawn + kRedrawnAfter &&
-        !CO_TRY(co_await has_changed(context_, *quarter.query, quarter.as_of, news))) {
-      quarter.as_of = std::max(quarter.as_of, news.until);
+        CO_TRY(co_await amend(look, id, quarter, news)))
       co_return Done{};
-    }
-    if (std::optional<Drawing> drawing = CO_TRY(co_await draw_in_turn(look, id, news.until))) {
+    if (std::optional<Drawing> drawing =
+            CO_TRY(co_await in_turn(draughtsman_.sketch(look, id, news.until)))) {
       quarter.take(std::move(drawing->bytes));
       quarter.as_of = drawing->at;
       quarter.weight = drawing->weight;
+      quarter.canvas = std::move(drawing->canvas);
+      quarter.most_at_once = std::min(drawing->features / 2, kMostChanges);
+      quarter.most_in_all = 2 * std::min(drawing->features, 4 * kMostChanges);
       quarter.drawn = context_.env.now() - context_.env.random().between(0s, kRedrawnAfter / 2);
       co_return Done{};
     }
@@ -258,6 +296,7 @@ Task<Status> Overviews::renew_quarter(const Look& look, TileId id, Quarter& quar
   if (quarter.is_divided && !is_lacking) request.known = quarter.source;
   SheetRequest::Reply reply = CO_TRY(co_await ask(request, Instant::max()));
   if (request.known != reply.digest) quarter.take(std::move(reply.bytes));
+  quarter.canvas = nullptr;
   quarter.is_divided = reply.weight > kLightTile / 2;
   quarter.source = reply.digest;
   quarter.as_of = reply.as_of;
@@ -265,19 +304,28 @@ Task<Status> Overviews::renew_quarter(const Look& look, TileId id, Quarter& quar
   co_return Done{};
 }
 
-// One at a time, which bounds the memory that they take, and their share of the loop.
-Task<Result<std::optional<Drawing>>> Overviews::draw_in_turn(const Look& look, TileId id,
-                                                             Timestamp at_least) {
-  const Future<Done> turn = turns_.emplace_back(context_.env);
-  if (turns_.size() > 1) co_await turn;
-  Result<std::optional<Drawing>> drawing = co_await draughtsman_.sketch(look, id, at_least);
-  turns_.pop_front();
-  if (!turns_.empty()) turns_.front().set(Done{});
-  co_return std::move(drawing);
+// False if it has to be drawn anew.
+Task<Result<bool>> Overviews::amend(const Look& look, TileId id, Quarter& quarter, const News& news) {
+  const bool can_amend = quarter.canvas && quarter.canvas->can_erase();
+  const uint32_t most = can_amend ? std::min(quarter.most_at_once, quarter.most_in_all) : 0;
+  const auto changed = CO_TRY(co_await changed_features(context_, *quarter.query, quarter.as_of, news, most));
+  if (!changed) co_return false;
+  if (!changed->empty()) {
+    std::shared_ptr<Canvas> canvas = std::exchange(quarter.canvas, nullptr);
+    Result<Bytes> sketch =
+        co_await in_turn(draughtsman_.amend(look, id, *quarter.query, canvas, *changed, news.until));
+    if (!sketch) co_return false;
+    quarter.take(*std::move(sketch));
+    quarter.canvas = std::move(canvas);
+    quarter.most_in_all -= changed->size();
+  }
+  quarter.as_of = std::max(quarter.as_of, news.until);
+  co_return true;
 }
 
-// Where memory is short, sheets lose their pictures: the deepest first, which are quickest to draw again, but
-// last those that clients are looking at. They still know whether they have changed.
+// Where memory is short, sheets lose their canvases and then their pictures: the deepest first, which are
+// quickest to draw again, but last those that clients are looking at. They still know whether they have
+// changed.
 Task<> Overviews::tidy() {
   for (Env& env = context_.env; !sheets_.empty();) {
     co_await sleep(env, kTidying);
@@ -295,11 +343,9 @@ Task<> Overviews::tidy() {
     std::ranges::stable_sort(idle, std::greater(), [&](const Sheet* sheet) {
       return std::pair(now > sheet->shown + kOld, sheet->id.zoom);
     });
-    for (Sheet* sheet : idle) {
-      if (bytes <= memory_bytes_) break;
-      bytes -= sheet->bytes();
-      sheet->tile.reset();
-      for (Quarter& quarter : sheet->quarters) quarter.sketch.reset();
+    for (const bool pictures_too : {false, true}) {
+      for (auto sheet = idle.begin(); sheet != idle.end() && bytes > memory_bytes_; ++sheet)
+        bytes -= (*sheet)->shed(pictures_too);
     }
   }
   is_tidying_ = false;

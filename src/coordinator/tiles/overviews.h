@@ -67,7 +67,9 @@ class Overviews {
   Task<> renew(std::shared_ptr<Sheet> sheet, std::optional<News> news, bool fills);
   Task<Status> renew_quarter(const Look& look, tile::TileId id, Quarter& quarter, const News& news,
                              bool fills);
-  Task<Result<std::optional<Drawing>>> draw_in_turn(const Look& look, tile::TileId id, Timestamp at_least);
+  Task<Result<bool>> amend(const Look& look, tile::TileId id, Quarter& quarter, const News& news);
+  template <class T>
+  Task<T> in_turn(Task<T> work);
   Task<> drive(Look look);
   Task<> tidy();
 

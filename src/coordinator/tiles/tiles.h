@@ -5,8 +5,6 @@
 
 namespace varde {
 
-inline constexpr uint32_t kFirstDetailedZoom = 14;
-
 struct Tile {
   Bytes bytes;  // Empty if it shows nothing.
   // Its snapshot, or the time up to which an overview has every commit to the live map.

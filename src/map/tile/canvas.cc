@@ -1,229 +1,319 @@
 #include "map/tile/canvas.h"
 
-#include <cmath>
+#include <boost/unordered/unordered_flat_set.hpp>
 
 #include "base/allowance.h"
-#include "map/feature/packed_geometry.h"
 
 namespace varde::tile {
 namespace {
 
 constexpr int kCell = 8;
-static_assert(Canvas::kSmallestShape == 2 * kCell);
-constexpr double kLargestFilled =
-    8 * kCell;  // Of an area that has to give way, only the outline is marked beyond this.
+constexpr int kSmallestShape = 2 * kCell, kNarrowestShape = 5;
 constexpr size_t kBudget = kMostPictureBytes - 20'000;
-constexpr size_t kMostTags = 60'000, kLongestTag = 1024;
+constexpr size_t kMostTags = 60'000, kLongestTag = 1024, kMostTagBytes = 8 << 20, kMostMarks = 1 << 20;
 
 // What they take in a tile, at most.
-constexpr size_t kShapeBytes = 8, kAreaRunBytes = 13, kLineRunBytes = 9, kPointRunBytes = 2, kPointBytes = 2,
+constexpr size_t kShapeBytes = 6, kAreaRunBytes = 13, kLineRunBytes = 9, kPointRunBytes = 2, kPointBytes = 2,
                  kTagBytes = 16;
 
-int cell_at(double units) { return static_cast<int>(std::floor(units / kCell)); }
+int cell_at(int units) { return units >> 3; }
+static_assert(kCell == 1 << 3);
 
-Figure unpacked(BytesView packed) {
-  spend(300ns + 20ns * packed.size());
-  return {std::move(packed::unpack(packed)->parts)};
+uint64_t hash_of(FeatureId id) { return hash64({reinterpret_cast<const char*>(&id), sizeof id}); }
+
+bool is_seen_as_a_shape(Kind kind, Dots path, const Measures& measures) {
+  return measures.side() >= kSmallestShape &&
+         (kind == Kind::line ||
+          (path.size() >= 4 && measures.twice_the_area >= kNarrowestShape * measures.length));
 }
 
 }  // namespace
 
 int Canvas::cells() const { return static_cast<int>(extent_) / kCell; }
 
+size_t Canvas::bytes() const {
+  return marks_.capacity() * sizeof(Mark) + shapes_.capacity() * sizeof(Shape) +
+         dots_.capacity() * sizeof(Dot) + 2 * (tag_bytes_ + tags_.size() * sizeof(Bytes));
+}
+
 Canvas::Tag Canvas::tag_of(BytesView properties) {
-  if (properties.size() <= 2 || properties.size() > kLongestTag || tags_.size() > kMostTags) return 0;
+  if (properties.size() <= 2 || properties.size() > kLongestTag || tags_.size() > kMostTags ||
+      tag_bytes_ > kMostTagBytes)
+    return 0;
   const auto [number, is_new] = tag_numbers_.number(properties);
-  if (is_new) tags_.emplace_back(properties);
+  if (is_new) tag_bytes_ += tags_.emplace_back(properties).size();
   return number + 1;
 }
 
-void Canvas::mark(Kind kind, int row, int first, int last, Tag tag) {
+void Canvas::mark(const Source& source, int row, int first, int last) {
   if (row < 0 || row >= cells()) return;
-  std::vector<Tag>& marks = marks_[static_cast<size_t>(kind) - 1];
-  if (marks.empty()) marks.resize(size_t(cells()) * cells());
-  for (int column = std::max(first, 0); column <= std::min(last, cells() - 1); ++column) {
-    if (Tag& cell = marks[size_t(row) * cells() + column]; cell == 0) cell = tag + 1;
+  last = std::min(last, cells() - 1);
+  for (int column = std::max(first, 0); column <= last; column += UINT8_MAX) {
+    marks_.push_back({source.feature, source.tag, uint16_t(row), uint16_t(column),
+                      uint8_t(std::min(last - column + 1, UINT8_MAX)), source.kind});
   }
 }
 
-void Canvas::mark(const Geometry& part, Tag tag) {
-  const auto kind = static_cast<Kind>(part.type);
-  const Path& path = part.paths.front();
-  const auto mark_at = [&](double x, double y) { mark(kind, cell_at(y), cell_at(x), cell_at(x), tag); };
-  const Box box = bounds_of(path);
-  if (side_of(box) <= kCell || (kind == Kind::area && side_of(box) <= kLargestFilled))
-    mark_at((box.min_x + box.max_x) / 2, (box.min_y + box.max_y) / 2);
-  if (side_of(box) <= kCell) return;
-  if (kind == Kind::area && side_of(box) <= kLargestFilled) {
-    constexpr double kHalf = kCell / 2.0;  // The cells whose middles are in its box.
-    for (int row = cell_at(box.min_y + kHalf); row <= cell_at(box.max_y - kHalf); ++row)
-      mark(kind, row, cell_at(box.min_x + kHalf), cell_at(box.max_x - kHalf), tag);
+void Canvas::mark(const Source& source, Dots path, const Measures& measures) {
+  const BoxOf<int>& box = measures.box;
+  const bool fills_its_box =
+      source.kind == Kind::area &&
+      (measures.side() < kSmallestShape ||
+       measures.twice_the_area >= int64_t{box.max_x - box.min_x} * (box.max_y - box.min_y));
+  if (measures.side() <= kCell || fills_its_box) {
+    // The cells whose middles are in the box, and at least one.
+    const auto within = [](int low, int high) {
+      const int middle = cell_at((low + high) / 2);
+      return std::pair(std::min(cell_at(low + kCell / 2), middle),
+                       std::max(cell_at(high - kCell / 2), middle));
+    };
+    const auto [top, bottom] = within(box.min_y, box.max_y);
+    const auto [left, right] = within(box.min_x, box.max_x);
+    for (int row = top; row <= bottom; ++row) mark(source, row, left, right);
     return;
   }
+  int row = cell_at(path.front().y), left = cell_at(path.front().x), right = left;
   for (size_t i = 1; i < path.size(); ++i) {
-    const double east = path[i].x - path[i - 1].x, south = path[i].y - path[i - 1].y;
+    const Dot from = path[i - 1];
+    const int east = path[i].x - from.x, south = path[i].y - from.y;
     const int steps = cell_at(std::max(std::abs(east), std::abs(south))) + 1;
-    for (int step = 0; step <= steps; ++step)
-      mark_at(path[i - 1].x + east * step / steps, path[i - 1].y + south * step / steps);
-  }
-}
-
-// An area keeps its margin, within which its pieces will overlap. The pieces of a line only meet.
-void Canvas::place(Shape shape, Figure figure) {
-  const Box tile{0, 0, double(extent_), double(extent_)};
-  shape.kind = figure.kind();
-  if (!shape.is_cut && !tile.grown(margin() - 1).contains(figure.bounds())) {
-    shape.is_cut = true;
-    if (shape.kind == Kind::line) {
-      clip(figure, tile);
-      fit_to_units(figure, 0);
+    for (int step = 1; step <= steps; ++step) {
+      const int column = cell_at(from.x + east * step / steps),
+                next_row = cell_at(from.y + south * step / steps);
+      if (next_row != row) {
+        mark(source, std::exchange(row, next_row), left, right);
+        left = right = column;
+      }
+      left = std::min(left, column);
+      right = std::max(right, column);
     }
   }
-  std::erase_if(figure.parts, [&](const Geometry& part) {
-    const Box box = bounds_of(part.paths.front());
-    if (side_of(box) < kSmallestShape) mark(part, shape.tag);
-    return side_of(box) < kSmallestShape || (shape.is_cut && !box.touches(tile));
-  });
-  if (figure.empty()) return;
-  shape.size = static_cast<uint32_t>(side_of(figure.bounds()));
-  shape.packed = packed::pack({GeometryType(uint8_t(shape.kind) + 3), {}, std::move(figure.parts)});
-  shape_bytes_ += shape.packed.size() + kShapeBytes;
-  shapes_.push_back(std::move(shape));
+  mark(source, row, left, right);
 }
 
+// The offsets are in cells.
+void Canvas::mark(const Run& run, int halvings, int east, int south) {
+  if (run.kind == Kind::point && run.height > 1) {
+    for (int column = run.column + run.height / 2; column < run.column + run.length; column += run.height)
+      mark({run.kind, run.tag, uint16_t(run.row + run.height / 2), uint16_t(column), 1}, halvings, east,
+           south);
+    return;
+  }
+  for (int row = run.row; row < run.row + run.height; ++row) {
+    mark({0, run.kind, run.tag}, south + (row >> halvings), east + (run.column >> halvings),
+         east + ((run.column + run.length - 1) >> halvings));
+  }
+}
+
+void Canvas::place(Shape shape, Dots dots) {
+  const BoxOf<int> tile{0, 0, int(extent_), int(extent_)};
+  shape = {
+      .source = shape.source, .is_cut = shape.is_cut, .bytes = kShapeBytes, .first = uint32_t(dots_.size())};
+  bool is_kept = false;
+  for_each_path(dots, [&](Dots path, Dot start) {
+    const Measures measures = Measures::of(path);
+    const bool is_seen = is_seen_as_a_shape(shape.source.kind, path, measures);
+    if (start == kPart) {
+      if (!is_seen) mark(shape.source, path, measures);
+      is_kept = is_seen && (!shape.is_cut || measures.box.touches(tile));
+    }
+    if (!is_kept || !is_seen) return;
+    dots_.insert(dots_.end(), path.begin() - 1, path.end());
+    shape.side = std::max<int>(shape.side, measures.side());
+    shape.bytes += measures.bytes;
+  });
+  shape.count = dots_.size() - shape.first;
+  if (shape.count == 0) return;
+  shape_bytes_ += shape.bytes;
+  shapes_.push_back(shape);
+}
+
+// A cut area keeps its margin, within which its pieces will overlap. The pieces of a line only meet.
 void Canvas::add(FeatureId id, Figure figure, BytesView properties) {
-  place({.id = id, .tag = tag_of(properties)}, std::move(figure));
-  if (shape_bytes_ > 4 * kBudget) keep_largest_shapes(kBudget);
+  const Box tile{0, 0, double(extent_), double(extent_)};
+  const Shape shape{{hash_of(id), figure.kind(), tag_of(properties)},
+                    !tile.grown(extent_ - kCell).contains(figure.bounds())};
+  if (shape.is_cut && shape.source.kind == Kind::line) clip(figure, tile);
+  scratch_.clear();
+  append_dots(scratch_, figure);
+  place(shape, scratch_);
+  if (shape_bytes_ > 4 * kBudget) {
+    keep_largest_shapes(kBudget);
+    drop_unused_dots();
+  }
+  if (marks_.size() <= kMostMarks) return;
+  const std::vector<Run> merged = runs(1, true);
+  marks_.clear();
+  for (const Run& run : merged) mark(run, 0, 0, 0);
+  is_merged_ = true;
+}
+
+void Canvas::erase(std::span<const FeatureId> ids) {
+  boost::unordered_flat_set<uint64_t> gone(2 * ids.size());
+  for (const FeatureId id : ids) gone.insert(hash_of(id));
+  std::erase_if(marks_, [&](const Mark& mark) { return gone.contains(mark.feature); });
+  std::erase_if(shapes_, [&](const Shape& shape) { return gone.contains(shape.source.feature); });
+  drop_unused_dots();
+}
+
+void Canvas::drop_unused_dots() {
+  std::vector<Dot> used;
+  used.reserve(dots_.size());
+  shape_bytes_ = 0;
+  for (Shape& shape : shapes_) {
+    const Dots dots = dots_of(shape);
+    shape.first = used.size();
+    used.insert(used.end(), dots.begin(), dots.end());
+    shape_bytes_ += shape.bytes;
+  }
+  dots_ = std::move(used);
 }
 
 void Canvas::add_sketch(uint32_t quarter, BytesView encoded) {
   if (encoded.empty()) return;
   auto sketch = decode_trusted<Sketch>(encoded);
   std::vector<Tag> tags;
+  tags.reserve(sketch.tags.size());
   for (const Bytes& properties : sketch.tags) tags.push_back(tag_of(properties));
   const int halvings = extent_ == kSketchExtent ? 1 : 0;
   const int east = int(quarter % 2) * cells() / 2, south = int(quarter / 2) * cells() / 2;
-  for (const Run& run : sketch.runs) {
-    for (int row = run.row; row < run.row + run.height; ++row) {
-      mark(run.kind, south + (row >> halvings), east + (run.column >> halvings),
-           east + ((run.column + run.length - 1) >> halvings), tags[run.tag]);
-    }
+  for (Run& run : sketch.runs) {
+    run.tag = tags[run.tag];
+    mark(run, halvings, east, south);
   }
+  std::vector<Dot> dots(sketch.dots.size() / sizeof(Dot));
+  write_bytes(reinterpret_cast<char*>(dots.data()), sketch.dots);
   for (Shape& shape : sketch.shapes) {
-    Figure figure = unpacked(shape.packed);
-    for (Geometry& part : figure.parts) {
-      for_each_vertex(part, [&](Vertex& vertex) {
-        vertex = {std::ldexp(vertex.x, -halvings) + east * kCell,
-                  std::ldexp(vertex.y, -halvings) + south * kCell};
-      });
-    }
-    // What will only mark cells need not be made valid.
-    if (halvings > 0 && side_of(figure.bounds()) >= kSmallestShape) fit_to_units(figure, kTolerance);
-    shape.tag = tags[shape.tag];
-    place(std::move(shape), std::move(figure));
+    scratch_.clear();
+    append_moved(scratch_, Dots(dots).subspan(shape.first, shape.count), halvings, east * kCell,
+                 south * kCell);
+    shape.source.tag = tags[shape.source.tag];
+    place(shape, scratch_);
   }
 }
 
 // Several quarters may have a feature: whole, or in pieces.
 void Canvas::join_pieces() {
   std::vector<Shape> all = std::exchange(shapes_, {});
-  std::ranges::stable_sort(all, {},
-                           [](const Shape& shape) { return std::tuple(shape.id, shape.kind, shape.is_cut); });
+  std::ranges::sort(all, {}, [](const Shape& shape) {
+    return std::tuple(shape.source.feature, shape.source.kind, shape.is_cut, shape.first);
+  });
   for (auto first = all.begin(); first != all.end();) {
+    const Source source = first->source;
     const auto last = std::find_if(first, all.end(), [&](const Shape& next) {
-      return next.id != first->id || next.kind != first->kind;
+      return next.source.feature != source.feature || next.source.kind != source.kind;
     });
     if (last - first == 1 || !first->is_cut) {
-      shapes_.push_back(std::move(*first));
+      shapes_.push_back(*first);
     } else {
       Figure joined;
-      for (auto piece = first; piece != last; ++piece) {
-        std::ranges::move(unpacked(piece->packed).parts, std::back_inserter(joined.parts));
-      }
-      if (first->kind == Kind::area && joined.parts.size() > 1) unite(joined);
-      if (!joined.empty()) place(std::move(*first), std::move(joined));
+      for (const Shape& piece : std::span(first, last))
+        std::ranges::move(figure_of(source.kind, dots_of(piece)).parts, std::back_inserter(joined.parts));
+      if (source.kind == Kind::area) unite(joined);
+      scratch_.clear();
+      append_dots(scratch_, joined);
+      place(*first, scratch_);
     }
     first = last;
   }
 }
 
-// The others mark their cells. Returns what the kept ones take.
-size_t Canvas::keep_largest_shapes(size_t budget) {
-  std::ranges::stable_sort(shapes_, std::greater(), &Shape::size);
-  shape_bytes_ = 0;
-  std::vector<bool> is_counted(tags_.size());
+// The others mark their cells.
+void Canvas::keep_largest_shapes(size_t budget) {
+  std::vector<bool> is_counted;
+  const auto bytes_of = [&](const Shape& shape) {
+    const size_t properties = shape.source.tag == 0 ? 0 : tags_[shape.source.tag].size();
+    return shape.bytes + (is_counted[shape.source.tag] ? properties / 2 : 2 * properties);
+  };
+  const auto take = [&](const Shape& shape) {
+    if (shape_bytes_ + bytes_of(shape) > budget) return false;
+    shape_bytes_ += bytes_of(shape);
+    is_counted[shape.source.tag] = true;
+    return true;
+  };
+  const auto start = [&] {
+    shape_bytes_ = 0;
+    is_counted.assign(tags_.size(), false);
+  };
+  start();
+  if (std::ranges::all_of(shapes_, take)) return;
+  start();
+  std::ranges::sort(shapes_, std::greater(),
+                    [](const Shape& shape) { return std::pair(shape.side, shape.source.feature); });
   std::erase_if(shapes_, [&](const Shape& shape) {
-    const size_t properties = tags_[shape.tag].size();
-    const size_t bytes =
-        shape.packed.size() + kShapeBytes + (is_counted[shape.tag] ? properties / 2 : 2 * properties);
-    if (shape_bytes_ + bytes <= budget) {
-      shape_bytes_ += bytes;
-      is_counted[shape.tag] = true;
-      return false;
-    }
-    for (const Geometry& part : unpacked(shape.packed).parts) mark(part, shape.tag);
+    if (take(shape)) return false;
+    for_each_path(dots_of(shape), [&](Dots path, Dot begins) {
+      if (begins == kPart) mark(shape.source, path, Measures::of(path));
+    });
     return true;
   });
-  return shape_bytes_;
 }
 
 // With a coarser grain, a square of cells keeps one of its points, and is filled by any line or area.
 std::vector<Canvas::Run> Canvas::runs(int grain, bool with_tags) const {
+  const int shift = std::countr_zero(unsigned(grain)), side = cells() >> shift;
   std::vector<Run> runs;
   for (const Kind kind : {Kind::area, Kind::line, Kind::point}) {
-    const std::vector<Tag>& marks = marks_[static_cast<size_t>(kind) - 1];
-    if (marks.empty()) continue;
-    spend(2ns * marks.size());
-    const auto extend = [&](int row, int column, int length, Tag tag) {
-      if (Run* last = runs.empty() ? nullptr : &runs.back(); last != nullptr && last->kind == kind &&
-                                                             last->tag == tag && last->row == row &&
-                                                             last->column + last->length == column) {
-        last->length += length;
-      } else {
-        runs.push_back({kind, tag, uint16_t(row), uint16_t(column), uint16_t(length), uint8_t(length)});
+    if (std::ranges::find(marks_, kind, &Mark::kind) == marks_.end()) continue;
+    spend(1ns * side * side + 5ns * marks_.size());
+    std::vector<Tag> squares(size_t(side) * side);  // Zero, or a tag plus one.
+    std::vector<bool> has_any(side);
+    for (const Mark& mark : marks_) {
+      if (mark.kind != kind) continue;
+      const int row = mark.row >> shift;
+      has_any[row] = true;
+      for (int column = mark.column >> shift; column <= (mark.column + mark.length - 1) >> shift; ++column) {
+        if (Tag& square = squares[size_t(row) * side + column]; square == 0)
+          square = with_tags ? mark.tag + 1 : 1;
       }
-    };
-    for (int top = 0; top < cells(); top += grain) {
-      for (int left = 0; left < cells(); left += grain) {
-        for (int i = 0; i < grain * grain; ++i) {
-          const int row = top + (i == 0 ? 0 : i / grain), column = left + (i == 0 ? 0 : i % grain);
-          const Tag cell = marks[size_t(row) * cells() + column];
-          if (cell == 0) continue;
-          const Tag tag = with_tags ? cell - 1 : 0;
-          kind == Kind::point ? extend(row, column, 1, tag) : extend(top, left, grain, tag);
-          break;
-        }
+    }
+    for (int row = 0; row < side; ++row) {
+      const std::span<const Tag> line(&squares[size_t(row) * side], has_any[row] ? side : 0);
+      for (auto from = line.begin(), to = from; from != line.end(); from = to) {
+        to = std::find_if(from, line.end(), [tag = *from](Tag next) { return next != tag; });
+        if (*from == 0) continue;
+        runs.push_back({kind, Tag(*from - 1), uint16_t(row << shift),
+                        uint16_t((from - line.begin()) << shift), uint16_t((to - from) << shift),
+                        uint8_t(grain)});
       }
     }
   }
   return runs;
 }
 
-Canvas::Sketch Canvas::within(size_t budget) {
-  join_pieces();
-  const auto bytes_of = [&](const std::vector<Run>& all) {
+// Shapes give way first, then the grain, and then properties.
+std::vector<Canvas::Run> Canvas::shrink_to(size_t budget) {
+  const auto fit = [&](const std::vector<Run>& all) {
     std::vector<bool> is_counted(tags_.size());
-    size_t bytes = 0;
+    size_t bytes = shape_bytes_;
     for (const Run& run : all) {
-      bytes += run.kind == Kind::point  ? kPointRunBytes + kPointBytes * run.length
+      bytes += run.kind == Kind::point  ? kPointRunBytes + kPointBytes * run.length / run.height
                : run.kind == Kind::line ? kLineRunBytes
                                         : kAreaRunBytes;
       if (!is_counted[run.tag]) bytes += kTagBytes + 2 * tags_[run.tag].size();
       is_counted[run.tag] = true;
     }
-    return bytes;
+    return bytes <= budget;
   };
-  // Shapes give way first, then the grain, and then properties.
-  Sketch sketch;
-  for (const size_t room : {budget, 3 * budget / 4, budget / 2}) {
+  join_pieces();
+  std::vector<Run> found;
+  for (const size_t room : {budget, budget / 2}) {
     keep_largest_shapes(room);
-    sketch.runs = runs(1, true);
-    if (shape_bytes_ + bytes_of(sketch.runs) <= budget) break;
+    if (found = runs(1, true); fit(found)) return found;
   }
-  for (int step = 1; shape_bytes_ + bytes_of(sketch.runs) > budget; ++step)
-    sketch.runs = step < 3 ? runs(1 << step, true) : runs(1 << (step - 3), false);
-  sketch.shapes = shapes_;
+  constexpr std::array<std::pair<int, bool>, 7> kFallbacks{
+      {{2, true}, {4, true}, {1, false}, {2, false}, {4, false}, {8, false}, {32, false}}};
+  for (const auto& [grain, with_tags] : kFallbacks) {
+    if (found = runs(grain, with_tags); fit(found)) break;
+  }
+  return found;
+}
 
+Bytes Canvas::sketch() && {
+  Sketch sketch{.runs = shrink_to(kBudget / 4)};
+  drop_unused_dots();
+  sketch.shapes = std::move(shapes_);
+  sketch.dots = BytesView(reinterpret_cast<const char*>(dots_.data()), dots_.size() * sizeof(Dot));
   std::vector<int> places(tags_.size(), -1);
   const auto keep = [&](Tag& tag) {
     if (places[tag] < 0) {
@@ -232,29 +322,25 @@ Canvas::Sketch Canvas::within(size_t budget) {
     }
     tag = places[tag];
   };
-  for (Shape& shape : sketch.shapes) keep(shape.tag);
+  for (Shape& shape : sketch.shapes) keep(shape.source.tag);
   for (Run& run : sketch.runs) keep(run.tag);
-  return sketch;
-}
-
-Bytes Canvas::sketch() && {
-  const Sketch sketch = within(kBudget / 4);
   return sketch.tags.empty() ? Bytes() : encode(sketch);
 }
 
 // The runs of one kind and tag are one feature. They stop short of their cells' edges, so that none touch.
-void Canvas::write(Sketch sketch, MvtWriter& writer) {
-  for (const Shape& shape : sketch.shapes) {
-    Figure figure = unpacked(shape.packed);
+void Canvas::write(std::vector<Run> runs, MvtWriter& writer) const {
+  for (const Shape& shape : shapes_) {
+    Figure figure = figure_of(shape.source.kind, dots_of(shape));
     if (const Box shown = Box{0, 0, kExtent, kExtent}.grown(kBuffer); !shown.contains(figure.bounds())) {
       clip(figure, shown);
-      fit_to_units(figure, 0);
+      fit_to_units(figure);
     }
-    if (!figure.empty()) writer.add(figure, sketch.tags[shape.tag]);
+    if (!figure.empty()) writer.add(figure, tags_[shape.source.tag]);
   }
-  std::ranges::stable_sort(sketch.runs, std::greater(),
-                           [](const Run& run) { return std::pair(run.kind, run.tag); });
-  for (auto run = sketch.runs.begin(); run != sketch.runs.end(); ++run) {
+  if (tags_.size() > 1)
+    std::ranges::sort(
+        runs, {}, [](const Run& run) { return std::tuple(-int(run.kind), run.tag, run.row, run.column); });
+  for (auto run = runs.begin(); run != runs.end(); ++run) {
     const double left = run->column * kCell + 1, right = left + run->length * kCell - 2;
     const double top = run->row * kCell + 1, bottom = top + run->height * kCell - 2,
                  middle = (top + bottom) / 2;
@@ -264,12 +350,11 @@ void Canvas::write(Sketch sketch, MvtWriter& writer) {
     } else if (run->kind == Kind::line) {
       writer.draw(Kind::line, std::array<Vertex, 2>{{{left, middle}, {right, middle}}});
     } else {
-      for (int i = 0; i < run->length; ++i)
-        writer.draw(Kind::point, std::array{Vertex{left + (i + 0.5) * kCell - 1, middle}});
+      for (int cell = 0; cell < run->length; cell += run->height)
+        writer.draw(Kind::point, std::array{Vertex{left + cell * kCell + middle - top, middle}});
     }
-    if (const auto next = run + 1;
-        next == sketch.runs.end() || next->kind != run->kind || next->tag != run->tag)
-      writer.add_drawn(run->kind, sketch.tags[run->tag]);
+    if (const auto next = run + 1; next == runs.end() || next->kind != run->kind || next->tag != run->tag)
+      writer.add_drawn(run->kind, tags_[run->tag]);
   }
 }
 
@@ -277,7 +362,7 @@ void Canvas::write(Sketch sketch, MvtWriter& writer) {
 Bytes Canvas::tile(std::string_view layer) && {
   for (size_t budget = kBudget;; budget /= 2) {
     MvtWriter writer;
-    write(within(budget), writer);
+    write(shrink_to(budget), writer);
     if (Bytes tile = writer.finish(layer); tile.size() <= kMostPictureBytes) return tile;
   }
 }

@@ -2,10 +2,8 @@
 // shape. Any other only marks the cells that it lies in, each of which is about a pixel.
 #pragma once
 
-#include <array>
-#include <map>
-
 #include "map/feature/feature.h"
+#include "map/tile/dots.h"
 #include "map/tile/mvt_writer.h"
 #include "map/tile/tile_id.h"
 
@@ -17,16 +15,21 @@ class Canvas {
  public:
   // A sketch is a tile as it appears within the tile above it, at half the scale.
   static constexpr uint32_t kSketchExtent = kExtent / 2;
-  static constexpr double kTolerance = 4, kSmallestShape = 16;
+  static constexpr double kTolerance = 4;
 
   explicit Canvas(uint32_t extent) : extent_(extent) {}  // kSketchExtent or kExtent.
 
-  // The figure is fitted to units, unless it is below kSmallestShape, and reaches at most margin() beyond the
-  // edges. Of two that mark a cell, the first gives it its properties, which are stored JSON.
+  // The figure is in the canvas's units, and reaches at most one extent beyond its edges. Of two that mark a
+  // cell, the first gives it its properties, which are stored JSON.
   void add(FeatureId id, Figure figure, BytesView properties);
-  [[nodiscard]] uint32_t margin() const { return extent_; }
+  // Takes back what was added for these. That is possible until marks have had to be merged, for want of
+  // room.
+  void erase(std::span<const FeatureId> ids);
+  [[nodiscard]] bool can_erase() const { return !is_merged_; }
   // Adds the sketch of one quarter, numbered as in TileId.
   void add_sketch(uint32_t quarter, BytesView sketch);
+
+  [[nodiscard]] size_t bytes() const;  // Of memory.
 
   // These spend(): see allowance.h.
   Bytes sketch() &&;                      // Of a canvas of kSketchExtent. Empty if that is blank.
@@ -34,15 +37,26 @@ class Canvas {
 
  private:
   using Tag = uint16_t;  // A place in `tags_`.
-  struct Shape {
-    FeatureId id;
+  struct Source {
+    uint64_t feature = 0;  // A hash of its id.
     Kind kind{};
     Tag tag = 0;
-    bool is_cut = false;  // Other tiles have more of it.
-    uint32_t size = 0;    // The longer side of its box.
-    Bytes packed;
   };
-  struct Run {  // Of marked cells, eastwards.
+  struct Shape {
+    Source source;
+    bool is_cut = false;            // Other tiles have more of it.
+    uint16_t side = 0;              // Of the box of its largest part.
+    uint32_t bytes = 0;             // In a tile.
+    uint32_t first = 0, count = 0;  // Of its dots.
+  };
+  struct Mark {  // Some cells, eastwards.
+    uint64_t feature = 0;
+    Tag tag = 0;
+    uint16_t row = 0, column = 0;
+    uint8_t length = 0;
+    Kind kind{};
+  };
+  struct Run {  // Likewise, but no two overlap.
     Kind kind{};
     Tag tag = 0;
     uint16_t row = 0, column = 0, length = 0;
@@ -51,26 +65,35 @@ class Canvas {
   struct Sketch {
     std::vector<Bytes> tags;
     std::vector<Shape> shapes;
+    Bytes dots;
     std::vector<Run> runs;
   };
 
   [[nodiscard]] int cells() const;  // In a row.
+  [[nodiscard]] Dots dots_of(const Shape& shape) const {
+    return Dots(dots_).subspan(shape.first, shape.count);
+  }
   Tag tag_of(BytesView properties);
-  void place(Shape shape, Figure figure);
-  void mark(Kind kind, int row, int first, int last, Tag tag);
-  void mark(const Geometry& part, Tag tag);
+  void place(Shape shape, Dots dots);
+  void mark(const Source& source, int row, int first, int last);
+  void mark(const Source& source, Dots path, const Measures& measures);
+  void mark(const Run& run, int halvings, int east, int south);
+  void drop_unused_dots();
   void join_pieces();
-  size_t keep_largest_shapes(size_t budget);
+  void keep_largest_shapes(size_t budget);
   [[nodiscard]] std::vector<Run> runs(int grain, bool with_tags) const;
-  Sketch within(size_t budget);
-  static void write(Sketch sketch, MvtWriter& writer);
+  std::vector<Run> shrink_to(size_t budget);
+  void write(std::vector<Run> runs, MvtWriter& writer) const;
 
   uint32_t extent_;
   std::vector<Bytes> tags_{"{}"};
   Numbering tag_numbers_;
+  size_t tag_bytes_ = 0;
   std::vector<Shape> shapes_;
+  std::vector<Dot> dots_, scratch_;
   size_t shape_bytes_ = 0;
-  std::array<std::vector<Tag>, 3> marks_;  // For each kind: empty, or for each cell zero or its tag plus one.
+  std::vector<Mark> marks_;
+  bool is_merged_ = false;
 };
 
 }  // namespace varde::tile

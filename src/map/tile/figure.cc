@@ -99,7 +99,15 @@ void repair(Figure& polygons) {
     become_box(polygons);
 }
 
-void simplify(Path& path, double tolerance) {
+void simplify_path(Path& path, double tolerance) {
+  // Most vertices of a finely drawn line are close to the one before, and this is much quicker.
+  const Vertex last = path.back();
+  const auto are_close = [&](const Vertex& a, const Vertex& b) {
+    return std::max(std::abs(a.x - b.x), std::abs(a.y - b.y)) < tolerance;
+  };
+  path.erase(std::unique(path.begin(), path.end(), are_close), path.end());
+  if (path.size() == 1 || path.back() != last) path.push_back(last);
+  if (path.size() <= kFewVertices) return;
   Path simple, stretch, kept;
   for (size_t first = 0; first + 1 < path.size(); first += kStretch) {
     stretch.assign(path.begin() + std::ptrdiff_t(first),
@@ -112,10 +120,13 @@ void simplify(Path& path, double tolerance) {
   path = std::move(simple);
 }
 
-Vertex rounded(const Vertex& vertex) { return {std::floor(vertex.x + 0.5), std::floor(vertex.y + 0.5)}; }
+// Without a call to floor(), for any place in or near a tile.
+Vertex rounded(const Vertex& vertex) {
+  constexpr double kWhole = 0x1.8p52;
+  return {vertex.x + kWhole - kWhole, vertex.y + kWhole - kWhole};
+}
 
-void fit_path(Path& path, double tolerance) {
-  if (path.size() > kFewVertices) simplify(path, tolerance);
+void fit_path(Path& path) {
   for (Vertex& vertex : path) vertex = rounded(vertex);
   path.erase(std::unique(path.begin(), path.end(),
                          [](const Vertex& a, const Vertex& b) { return a.x == b.x && a.y == b.y; }),
@@ -131,7 +142,7 @@ Geometry smallest(Kind kind, const Vertex& at) {
 
 Box bounds_of(const Path& path) {
   Box box = envelope(path.front(), path.front());
-  for (const Vertex& vertex : path) box = box.merged(envelope(vertex, vertex));
+  for (const Vertex& vertex : path) box = box.merged({vertex.x, vertex.y, vertex.x, vertex.y});
   return box;
 }
 
@@ -161,6 +172,7 @@ std::vector<Figure> figures_of(Geometry geometry) {
 }
 
 void clip(Figure& figure, const Box& box) {
+  if (figure.empty() || box.contains(figure.bounds())) return;
   std::erase_if(figure.parts,
                 [&](const Geometry& part) { return !box.touches(bounds_of(part.paths.front())); });
   if (figure.empty() || box.contains(figure.bounds())) return;
@@ -174,13 +186,21 @@ void clip(Figure& figure, const Box& box) {
     figure.parts = {Geometry::rectangle(figure.bounds().clipped(box))};
 }
 
-void fit_to_units(Figure& figure, double tolerance) {
+void simplify(Figure& figure, double tolerance) {
+  for (Geometry& part : figure.parts) {
+    for (Path& path : part.paths) {
+      if (path.size() > kFewVertices) simplify_path(path, tolerance);
+    }
+  }
+}
+
+void fit_to_units(Figure& figure) {
   if (figure.empty()) return;
   const Kind kind = figure.kind();
   const Box box = figure.bounds();
   const size_t fewest = kind == Kind::area ? 4 : static_cast<size_t>(kind);
   for (Geometry& part : figure.parts) {
-    for (Path& path : part.paths) fit_path(path, tolerance);
+    for (Path& path : part.paths) fit_path(path);
     const auto has_collapsed = [&](const Path& path) { return path.size() < fewest; };
     if (has_collapsed(part.paths.front())) part.paths.clear();
     std::erase_if(part.paths, has_collapsed);

@@ -23,9 +23,10 @@ inline double side_of(const Box& box) { return std::max(box.max_x - box.min_x, b
 double twice_the_area(const Path& ring);  // Positive if it is clockwise on a screen.
 
 void clip(Figure& figure, const Box& box);
-// Simplifies it, and rounds it to whole units. No vertex then repeats the one before, and polygons are valid.
-// A figure that would vanish becomes the smallest of its kind.
-void fit_to_units(Figure& figure, double tolerance);
+void simplify(Figure& figure, double tolerance);
+// Rounds it to whole units. No vertex then repeats the one before, and polygons are valid. A figure that
+// would vanish becomes the smallest of its kind.
+void fit_to_units(Figure& figure);
 void unite(Figure& polygons);  // Each is valid, but they may overlap.
 
 }  // namespace varde::tile

@@ -1,5 +1,6 @@
 #include "map/tile/mvt_writer.h"
 
+#include <array>
 #include <protozero/pbf_builder.hpp>
 
 #include "base/numbers.h"
@@ -58,31 +59,44 @@ uint32_t MvtWriter::key_of(BytesView quoted) {
 uint32_t MvtWriter::value_of(BytesView json) {
   const auto [number, is_new] = value_numbers_.number(json);
   if (!is_new) return value_places_[number];
-  pbf_builder<InLayer> layer(values_);
-  pbf_builder<InValue> value(layer, InLayer::values);
+  pbf_builder<InValue> value(scratch_);
   write_value(value, json);
-  return value_places_.emplace_back(value_count_++);
+  return value_places_.emplace_back(add_value());
+}
+
+uint32_t MvtWriter::add_value() {
+  pbf_builder<InLayer>(values_).add_message(InLayer::values, scratch_);
+  scratch_.clear();
+  return value_count_++;
+}
+
+void MvtWriter::Packed::make_room(size_t numbers) {
+  constexpr size_t kLongest = 5;
+  if (const size_t needed = size_ + kLongest * numbers; needed > bytes_.size()) bytes_.resize(2 * needed);
+}
+
+void MvtWriter::Packed::add(uint32_t number) {
+  size_ += protozero::add_varint_to_buffer(&bytes_[size_], number);
 }
 
 void MvtWriter::move_by(const Vertex& to) {
-  commands_.push_back(protozero::encode_zigzag32(static_cast<int32_t>(to.x - pen_.x)));
-  commands_.push_back(protozero::encode_zigzag32(static_cast<int32_t>(to.y - pen_.y)));
+  commands_.add(protozero::encode_zigzag32(static_cast<int32_t>(to.x - pen_.x)));
+  commands_.add(protozero::encode_zigzag32(static_cast<int32_t>(to.y - pen_.y)));
   pen_ = to;
 }
 
 void MvtWriter::draw(Kind kind, std::span<const Vertex> path) {
-  // All the points of a feature share one command.
-  if (kind != Kind::point || commands_.empty()) {
-    commands_.push_back(command(kMoveTo, 1));
-  } else {
-    commands_.front() += command(0, 1);
+  commands_.make_room(2 * path.size() + 3);
+  if (kind == Kind::point) {
+    ++points_;
+    return move_by(path.front());
   }
+  commands_.add(command(kMoveTo, 1));
   move_by(path.front());
-  if (kind == Kind::point) return;
   path = path.subspan(1, path.size() - (kind == Kind::area ? 2 : 1));
-  commands_.push_back(command(kLineTo, path.size()));
+  commands_.add(command(kLineTo, path.size()));
   for (const Vertex& vertex : path) move_by(vertex);
-  if (kind == Kind::area) commands_.push_back(command(kClosePath, 1));
+  if (kind == Kind::area) commands_.add(command(kClosePath, 1));
 }
 
 void MvtWriter::add(const Figure& figure, BytesView properties, std::string_view id) {
@@ -101,23 +115,35 @@ void MvtWriter::add(const Figure& figure, BytesView properties, std::string_view
 }
 
 void MvtWriter::add_drawn(Kind kind, BytesView properties, std::string_view id) {
-  tags_.clear();
+  tags_.make_room(2 + properties.size() / 2);
   if (!id.empty()) {
-    tags_ = {key_of(kQuotedIdKey), value_count_++};
-    pbf_builder<InLayer> layer(values_);
-    pbf_builder<InValue>(layer, InLayer::values).add_string(InValue::text, id.data(), id.size());
+    if (!id_key_) id_key_ = key_of(kQuotedIdKey);
+    pbf_builder<InValue>(scratch_).add_string(InValue::text, id.data(), id.size());
+    tags_.add(*id_key_);
+    tags_.add(add_value());
   }
-  for (json::Members members(properties); const std::optional<json::Member> member = members.next();) {
+  size_t position = 0;
+  for (json::Members members(properties); const std::optional<json::Member> member = members.next();
+       ++position) {
+    if (position == recent_.size()) recent_.emplace_back();
     if (member->value == "null" || (member->key == kQuotedIdKey && !id.empty())) continue;
-    tags_.push_back(key_of(member->key));
-    tags_.push_back(value_of(member->value));
+    Recent& recent = recent_[position];
+    if (recent.key != member->key) recent.key_place = key_of(recent.key = member->key);
+    if (recent.value != member->value) recent.value_place = value_of(recent.value = member->value);
+    tags_.add(recent.key_place);
+    tags_.add(recent.value_place);
   }
-  pbf_builder<InLayer> layer(features_);
-  pbf_builder<InFeature> feature(layer, InLayer::features);
-  feature.add_packed_uint32(InFeature::tags, tags_.begin(), tags_.end());
+  const auto view = [](BytesView bytes) { return protozero::data_view(bytes.data(), bytes.size()); };
+  pbf_builder<InFeature> feature(scratch_);
+  if (const BytesView tags = tags_.take(); !tags.empty()) feature.add_bytes(InFeature::tags, view(tags));
   feature.add_enum(InFeature::type, static_cast<int32_t>(kind));
-  feature.add_packed_uint32(InFeature::geometry, commands_.begin(), commands_.end());
-  commands_.clear();
+  std::array<char, protozero::max_varint_length> start{};
+  const size_t size = points_ == 0 ? 0
+                                   : protozero::add_varint_to_buffer(
+                                         start.data(), command(kMoveTo, std::exchange(points_, 0)));
+  feature.add_bytes_vectored(InFeature::geometry, view({start.data(), size}), view(commands_.take()));
+  pbf_builder<InLayer>(features_).add_message(InLayer::features, scratch_);
+  scratch_.clear();
   pen_ = {};
 }
 

@@ -43,16 +43,38 @@ class MvtWriter {
   [[nodiscard]] Bytes finish(std::string_view layer) const;  // Empty without features.
 
  private:
+  // Varints, for a packed field.
+  class Packed {
+   public:
+    void make_room(size_t numbers);
+    void add(uint32_t number);
+    BytesView take() { return {bytes_.data(), std::exchange(size_, 0)}; }
+
+   private:
+    Bytes bytes_;
+    size_t size_ = 0;
+  };
+  // Features mostly have the keys of the one before, and some of its values.
+  struct Recent {
+    Bytes key, value;
+    uint32_t key_place = 0, value_place = 0;
+  };
+
   void move_by(const Vertex& to);
   uint32_t key_of(BytesView quoted);
   uint32_t value_of(BytesView json);
+  uint32_t add_value();  // The one in `scratch_`.
 
   Bytes features_, keys_, values_;  // Fields of the layer.
   Numbering key_numbers_, value_numbers_;
   std::vector<uint32_t> value_places_;  // By number. Ids are in `values_` too, and have none.
   uint32_t value_count_ = 0;
-  std::vector<uint32_t> commands_, tags_;
+  std::optional<uint32_t> id_key_;
+  std::vector<Recent> recent_;
+  Packed commands_, tags_;
+  uint32_t points_ = 0;  // All those of a feature share one command.
   Vertex pen_;
+  Bytes scratch_;
 };
 
 }  // namespace varde::tile

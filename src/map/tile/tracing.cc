@@ -8,15 +8,13 @@
 
 namespace varde::tile {
 
-Tracing::Tracing(TileId tile, Chart chart, uint32_t extent, uint32_t margin, double tolerance,
-                 double smallest)
+Tracing::Tracing(TileId tile, Chart chart, uint32_t extent, uint32_t margin, double tolerance)
     : chart_(chart),
       degrees_(tile.degrees(double(margin) / extent)),
       units_(Box{0, 0, double(extent), double(extent)}.grown(margin)),
       world_(std::ldexp(extent, static_cast<int>(tile.zoom))),
       corner_{double(tile.column) * extent, double(tile.row) * extent},
-      tolerance_(tolerance),
-      smallest_(smallest) {
+      tolerance_(tolerance) {
   constexpr double kRadians = std::numbers::pi / 180;
   middle_ = tile.quarter(0).degrees().min_y;
   const double tangent = std::tan(middle_ * kRadians), slope = -world_ / 360 / std::cos(middle_ * kRadians);
@@ -60,8 +58,8 @@ std::vector<Figure> Tracing::trace(Feature feature) const {
     if (in_degrees) clip(figure, degrees_);
     if (!to_units(figure)) figure = {};
     if (!in_degrees) clip(figure, units_);
-    if (!figure.empty() && (smallest_ == 0 || side_of(figure.bounds()) >= smallest_))
-      fit_to_units(figure, tolerance_);
+    simplify(figure, tolerance_);
+    if (fits_) fit_to_units(figure);
   }
   std::erase_if(figures, std::mem_fn(&Figure::empty));
   return figures;

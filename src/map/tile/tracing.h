@@ -13,10 +13,12 @@ namespace varde::tile {
 // A plain value, for any thread.
 class Tracing {
  public:
+  // For a detailed tile, whose figures are fitted to units.
+  Tracing(TileId tile, Chart chart) : Tracing(tile, chart, kExtent, kBuffer, 1) { fits_ = true; }
   // The tile is `extent` units across, and figures are cut off `margin` units beyond its edges.
-  Tracing(TileId tile, Chart chart, uint32_t extent, uint32_t margin, double tolerance, double smallest = 0);
+  Tracing(TileId tile, Chart chart, uint32_t extent, uint32_t margin, double tolerance);
 
-  // Fitted to units, unless they are below the smallest size. It spends: see allowance.h.
+  // It spends: see allowance.h.
   [[nodiscard]] std::vector<Figure> trace(Feature feature) const;
   [[nodiscard]] Duration cost(Feature feature) const;  // Beside what it spends.
 
@@ -28,7 +30,8 @@ class Tracing {
   Box degrees_, units_;  // With the margin.
   double world_;         // Its width in units.
   Vertex corner_;
-  double tolerance_, smallest_;
+  double tolerance_;
+  bool fits_ = false;
   double middle_ = 0;               // The tile's latitude,
   std::array<double, 4> series_{};  // and how y goes with the distance from it.
 };

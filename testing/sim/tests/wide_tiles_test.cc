@@ -1,0 +1,99 @@
+// Overviews of wide tiles: whom they ask, and what they say while a shard cannot be asked.
+#include <gtest/gtest.h>
+
+#include "base/numbers.h"
+#include "shard/protocol/changes.h"
+#include "shard/protocol/messages.h"
+#include "sim/stage.h"
+
+namespace varde::sim {
+namespace {
+
+class WideTiles : public testing::TestWithParam<uint64_t> {
+ protected:
+  struct Seen {
+    int status = 0;
+    Bytes bytes;
+    Timestamp as_of{};
+    double lag = 0;
+  };
+
+  // Two crowds far apart, each too heavy to be drawn on request, and many shards between them.
+  void SetUp() override {
+    std::vector<Key> cuts;
+    for (int longitude = -100; longitude < 100; longitude += 2)
+      cuts.push_back(key_of({to_grid(longitude), to_grid(40)}));
+    ASSERT_EQ(stage_.ask(1, split_request(cuts)).status, 204);
+    ASSERT_EQ(stage_.ask(1, check::post("/collections", R"({"id":"huts"})")).status, 201);
+    for (int i = 0; i < 80; ++i) ASSERT_TRUE(add(1, i % 2 == 0 ? -99 + i * 0.01 : 99 - i * 0.01, 50'000));
+    stage_.world.run_for(30s);
+  }
+
+  std::optional<Timestamp> add(NodeId node, double longitude, size_t bytes = 0) {
+    const Bytes hut = fmt::format(
+        R"({{"writes":[{{"op":"insert","collection":"huts","feature":{{"type":"Feature","properties":{{"a":"{}"}},)"
+        R"("geometry":{{"type":"Point","coordinates":[{},40]}}}}}}]}})",
+        std::string(bytes, 'x'), longitude);
+    return stage_.ask(node, check::post("/transactions", hut)).document.commit;
+  }
+
+  Seen world_tile(NodeId node) {
+    const Result<HttpResponse> reply =
+        stage_.cluster.call(node, check::get("/collections/huts/tiles/WebMercatorQuad/0/0/0"));
+    if (!reply) return {};
+    return {reply->status, reply->body,
+            Timestamp{parse_hex(find_header(reply->headers, "Varde-Overview")).value_or(0)},
+            parse_number<double>(find_header(reply->headers, "Varde-Lag")).value_or(-1)};
+  }
+
+  Stage stage_{{.nodes = 5, .settings = {.repair_after = 1h}}, GetParam()};
+};
+
+TEST_P(WideTiles, NeitherATileNorARoundVisitsShardsThatHaveNotChanged) {
+  const Seen first = world_tile(1);
+  ASSERT_EQ(first.status, 200);
+  stage_.world.run_for(2min);
+  size_t visits = 0;
+  stage_.world.watch = [&](HostId, HostId, BytesView message) {
+    visits += std::set{SearchRequest::kVerb, ChangesRequest::kVerb, FetchRequest::kVerb}.count(
+        Decoder(message).read<Verb>());
+  };
+  stage_.world.run_for(2min);
+  const Seen later = world_tile(2);
+  EXPECT_EQ(visits, 0);
+  EXPECT_EQ(later.bytes, first.bytes);
+  EXPECT_GT(later.as_of, first.as_of + 3min);
+  stage_.world.watch = nullptr;
+}
+
+// Each hut is in a cell of its own, so a tile that has more of them is longer.
+TEST_P(WideTiles, ATileHasEveryCommitThatItClaimsWhileNodesAreCutOff) {
+  Random random(GetParam());
+  std::map<Timestamp, size_t> huts_by{{kNever, 0}};
+  const size_t empty = world_tile(1).bytes.size();
+  size_t answers = 0;
+  for (int step = 0; step < 30; ++step) {
+    const NodeId node = 1 + random.next() % 5;
+    if (const std::optional<Timestamp> at = add(node, -90 + 6 * step)) huts_by.emplace(*at, huts_by.size());
+    // With two away, some shards have no majority.
+    for (uint64_t away = random.next() % 3; away > 0; --away) stage_.world.isolate(1 + random.next() % 5);
+    stage_.world.run_for(random.between(1s, 70s));
+    if (const Seen seen = world_tile(node); seen.status == 200) {
+      ++answers;
+      EXPECT_GE(seen.bytes.size(), empty + 2 * std::prev(huts_by.upper_bound(seen.as_of))->second) << step;
+    }
+    stage_.world.heal();
+    stage_.world.run_for(10s);
+  }
+  stage_.world.run_for(1min);
+  const Seen last = world_tile(1);
+  EXPECT_GT(answers, 10);
+  EXPECT_GE(last.as_of, huts_by.rbegin()->first);
+  EXPECT_GE(last.bytes.size(), empty + 2 * huts_by.rbegin()->second);
+  EXPECT_LT(last.lag, 60);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, WideTiles, testing::Values(1, 2, 3));
+
+}  // namespace
+}  // namespace varde::sim
