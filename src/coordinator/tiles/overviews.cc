@@ -21,21 +21,13 @@ constexpr int kRestPerWork = 50;
 constexpr Duration kShortestPeriod = 4s, kLongestPeriod = 35s, kPoll = 2s;
 // A sheet that no round has reached renews itself, and a client waits for that once it is old.
 constexpr Duration kOverdue = 45s, kOld = 1min;
-constexpr Duration kPatience = 1s;  // Then the asker comes again.
+constexpr Duration kPatience = 1s;     // Then the asker comes again.
+constexpr Duration kSilence = 2500ms;  // Then it asks another host.
 constexpr Duration kKeptUp = 24h, kUnused = 10min, kTidying = 1s;
 constexpr Duration kRedrawnAfter = 6h;  // Features that an override has lost leave no trace in the feed.
 constexpr Duration kJoining = 10ms;
 constexpr size_t kMostSheets = 100'000;
 constexpr uint64_t kMostChanges = 8192;
-
-// Any key will do, but this one is near the features.
-Key keeper_of(const Look& look, TileId id) {
-  const Box corner = id.quarter(0).degrees();
-  const Result<Chart> chart = Chart::of(look.storage);
-  const Vertex middle =
-      (chart ? chart->place({corner.max_x, corner.min_y}) : std::nullopt).value_or(Vertex{});
-  return key_of({to_grid(middle.x), to_grid(middle.y)});
-}
 
 SheetRequest::News within(SheetRequest::News news, const GridBox& area) {
   charge(100ns * news.changed.size());
@@ -172,12 +164,38 @@ Task<> Overviews::drive(Look look) {
   wanted_.erase(look);
 }
 
+// Each host draws a lot for the tile, and the highest wins. So few sheets move when a host comes or goes.
+HostId Overviews::keeper_of(const Look& look, TileId id) const {
+  const uint64_t tile = hash64(encode(id), look.collection);
+  const std::vector<HostId> hosts = context_.catalog.hosts();
+  return std::ranges::max(hosts, {}, [&](HostId host) {
+    return std::pair(!silent_.contains(host),
+                     hash64({reinterpret_cast<const char*>(&host), sizeof host}, tile));
+  });
+}
+
+Task<> Overviews::await_return(HostId host) {
+  do {
+    co_await sleep(context_.env, kPoll);
+  } while (std::ranges::count(context_.catalog.hosts(), host) > 0 &&
+           !co_await context_.router.call_at(host, SheetRequest{}, context_.env.now() + kSilence));
+  silent_.erase(host);
+}
+
 Task<Result<SheetRequest::Reply>> Overviews::ask(SheetRequest request, Instant deadline) {
-  request.key = keeper_of(request.look, request.id);
   while (context_.env.now() + kPatience < deadline) {
-    SheetRequest::Reply reply =
-        CO_TRY(harmless(co_await context_.router.call(request, std::min(deadline, context_.deadline()))));
-    if (reply.state != State::being_drawn) co_return std::move(reply);
+    const HostId keeper = keeper_of(request.look, request.id);
+    Result<SheetRequest::Reply> reply =
+        co_await context_.router.call_at(keeper, request, context_.env.now() + kSilence);
+    if (reply.is(Errc::outcome_unknown)) {
+      if (!silent_.insert(keeper).second) {
+        co_await sleep(context_.env, kPatience / 10);
+      } else {
+        chores_.spawn(await_return(keeper));
+      }
+    } else if (!reply || reply->state != State::being_drawn) {
+      co_return std::move(reply);
+    }
   }
   co_return Error{Errc::unavailable, "the overview of this tile is still being drawn; ask again"};
 }
@@ -223,7 +241,7 @@ Task<Result<SheetRequest::Reply>> Overviews::serve(const SheetRequest& request) 
     const bool has_enough =
         sheet->is_whole() || (for_a_client ? sheet->has_tile() : request.known == sheet->digest());
     if (is_drawn && is_current && has_enough) co_return co_await reply_to(request, sheet);
-    if (has_waited && !sheet->is_renewing) CO_TRY(sheet->outcome);
+    if (has_waited && !sheet->is_renewing) CO_TRY(harmless(sheet->outcome));
     if (env.now() >= deadline) co_return SheetRequest::Reply{State::being_drawn};
     begin(for_a_client || is_current || !request.known);
     if (sheet->is_renewing) co_await sheet->renewed.wait_until(deadline);
@@ -264,9 +282,10 @@ Task<> Overviews::renew(std::shared_ptr<Sheet> sheet, std::optional<News> news, 
   const std::vector<Status> outcomes = co_await all(context_.env, std::move(renewals));
   const auto failed = std::ranges::find_if(outcomes, std::logical_not());
   sheet->outcome = failed == outcomes.end() ? Done{} : *failed;
+  if (sheet->until != kNever)
+    sheet->took = context_.env.now() - began;  // The first says nothing of later ones.
   sheet->until = std::max(sheet->until, news->until);
   sheet->began = began;
-  sheet->took = context_.env.now() - began;
   sheet->is_renewing = false;
   sheet->renewed.notify();
 }

@@ -1,7 +1,7 @@
 // Pictures of the tiles that have too many features to be drawn on request. They are only in memory, and
 // nothing else rests on them.
 //
-// Such a tile is a sheet, kept by the host that leads the shard at its middle. A sheet has a sketch of each
+// Such a tile is a sheet, kept by a host that its hash chooses. A sheet has a sketch of each
 // of its quarters, which is drawn from the features or, if they too are many, from the sheet below. A round
 // of renewal goes down from the tile of the whole world, and carries one canvass's word on which shards have
 // changed.
@@ -39,7 +39,7 @@ struct SheetRequest {
     uint64_t digest = 0;
     Bytes bytes;
   };
-  Key key = 0;
+  Key key = 0;  // For the router, which has no use for it here.
   Purpose purpose{};
   Look look;
   tile::TileId id;
@@ -61,6 +61,8 @@ class Overviews {
   struct Quarter;
   struct Sheet;
 
+  [[nodiscard]] HostId keeper_of(const Look& look, tile::TileId id) const;
+  Task<> await_return(HostId host);
   Task<Result<SheetRequest::Reply>> ask(SheetRequest request, Instant deadline);
   Task<Result<SheetRequest::Reply>> serve(const SheetRequest& request);
   Task<SheetRequest::Reply> reply_to(const SheetRequest& request, std::shared_ptr<Sheet> sheet);
@@ -79,6 +81,7 @@ class Overviews {
   std::map<std::pair<Look, tile::TileId>, std::shared_ptr<Sheet>> sheets_;
   std::map<Look, Instant> wanted_;  // When a client last asked this host.
   std::deque<Future<Done>> turns_;  // The first is drawing.
+  std::set<HostId> silent_;
   bool is_tidying_ = false;
   Scope chores_;
 };

@@ -18,7 +18,6 @@ class Numbering {
     if (const auto known = numbers_.find(text); known != numbers_.end()) return {known->second, false};
     return {numbers_.emplace(text, numbers_.size()).first->second, true};
   }
-  [[nodiscard]] size_t size() const { return numbers_.size(); }
 
  private:
   struct Hash {
