@@ -173,10 +173,10 @@ def watch(cluster: Varde, positions: list[list[float]], stop: threading.Event, s
         seen.append(tiles.get(place_of(random.choice(positions), random.randrange(14))))
 
 
-def beside_the_mix(cluster: Varde, rate: int, seconds: int) -> None:
+def beside_the_mix(cluster: Varde, rate: int, seconds: int, pairs: int) -> None:
     """Overviews end only with their nodes, so each run has a restart before it."""
     rows = []
-    for with_overviews in (False, True) * 3:
+    for with_overviews in (False, True) * pairs:
         cluster.stop()
         cluster.start()
         places = [
@@ -226,13 +226,14 @@ def main() -> None:
         "--mix", type=int, metavar="RATE", help="measure the cost to the mix at this rate instead"
     )
     parser.add_argument("--seconds", type=int, default=70, help="of each run of the mix [%(default)s]")
+    parser.add_argument("--pairs", type=int, default=3, help="of runs, without and with [%(default)s]")
     given = parser.parse_args()
     setup = Setup.of(given)
     with varde(setup) as cluster:
         cluster.load()
         cluster.wait_for(lambda _: True)
         if given.mix:
-            beside_the_mix(cluster, given.mix, given.seconds)
+            beside_the_mix(cluster, given.mix, given.seconds, given.pairs)
             return
         with postgis(setup.beside()) as database:
             database.load()

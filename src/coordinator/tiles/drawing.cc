@@ -96,7 +96,7 @@ class Pen {
           auto job = [pen = *this, bytes = Bytes(feature.bytes())] { return pen.trace(Feature(bytes)); };
           figures = co_await run_whole(env_, Duration::max(), std::move(job));
         }
-        for (Figure& figure : *figures) draw(feature, std::move(figure), shown(feature.properties()));
+        for (Figure& figure : *figures) draw(feature, std::move(figure), shown(feature));
       }
     }
   }
@@ -109,8 +109,9 @@ class Pen {
     return !filter_ || filter_->matches(feature) ? tracing_.trace(feature) : std::vector<Figure>();
   }
 
-  BytesView shown(BytesView properties) {
+  BytesView shown(Feature feature) {
     if (keys_ && keys_->empty()) return {};
+    const BytesView properties = feature.properties();
     charge(per_kilobyte(kKilobyteOfProperties, properties.size()));
     if (!keys_) return properties;
     json::ObjectWriter chosen;
@@ -176,6 +177,7 @@ Task<Result<std::optional<Drawing>>> Draughtsman::light_tile(Session& session, W
   }
   MvtWriter writer;
   Pen pen = CO_TRY(co_await Pen::of(context_, look, id, std::nullopt));
+  writer.expect(pages.drawing.features);
   co_await write(pen, pages.held, writer);
   pages.drawing.bytes = writer.finish(look.layer);
   if (pages.drawing.bytes.size() <= kMostPictureBytes) co_return std::move(pages.drawing);
@@ -202,7 +204,9 @@ Task<Result<std::optional<Drawing>>> Draughtsman::detailed_tile(Session& session
       co_return Error{Errc::unavailable, "the tile has more to read than it has time for"};
     if (!room && writer.size() > kMostPictureBytes)
       room = CO_TRY(co_await database_.reserve(kMostDetailBytes, deadline));
+    const uint64_t before = pages.drawing.features;
     CO_TRY(co_await pages.read());
+    writer.expect(pages.drawing.features - before);
     co_await write(pen, std::exchange(pages.held, {}), writer);
     if (pages.drawing.weight > kHeaviestDetail || writer.size() > kMostDetailBytes) co_return std::nullopt;
   }

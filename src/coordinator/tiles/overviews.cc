@@ -168,6 +168,7 @@ Task<> Overviews::drive(Look look) {
 HostId Overviews::keeper_of(const Look& look, TileId id) const {
   const uint64_t tile = hash64(encode(id), look.collection);
   const std::vector<HostId> hosts = context_.catalog.hosts();
+  if (hosts.empty()) return kNoHost;
   return std::ranges::max(hosts, {}, [&](HostId host) {
     return std::pair(!silent_.contains(host),
                      hash64({reinterpret_cast<const char*>(&host), sizeof host}, tile));

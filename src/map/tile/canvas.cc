@@ -40,9 +40,9 @@ Canvas::Tag Canvas::tag_of(BytesView properties) {
   if (properties.size() <= 2 || properties.size() > kLongestTag || tags_.size() > kMostTags ||
       tag_bytes_ > kMostTagBytes)
     return 0;
-  const auto [number, is_new] = tag_numbers_.number(properties);
-  if (is_new) tag_bytes_ += tags_.emplace_back(properties).size();
-  return number + 1;
+  const uint32_t number = tag_numbers_.number(properties, tags_.size());
+  if (number == tags_.size()) tag_bytes_ += tags_.emplace_back(properties).size();
+  return number;
 }
 
 void Canvas::mark(const Source& source, int row, int first, int last) {

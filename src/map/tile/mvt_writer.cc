@@ -50,18 +50,25 @@ void write_value(pbf_builder<InValue>& value, BytesView json) {
 
 }  // namespace
 
+void MvtWriter::expect(size_t features) {
+  constexpr size_t kUsualBytes = 64;
+  features_.reserve(features_.size() + kUsualBytes * features);
+  values_.reserve(values_.size() + kUsualBytes * features);
+  value_numbers_.reserve(2 * features);
+}
+
 uint32_t MvtWriter::key_of(BytesView quoted) {
-  const auto [number, is_new] = key_numbers_.number(quoted);
-  if (is_new) pbf_builder<InLayer>(keys_).add_string(InLayer::keys, json::unquote(quoted));
-  return number;
+  if (const uint32_t number = key_numbers_.number(quoted, key_count_); number != key_count_) return number;
+  pbf_builder<InLayer>(keys_).add_string(InLayer::keys, json::unquote(quoted));
+  return key_count_++;
 }
 
 uint32_t MvtWriter::value_of(BytesView json) {
-  const auto [number, is_new] = value_numbers_.number(json);
-  if (!is_new) return value_places_[number];
+  if (const uint32_t number = value_numbers_.number(json, value_count_); number != value_count_)
+    return number;
   pbf_builder<InValue> value(scratch_);
   write_value(value, json);
-  return value_places_.emplace_back(add_value());
+  return add_value();
 }
 
 uint32_t MvtWriter::add_value() {
@@ -128,10 +135,9 @@ void MvtWriter::add_drawn(Kind kind, BytesView properties, std::string_view id) 
     if (position == recent_.size()) recent_.emplace_back();
     if (member->value == "null" || (member->key == kQuotedIdKey && !id.empty())) continue;
     Recent& recent = recent_[position];
-    if (recent.key != member->key) recent.key_place = key_of(recent.key = member->key);
-    if (recent.value != member->value) recent.value_place = value_of(recent.value = member->value);
-    tags_.add(recent.key_place);
-    tags_.add(recent.value_place);
+    if (recent.key != member->key) recent.number = key_of(recent.key = member->key);
+    tags_.add(recent.number);
+    tags_.add(value_of(member->value));
   }
   const auto view = [](BytesView bytes) { return protozero::data_view(bytes.data(), bytes.size()); };
   pbf_builder<InFeature> feature(scratch_);

@@ -11,20 +11,25 @@ namespace varde::tile {
 
 inline constexpr std::string_view kIdKey = "@id";  // A tile's own ids can only be numbers.
 
-// Numbers distinct texts as they come.
+// Remembers a number for each text. It forgets one whose hash another has, which only costs room.
 class Numbering {
  public:
-  std::pair<uint32_t, bool> number(BytesView text) {  // And whether it is new.
-    if (const auto known = numbers_.find(text); known != numbers_.end()) return {known->second, false};
-    return {numbers_.emplace(text, numbers_.size()).first->second, true};
+  // The text's number, which is `next` if it is new.
+  uint32_t number(BytesView text, uint32_t next) {
+    const auto [place, is_new] =
+        known_.try_emplace(hash64(text), Known{uint32_t(texts_.size()), uint32_t(text.size()), next});
+    if (is_new) texts_ += text;
+    const Known& known = place->second;
+    return is_new || BytesView(texts_).substr(known.begin, known.size) == text ? known.number : next;
   }
+  void reserve(size_t texts) { known_.reserve(known_.size() + texts); }
 
  private:
-  struct Hash {
-    using is_transparent = void;  // NOLINT(readability-identifier-naming)
-    size_t operator()(BytesView text) const { return hash64(text); }
+  struct Known {
+    uint32_t begin = 0, size = 0, number = 0;
   };
-  boost::unordered_flat_map<Bytes, uint32_t, Hash, std::equal_to<>> numbers_;
+  boost::unordered_flat_map<uint64_t, Known> known_;
+  Bytes texts_;
 };
 
 class MvtWriter {
@@ -38,6 +43,7 @@ class MvtWriter {
   void draw(Kind kind, std::span<const Vertex> path);
   void add_drawn(Kind kind, BytesView properties, std::string_view id = {});
 
+  void expect(size_t features);  // That many more.
   [[nodiscard]] size_t size() const { return features_.size() + keys_.size() + values_.size(); }
   [[nodiscard]] Bytes finish(std::string_view layer) const;  // Empty without features.
 
@@ -53,10 +59,10 @@ class MvtWriter {
     Bytes bytes_;
     size_t size_ = 0;
   };
-  // Features mostly have the keys of the one before, and some of its values.
+  // Features mostly have the keys of the one before.
   struct Recent {
-    Bytes key, value;
-    uint32_t key_place = 0, value_place = 0;
+    Bytes key;
+    uint32_t number = 0;
   };
 
   void move_by(const Vertex& to);
@@ -66,8 +72,7 @@ class MvtWriter {
 
   Bytes features_, keys_, values_;  // Fields of the layer.
   Numbering key_numbers_, value_numbers_;
-  std::vector<uint32_t> value_places_;  // By number. Ids are in `values_` too, and have none.
-  uint32_t value_count_ = 0;
+  uint32_t key_count_ = 0, value_count_ = 0;
   std::optional<uint32_t> id_key_;
   std::vector<Recent> recent_;
   Packed commands_, tags_;

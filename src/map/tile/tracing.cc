@@ -32,8 +32,7 @@ double Tracing::south_of(double latitude) const {
 }
 
 Duration Tracing::cost(Feature feature) const {
-  const size_t geometry = feature.bytes().size() - feature.properties().size();
-  return 300ns + per_kilobyte(chart_.epsg() == kWgs84 ? 5us : 100us, geometry);
+  return 300ns + per_kilobyte(chart_.epsg() == kWgs84 ? 5us : 100us, feature.bytes().size());
 }
 
 // False if a vertex is shown nowhere.

@@ -20,13 +20,17 @@ class WideTiles : public testing::TestWithParam<uint64_t> {
 
   // Two crowds far apart, each too heavy to be drawn on request, and many shards between them.
   void SetUp() override {
+    cut_finely();
+    ASSERT_EQ(stage_.ask(1, check::post("/collections", R"({"id":"huts"})")).status, 201);
+    for (int i = 0; i < 80; ++i) ASSERT_TRUE(add(1, i % 2 == 0 ? -99 + i * 0.01 : 99 - i * 0.01, 50'000));
+    stage_.world.run_for(30s);
+  }
+
+  void cut_finely() {  // Empty shards merge again within minutes.
     std::vector<Key> cuts;
     for (int longitude = -100; longitude < 100; longitude += 2)
       cuts.push_back(key_of({to_grid(longitude), to_grid(40)}));
     ASSERT_EQ(stage_.ask(1, split_request(cuts)).status, 204);
-    ASSERT_EQ(stage_.ask(1, check::post("/collections", R"({"id":"huts"})")).status, 201);
-    for (int i = 0; i < 80; ++i) ASSERT_TRUE(add(1, i % 2 == 0 ? -99 + i * 0.01 : 99 - i * 0.01, 50'000));
-    stage_.world.run_for(30s);
   }
 
   std::optional<Timestamp> add(NodeId node, double longitude, size_t bytes = 0) {
@@ -42,8 +46,8 @@ class WideTiles : public testing::TestWithParam<uint64_t> {
         stage_.cluster.call(node, check::get("/collections/huts/tiles/WebMercatorQuad/0/0/0"));
     if (!reply) return {};
     return {reply->status, reply->body,
-            Timestamp{parse_hex(find_header(reply->headers, "Varde-Overview")).value_or(0)},
-            parse_number<double>(find_header(reply->headers, "Varde-Lag")).value_or(-1)};
+            Timestamp{parse_hex(find_header(reply->headers, "varde-overview")).value_or(0)},
+            parse_number<double>(find_header(reply->headers, "varde-lag")).value_or(-1)};
   }
 
   Stage stage_{{.nodes = 5, .settings = {.repair_after = 1h}}, GetParam()};
@@ -53,16 +57,19 @@ TEST_P(WideTiles, NeitherATileNorARoundVisitsShardsThatHaveNotChanged) {
   const Seen first = world_tile(1);
   ASSERT_EQ(first.status, 200);
   stage_.world.run_for(2min);
+  cut_finely();
+  stage_.world.run_for(10s);
+  const Timestamp before = world_tile(1).as_of;
   size_t visits = 0;
   stage_.world.watch = [&](HostId, HostId, BytesView message) {
     visits += std::set{SearchRequest::kVerb, ChangesRequest::kVerb, FetchRequest::kVerb}.count(
         Decoder(message).read<Verb>());
   };
-  stage_.world.run_for(2min);
+  stage_.world.run_for(15s);
   const Seen later = world_tile(2);
-  EXPECT_EQ(visits, 0);
+  EXPECT_EQ(visits, 0) << stage_.cluster.shards(1).size() << " shards";
   EXPECT_EQ(later.bytes, first.bytes);
-  EXPECT_GT(later.as_of, first.as_of + 3min);
+  EXPECT_GT(later.as_of, before + 8s);
   stage_.world.watch = nullptr;
 }
 
