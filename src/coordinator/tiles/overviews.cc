@@ -18,9 +18,9 @@ using State = SheetRequest::Reply::State;
 // From the start of one round to that of the next. It is this many times what the last one took, within
 // bounds.
 constexpr int kRestPerWork = 50;
-constexpr Duration kShortestPeriod = 4s, kLongestPeriod = 35s, kPoll = 2s;
+constexpr Duration kShortestPeriod = 4s, kLongestPeriod = 40s, kPoll = 2s;
 // A sheet that no round has reached renews itself, and a client waits for that once it is old.
-constexpr Duration kOverdue = 45s, kOld = 1min;
+constexpr Duration kOverdue = 50s, kOld = 1min;
 constexpr Duration kPatience = 1s;     // Then the asker comes again.
 constexpr Duration kSilence = 2500ms;  // Then it asks another host.
 constexpr Duration kKeptUp = 24h, kUnused = 10min, kTidying = 1s;

@@ -1,5 +1,6 @@
 #include "map/tile/canvas.h"
 
+#include <boost/sort/pdqsort/pdqsort.hpp>
 #include <boost/unordered/unordered_flat_set.hpp>
 
 #include "base/allowance.h"
@@ -19,7 +20,10 @@ constexpr size_t kShapeBytes = 6, kAreaRunBytes = 13, kLineRunBytes = 9, kPointR
 int cell_at(int units) { return units >> 3; }
 static_assert(kCell == 1 << 3);
 
-uint64_t hash_of(FeatureId id) { return hash64({reinterpret_cast<const char*>(&id), sizeof id}); }
+constexpr uint64_t kKindBits = 3;
+uint64_t hash_of(FeatureId id, Kind kind) {
+  return hash64({reinterpret_cast<const char*>(&id), sizeof id}) << 2 | uint8_t(kind);
+}
 
 bool is_seen_as_a_shape(Kind kind, Dots path, const Measures& measures) {
   return measures.side() >= kSmallestShape &&
@@ -131,7 +135,7 @@ void Canvas::place(Shape shape, Dots dots) {
 // A cut area keeps its margin, within which its pieces will overlap. The pieces of a line only meet.
 void Canvas::add(FeatureId id, Figure figure, BytesView properties) {
   const Box tile{0, 0, double(extent_), double(extent_)};
-  const Shape shape{{hash_of(id), figure.kind(), tag_of(properties)},
+  const Shape shape{{hash_of(id, figure.kind()), figure.kind(), tag_of(properties)},
                     !tile.grown(extent_ - kCell).contains(figure.bounds())};
   if (shape.is_cut && shape.source.kind == Kind::line) clip(figure, tile);
   scratch_.clear();
@@ -150,9 +154,10 @@ void Canvas::add(FeatureId id, Figure figure, BytesView properties) {
 
 void Canvas::erase(std::span<const FeatureId> ids) {
   boost::unordered_flat_set<uint64_t> gone(2 * ids.size());
-  for (const FeatureId id : ids) gone.insert(hash_of(id));
-  std::erase_if(marks_, [&](const Mark& mark) { return gone.contains(mark.feature); });
-  std::erase_if(shapes_, [&](const Shape& shape) { return gone.contains(shape.source.feature); });
+  for (const FeatureId id : ids) gone.insert(hash_of(id, Kind{}));
+  std::erase_if(marks_, [&](const Mark& mark) { return gone.contains(mark.feature & ~kKindBits); });
+  std::erase_if(shapes_,
+                [&](const Shape& shape) { return gone.contains(shape.source.feature & ~kKindBits); });
   drop_unused_dots();
 }
 
@@ -195,14 +200,17 @@ void Canvas::add_sketch(uint32_t quarter, BytesView encoded) {
 // Several quarters may have a feature: whole, or in pieces.
 void Canvas::join_pieces() {
   std::vector<Shape> all = std::exchange(shapes_, {});
-  std::ranges::sort(all, {}, [](const Shape& shape) {
-    return std::tuple(shape.source.feature, shape.source.kind, shape.is_cut, shape.first);
+  shapes_.reserve(all.size());
+  boost::sort::pdqsort_branchless(all.begin(), all.end(), [](const Shape& a, const Shape& b) {
+    return a.source.feature < b.source.feature;
   });
   for (auto first = all.begin(); first != all.end();) {
     const Source source = first->source;
-    const auto last = std::find_if(first, all.end(), [&](const Shape& next) {
-      return next.source.feature != source.feature || next.source.kind != source.kind;
-    });
+    const auto last = std::find_if(first, all.end(),
+                                   [&](const Shape& next) { return next.source.feature != source.feature; });
+    if (last - first > 1)
+      std::ranges::sort(first, last, {},
+                        [](const Shape& shape) { return std::pair(shape.is_cut, shape.first); });
     if (last - first == 1 || !first->is_cut) {
       shapes_.push_back(*first);
     } else {

@@ -38,7 +38,7 @@ class Canvas {
  private:
   using Tag = uint16_t;  // A place in `tags_`.
   struct Source {
-    uint64_t feature = 0;  // A hash of its id.
+    uint64_t feature = 0;  // A hash of its id, and the kind.
     Kind kind{};
     Tag tag = 0;
   };
