@@ -18,7 +18,10 @@ using State = SheetRequest::Reply::State;
 // From the start of one round to that of the next. It is this many times what the last one took, within
 // bounds.
 constexpr int kRestPerWork = 50;
-constexpr Duration kShortestPeriod = 4s, kLongestPeriod = 40s, kPoll = 2s;
+constexpr Duration kShortestPeriod = 4s, kLongestPeriod = 38s, kPoll = 2s;
+// A round sweeps the map at this pace for each host, since all at once it would hold up the searches.
+constexpr double kWeightPerSecond = 30e6;
+constexpr Duration kLongestSweep = 12s;
 // A sheet that no round has reached renews itself, and a client waits for that once it is old.
 constexpr Duration kOverdue = 50s, kOld = 1min;
 constexpr Duration kPatience = 1s;     // Then the asker comes again.
@@ -28,12 +31,6 @@ constexpr Duration kRedrawnAfter = 6h;  // Features that an override has lost le
 constexpr Duration kJoining = 10ms;
 constexpr size_t kMostSheets = 100'000;
 constexpr uint64_t kMostChanges = 8192;
-
-SheetRequest::News within(SheetRequest::News news, const GridBox& area) {
-  charge(100ns * news.changed.size());
-  std::erase_if(news.changed, [&](KeyRange keys) { return !touches(area, keys); });
-  return news;
-}
 
 // Nothing if they are more than `most`, or the history is gone.
 Task<Result<std::optional<std::vector<FeatureId>>>> changed_features(const Context& context,
@@ -276,10 +273,20 @@ Task<> Overviews::renew(std::shared_ptr<Sheet> sheet, std::optional<News> news, 
     news = News{sheet->until, context_.clock.now(), {KeyRange{}}};
     if (const Result<Query> query = query_of(sheet->look, sheet->id); query && sheet->until != kNever)
       news->changed = co_await keys_changed_under(context_, *query, news->since, news->until);
+    const double seconds =
+        double(sheet->weight()) / kWeightPerSecond / std::max<double>(context_.catalog.hosts().size(), 1);
+    if (!fills) news->sweep = std::min(kLongestSweep, std::chrono::duration_cast<Duration>(1s * seconds));
   }
   std::vector<Task<Status>> renewals;
-  for (uint32_t i = 0; i < sheet->quarters.size(); ++i)
-    renewals.push_back(renew_quarter(sheet->look, sheet->id.quarter(i), sheet->quarters[i], *news, fills));
+  Duration delay{};
+  for (uint32_t i = 0; i < sheet->quarters.size(); ++i) {
+    Quarter& quarter = sheet->quarters[i];
+    News own = *news;
+    own.sweep = std::chrono::duration_cast<Duration>(news->sweep *
+                                                     (double(quarter.weight) / double(sheet->weight() + 1)));
+    renewals.push_back(renew_quarter(sheet->look, sheet->id.quarter(i), quarter, own,
+                                     std::exchange(delay, delay + own.sweep), fills));
+  }
   const std::vector<Status> outcomes = co_await all(context_.env, std::move(renewals));
   const auto failed = std::ranges::find_if(outcomes, std::logical_not());
   sheet->outcome = failed == outcomes.end() ? Done{} : *failed;
@@ -291,10 +298,13 @@ Task<> Overviews::renew(std::shared_ptr<Sheet> sheet, std::optional<News> news, 
   sheet->renewed.notify();
 }
 
-Task<Status> Overviews::renew_quarter(const Look& look, TileId id, Quarter& quarter, const News& all_news,
-                                      bool fills) {
+Task<Status> Overviews::renew_quarter(const Look& look, TileId id, Quarter& quarter, News news,
+                                      Duration delay, bool fills) {
   if (!quarter.query) quarter.query = CO_TRY(query_of(look, id));
-  const News news = within(all_news, Predicate::area_of(*quarter.query));
+  charge(100ns * news.changed.size());
+  const GridBox area = Predicate::area_of(*quarter.query);
+  std::erase_if(news.changed, [&](KeyRange keys) { return !touches(area, keys); });
+  if (delay > 0s) co_await sleep(context_.env, delay);
   const bool is_lacking = quarter.as_of == kNever || (fills && !quarter.sketch);
   if (!quarter.is_divided) {
     if (!is_lacking && context_.env.now() < quarter.drawn + kRedrawnAfter &&

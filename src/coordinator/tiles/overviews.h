@@ -30,6 +30,7 @@ struct SheetRequest {
   struct News {
     Timestamp since{}, until{};
     std::vector<KeyRange> changed;
+    Duration sweep{};  // The time over which to spread the work.
   };
   struct Reply {
     enum class State : uint8_t { absent, being_drawn, ready };
@@ -67,7 +68,7 @@ class Overviews {
   Task<Result<SheetRequest::Reply>> serve(const SheetRequest& request);
   Task<SheetRequest::Reply> reply_to(const SheetRequest& request, std::shared_ptr<Sheet> sheet);
   Task<> renew(std::shared_ptr<Sheet> sheet, std::optional<News> news, bool fills);
-  Task<Status> renew_quarter(const Look& look, tile::TileId id, Quarter& quarter, const News& news,
+  Task<Status> renew_quarter(const Look& look, tile::TileId id, Quarter& quarter, News news, Duration delay,
                              bool fills);
   Task<Result<bool>> amend(const Look& look, tile::TileId id, Quarter& quarter, const News& news);
   template <class T>
