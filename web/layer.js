@@ -60,7 +60,7 @@ export class Layer {
   constructor(id, colour, onToggle) {
     Object.assign(this, { id, colour });
     const [source, far, near] = [this.#source, styleOf({ colour }), styleOf({ colour, width: 1.5 })];
-    const wide = styleOf({ colour, width: 0.6, radius: 1.5, fill: `${colour}70` });
+    const wide = styleOf({ colour, width: 0.6, radius: 1.5 });
     const styleInTile = (one, resolution) => {
       if (resolution <= NEAR) return [near, nameOf(one, colour)].filter(Boolean);
       return resolution > WIDE ? wide : far;

@@ -149,12 +149,21 @@ Task<Result<std::optional<Drawing>>> Overviews::tile(const Look& look, TileId id
 }
 
 void Overviews::keep_up(const Look& look) {
-  if (wanted_.insert_or_assign(look, context_.env.now()).second) chores_.spawn(drive(look));
+  const Collection* collection = context_.catalog.view().collection_with(look.collection);
+  if (collection != nullptr &&
+      wanted_.insert_or_assign(look, Wanted{context_.env.now(), collection->description}).second)
+    chores_.spawn(drive(look));
 }
 
 Task<> Overviews::drive(Look look) {
-  while (context_.env.now() < wanted_.at(look) + kKeptUp &&
-         context_.catalog.view().collection_with(look.collection) != nullptr) {
+  const auto is_wanted = [&] {
+    const Collection* collection = context_.catalog.view().collection_with(look.collection);
+    const auto& [when, description] = wanted_.at(look);
+    // With another description, the look may be one that nobody can ask for any more.
+    return collection != nullptr &&
+           context_.env.now() < when + (collection->description == description ? kKeptUp : kUnused);
+  };
+  while (is_wanted()) {
     std::ignore = co_await ask({.purpose = Purpose::upkeep, .look = look}, context_.deadline());
     co_await sleep(context_.env, kPoll);
   }

@@ -61,6 +61,10 @@ class Overviews {
   using News = SheetRequest::News;
   struct Quarter;
   struct Sheet;
+  struct Wanted {
+    Instant when;             // A client last asked this host,
+    SharedBytes description;  // and the collection had this.
+  };
 
   [[nodiscard]] HostId keeper_of(const Look& look, tile::TileId id) const;
   Task<> await_return(HostId host);
@@ -80,7 +84,7 @@ class Overviews {
   Draughtsman& draughtsman_;
   size_t memory_bytes_;
   std::map<std::pair<Look, tile::TileId>, std::shared_ptr<Sheet>> sheets_;
-  std::map<Look, Instant> wanted_;  // When a client last asked this host.
+  std::map<Look, Wanted> wanted_;
   std::deque<Future<Done>> turns_;  // The first is drawing.
   std::set<HostId> silent_;
   bool is_tidying_ = false;
