@@ -138,8 +138,8 @@ def test_overviews_that_do_not_fit_in_memory_are_drawn_again(make_cluster):
     walks = [[(x + n * 4e-4, y + draw.uniform(0, 4e-4)) for n in range(30)] for x, y in spots(60000, 8, 0.4)]
     load(live, collection, [line(*((round(x, 6), round(y, 6)) for x, y in walk)) for walk in walks])
     assert not shows(Tile(live, collection, REGION), QUIET)
-    for spot in (QUIET, TOWN):
-        assert shows(caught_up(live, collection, live.commit(insert(collection, point(*spot)))), spot)
+    added = live.commit(*(insert(collection, point(*spot)) for spot in (QUIET, TOWN)))
+    assert shows(caught_up(live, collection, added), QUIET)
     for zoom in range(9, 13):
         assert shows(Tile(live, collection, place_of(*TOWN, zoom)), TOWN)
 

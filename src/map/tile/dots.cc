@@ -1,7 +1,5 @@
 #include "map/tile/dots.h"
 
-#include <cmath>
-
 namespace varde::tile {
 namespace {
 
@@ -41,7 +39,7 @@ Measures Measures::of(Dots path) {
 void append_dots(std::vector<Dot>& dots, const Figure& figure) {
   static constexpr double kReach = 16'000;
   const auto whole = [](double units) {
-    return int16_t(int(std::clamp(units, -kReach, kReach) + kReach + 0.5) - int(kReach));
+    return static_cast<int16_t>(whole_units(std::clamp(units, -kReach, kReach)));
   };
   for (const Geometry& part : figure.parts) {
     for (const Path& path : part.paths) {

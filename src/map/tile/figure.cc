@@ -120,11 +120,7 @@ void simplify_path(Path& path, double tolerance) {
   path = std::move(simple);
 }
 
-// Without a call to floor(), for any place in or near a tile.
-Vertex rounded(const Vertex& vertex) {
-  constexpr double kWhole = 0x1.8p52;
-  return {vertex.x + kWhole - kWhole, vertex.y + kWhole - kWhole};
-}
+Vertex rounded(const Vertex& vertex) { return {whole_units(vertex.x), whole_units(vertex.y)}; }
 
 void fit_path(Path& path) {
   for (Vertex& vertex : path) vertex = rounded(vertex);

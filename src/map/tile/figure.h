@@ -20,6 +20,11 @@ struct Figure {
 std::vector<Figure> figures_of(Geometry geometry);  // One for each kind that it has.
 Box bounds_of(const Path& path);
 inline double side_of(const Box& box) { return std::max(box.max_x - box.min_x, box.max_y - box.min_y); }
+// Rounds without a call, for any place in or near a tile.
+inline double whole_units(double units) {
+  constexpr double kWhole = 0x1.8p52;
+  return units + kWhole - kWhole;
+}
 double twice_the_area(const Path& ring);  // Positive if it is clockwise on a screen.
 
 void clip(Figure& figure, const Box& box);
