@@ -15,7 +15,7 @@ Only the last row was built. The others were set aside by reasoning.
 | A sketch in each shard or file, joined by a canvass | Each tile asks every host. Splits, merges and filters all reach into the store |
 | The R-trees' upper boxes | Nothing to keep up, but a visit to every shard, no shapes and no filter |
 | A pyramid on one host | Its memory and its first drawing grow with the whole map |
-| **A pyramid in memory, spread over the hosts** | Chosen. It adds one message and nothing to a shard, a log or a backup. The router already finds a keeper and its successor. A lost sheet is drawn again from its four quarters |
+| **A pyramid in memory, spread over the hosts** | Chosen. It adds one message and nothing to a shard, a log or a backup. A lost sheet is drawn again from its four quarters |
 
 The price is a first request that waits for the pyramid, also after a restart of every node. Keeping pyramids for every collection unasked would have charged the maps that use no tiles.
 
@@ -32,3 +32,25 @@ A shape that reaches far beyond its tile is cut with a margin, and its pieces ar
 Debian has neither vtzero nor wagyu. GEOS, which was there already, clips and repairs; Boost.Geometry simplifies; protozero encodes.
 
 ## Measured
+
+All of this is from a busy machine, with three nodes on two cores and a million features unless it says otherwise. Each figure is one run, so only large differences mean anything.
+[tiles.md](../docs/tiles.md) has the present figures.
+
+| Step | A detailed tile, µs a feature | Drawing the pyramid, CPU-seconds | Slowest first request, zooms 8 to 13 |
+| --- | --: | --: | --: |
+| As first built (0b3d90bb, but with a sine and a logarithm for each vertex) | 9.1 | 13 to 20 | 203 ms |
+| A series for the projection, flat shapes, a quicker writer, and tiles of 1.5 MB in place of 3 (073869e8). Not timed apart | 5.5 | 6.5 | 371 ms |
+| Keepers by lot | 5.1 | 4.5 | 60 ms |
+| Values numbered by their hashes, with room reserved | 5.0 and 5.1, against 4.7 and 5.4 in turn | | |
+
+The last gained nothing, and stayed since it is shorter. Properties are still two fifths of a detailed tile.
+
+## Wrong guesses
+
+- **That a changed quarter could just be drawn again.** The guess was 1.5 µs a feature, and it took 13. Under the mix nearly every quarter changes in each round, so that would have been a third of the
+  cluster. A quarter now keeps which feature made each mark, and fetches only those that changed. Joining the sketches above it is now most of the upkeep.
+- **That a sheet belongs with the leader of the shard at its middle.** Its reads are then local. But leaders move, and a whole subtree moves with each, so clients waited for it to be drawn again.
+  A keeper is now chosen by lot among the hosts that answer.
+- **That background threads keep out of the way.** On 3 million features at 15,000 operations a second, a round took 30% of the cores for four seconds, and search p99 was 2.9 s. A round now sweeps the map over up to 12 s.
+- **That GEOS should keep a picture's polygons valid at each level.** It was slow, and left gaps in narrow rivers, where it drops what has collapsed. A narrow area now marks cells, and the rest is repaired once, when a tile is written.
+- **That GDAL 3.6 needed only the members of the first standard for tile matrices.** With them it still failed to open a collection, without a message. The cause was not found, and they were taken out.
