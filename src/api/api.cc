@@ -71,6 +71,7 @@ Status read_parameters(Call& call, const Route& route, std::string_view query) {
     if (value.empty() || value == "f=json" || value == "f=geojson") continue;  // Many OGC clients add these.
     const std::string_view name = take_until(value, '=');
     if (std::ranges::find(route.parameters, name) == route.parameters.end()) {
+      if (route.handler == search_items && call.profile->habits().names_fields) continue;
       return fail(Errc::invalid, "unknown query parameter '{}'; this request takes {}", name,
                   route.parameters.empty() ? "none" : fmt::to_string(fmt::join(route.parameters, ", ")));
     }
@@ -218,6 +219,7 @@ Reply dispatch(Call& call) {
     if (call.access) {
       const Status allowed = co_await authorize(call, route);
       log_if_administration(call, route);
+      call.is_barred = !allowed;
       CO_TRY(allowed);
     }
     if (!captures->id.empty()) call.id = CO_TRY(percent_decode(captures->id, false));
@@ -301,6 +303,8 @@ Task<HttpResponse> Api::handle(const HttpRequest& request) {
   if (!call.profile->is_plain()) co_await call.profile->conclude(call, result);
   if (!result) result = problem(result.error());
   HttpResponse& response = *result;
+  if (call.is_barred && (response.status == 403 || response.status == 404))
+    response.headers.emplace_back("WWW-Authenticate", R"(Bearer error="insufficient_scope")");
   if (!call.logged.empty()) log_outcome(call, response.status);
   // A refusal may rest on the newest commits, so no follower may show the client a map without them.
   if (response.status >= 400 && response.status < 429) services_.database.catch_up(call.session);
