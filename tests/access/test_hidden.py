@@ -140,3 +140,15 @@ def test_its_name_says_nothing_of_a_predecessor(secret):
     for name in (secret.name, "nothing"):
         refusal = secret.outsider.commit(insert(name, point(1, 1)), status=404, headers=key)
         assert refusal["detail"].endswith(f"there is no collection '{name}'")
+
+
+def test_refusals_over_a_deletion_do_not_name_it(staff, secret):
+    rule = {"enforce": True, "notCrossedBy": [secret.roads]}
+    secret.root.call("PATCH", f"/collections/{secret.name}", 200, json=rule)
+    keeper = staff.hire(f"keeper-{secret.roads}", role="admin", collections=[secret.roads])
+    secret.absent_from(keeper.call("DELETE", f"/collections/{secret.roads}", 422).json())
+
+    edit = secret.root.workspace(editors=[f"outsider-{secret.roads}"])
+    edit.add(secret.name, point(3, 3) | {"id": "bunker-1"})
+    secret.root.call("DELETE", f"/collections/{secret.name}", 204)
+    secret.absent_from(secret.outsider.visit(edit).call("POST", "/commit", 410).json())

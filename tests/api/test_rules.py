@@ -396,6 +396,8 @@ def test_from_the_command_line(live: Service, roads: str, tmp_path: Path) -> Non
     assert varde(*command).stdout == "No rules are enforced.\n"
     live.commit(delete(parcels, other))
     assert f"not overlap.\nPolygons must not be crossed by '{roads}'" in varde(*command, *options).stdout
+    assert "not overlap" in varde(*command).stdout
+    assert "not overlap" in varde(*command, "--no-approval").stdout
     live.commit(insert(parcels, point(5, 5)), status=422)
     assert "Polygons" not in varde(*command, "--allow-overlap", "--not-crossed-by", "").stdout
     assert "No rules" in varde(*command, "--no-enforce").stdout

@@ -214,5 +214,7 @@ def test_a_cluster_that_awaits_a_restore_can_be_opened_empty(make_cluster):
     live = Service(make_cluster(nodes=1, restore="true").url)
     live.get("/collections", 503)
     assert "varde restore" in varde("status", "--url", live.url, check=False).stdout
+    varde("admin", "settings", "--url", live.url, "--repair-after=1h")
+    live.get("/collections", 503)
     varde("admin", "settings", "--url", live.url, "--restore=false")
     live.collection()

@@ -10,6 +10,7 @@
 #include <thread>
 
 #include "api/http/url.h"
+#include "cli/option_values.h"
 #include "cli/remote.h"
 #include "map/feature/json.h"
 
@@ -307,13 +308,14 @@ void add_collection_command(CLI::App& app) {
 
   group.add("list", "List the collections", list);
   CLI::App* command = add_named("rules", "Show or change what a collection refuses", rules);
-  command->add_flag("--enforce,!--no-enforce", options->enforce,
+  add_optional_flag(*command, "--enforce,!--no-enforce", options->enforce,
                     "Enforce its schema and valid geometry, or end all rules");
   command->add_option("--schema", options->schema_file, "A file with its new JSON Schema")
       ->check(CLI::ExistingFile);
-  command->add_flag("--require-approval,!--no-approval", options->approval,
+  add_optional_flag(*command, "--require-approval,!--no-approval", options->approval,
                     "Whether a second editor must approve every change");
-  command->add_flag("--no-overlap,!--allow-overlap", options->no_overlap, "Whether its polygons may overlap");
+  add_optional_flag(*command, "--no-overlap,!--allow-overlap", options->no_overlap,
+                    "Whether its polygons may overlap");
   command
       ->add_option_function<std::vector<std::string>>(
           "--not-crossed-by", [options](const auto& names) { options->crossers = names; },

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "cli/option_values.h"
+
 namespace varde {
 namespace {
 
@@ -43,7 +45,8 @@ void SettingsFlags::add_options(CLI::App& command) {
         ->check(CLI::PositiveNumber.description(""))
         ->group("Cluster settings");
   }
-  command.add_flag("--restore", awaits_restore_, "Answer no client until `varde restore` has finished")
+  add_optional_flag(command, "--restore", awaits_restore_,
+                    "Answer no client until `varde restore` has finished")
       ->group("Cluster settings");
 }
 

@@ -2,6 +2,7 @@
 #include "api/collection/dataset.h"
 #include "api/write/keys.h"
 #include "base/hash.h"
+#include "coordinator/rights.h"
 
 namespace varde::api {
 namespace {
@@ -33,6 +34,9 @@ Reply delete_collection(Call& call) {
     CO_TRY(co_await call.database.check_can_fence(deadline));
     const Status deleted = co_await call.catalog.delete_collection(dataset.id, request, dataset.dialect(),
                                                                    call.errand(deadline));
+    if (deleted.is(Errc::unprocessable) && !has_role(call.session, Account::Role::reader))
+      co_return Error{Errc::unprocessable,
+                      "another collection's rule notCrossedBy names it: remove that first"};
     if (!deleted.is(Errc::stale)) CO_TRY(deleted);  // Or another request has just done it.
     recorded = bool(deleted);
   }

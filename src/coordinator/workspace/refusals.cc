@@ -79,11 +79,15 @@ Result<Plan> Lander::plan_denial(Draft draft, Error reason) {
 
 // The rest of the edit may make no sense without that part. So its owner is told, and accepts by a rebase.
 Plan Lander::plan_refusal_for_losses(Draft draft) {
-  for (auto& [name, told] : draft.record.lost) told = true;
+  std::set<std::string> names;
+  for (auto& [name, told] : draft.record.lost) {
+    told = true;
+    names.insert(session_.may_read(name) ? fmt::format("'{}'", name) : "a collection that you may not read");
+  }
   const Error reason = fail(Errc::deleted,
-                            "nothing was written: '{}' has been deleted, and with it whatever the workspace "
+                            "nothing was written: {} has been deleted, and with it whatever the workspace "
                             "wrote there. Look over its changes, and rebase if the rest should land",
-                            fmt::join(std::views::keys(draft.record.lost), "', '"));
+                            fmt::join(names, ", "));
   Plan plan = std::move(draft).touch();
   if (!retry_key_.empty()) plan.changes.push_back(refusal_record(encode(Refusal{.error = reason})));
   denied_ = reason;
