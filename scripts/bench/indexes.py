@@ -18,7 +18,7 @@ from typing import Any, TypeVar
 from urllib.parse import quote
 
 import psycopg2
-from servers import Postgis, Setup, Varde, running, scratch_folder
+from servers import Postgis, Setup, Varde, run, running, scratch_folder
 from wide_requests import MAP, Desk, FinelyCut, cpu_during
 
 T = TypeVar("T")
@@ -138,7 +138,7 @@ def measure_mix(trial: Trial, rate: int) -> None:
     trial.define([])
 
 
-def measure_varde(cluster: Varde, given: argparse.Namespace) -> Sample:
+def measure_varde(cluster: Varde, given: argparse.Namespace) -> None:
     cluster.load()
     cluster.wait_for(lambda status: True)
     if given.mix:
@@ -150,12 +150,13 @@ def measure_varde(cluster: Varde, given: argparse.Namespace) -> Sample:
     trial.row("Build two indexes", [PLAIN], trial.define)
     megabytes = [round(index["bytes"] / 1e6, 1) for index in trial.indexes]
     trial.searches("Index", given.repeats)
+    print(f"| The indexes of the number and the name, MB | {megabytes} | | |")
+    if given.no_writes:
+        return
     trial.row("Check that the number is unique", [UNIQUE], trial.define)
     for label, indexes in (("Unique", UNIQUE), ("Indexes", PLAIN), ("None", [])):
         trial.define(indexes)
         trial.writes(label)
-    print(f"\nThe indexes of the number and the name take {megabytes} MB.\n")
-    return trial.sample
 
 
 class LonePostgis(Postgis):
@@ -165,9 +166,10 @@ class LonePostgis(Postgis):
         return super().sql("SET synchronous_commit = local", *statements)
 
 
-def measure_postgis(server: Postgis, sample: Sample) -> None:
+def measure_postgis(server: Postgis, repeats: int) -> None:
     server.sql("ALTER SYSTEM SET synchronous_commit = local", "SELECT pg_reload_conf()")
-    server.load()
+    server.sql("ALTER TABLE nordkart SET UNLOGGED")
+    run(server.setup.as_client(*server.generator(), "--load", "--threads", 6))
     server.sql(
         "CREATE UNLOGGED TABLE roads AS SELECT n, shape, survey, kind, class, name, source, updated, "
         "accuracy_cm, geom FROM nordkart, json_to_record(properties::json) "
@@ -182,12 +184,15 @@ def measure_postgis(server: Postgis, sample: Sample) -> None:
         "SET enable_seqscan = on; SET enable_bitmapscan = on; SET max_parallel_workers_per_gather = 2"
     )
 
+    cursor.execute("SELECT name FROM roads ORDER BY random() LIMIT %s", [NAMES])
+    some_names = [name for (name,) in cursor.fetchall()]
+
     def find(condition: str, value: object) -> None:
         cursor.execute(f"SELECT ST_AsGeoJSON(roads.*) FROM roads WHERE {condition}", [value])
         assert cursor.fetchall()
 
     def searches(label: str, repeats: int) -> None:
-        names = list(itertools.islice(itertools.cycle(names_in(sample)), repeats))
+        names = list(itertools.islice(itertools.cycle(some_names), repeats))
         cursor.execute("SELECT n FROM roads ORDER BY random() LIMIT %s", [repeats])
         for name, condition, values in (
             ("one by number", "n = %s", [number for (number,) in cursor.fetchall()]),
@@ -205,7 +210,7 @@ def measure_postgis(server: Postgis, sample: Sample) -> None:
     built = timed(["CREATE INDEX ON roads (n); CREATE INDEX ON roads (name)"], cursor.execute)
     print(f"| Build two indexes | {built} |")
     cursor.execute("CREATE INDEX ON roads (lower(name)); ANALYZE roads")
-    searches("Index", len(sample))
+    searches("Index", repeats)
 
 
 def main() -> None:
@@ -215,20 +220,22 @@ def main() -> None:
     parser.add_argument("--shards", type=int, help="cut the map into roughly so many")
     parser.add_argument("--repeats", type=int, default=300, help="of each quick request [%(default)s]")
     parser.add_argument("--mix", type=int, help="first run the mix at this rate, without and with indexes")
-    parser.add_argument("--no-postgis", action="store_true")
+    parser.add_argument("--only", choices=["varde", "postgis"])
+    parser.add_argument("--no-writes", action="store_true", help="leave out unique keys too")
     given = parser.parse_args()
 
     setup = Setup.of(given)
-    with scratch_folder(setup) as folder:
-        cluster = Varde(setup, folder, given.nodes)
-        if given.shards:
-            cluster = FinelyCut(setup, folder, given.nodes)
-            cluster.shard_features = 2 * int(given.features) // given.shards
-        with running(cluster):
-            sample = measure_varde(cluster, given)
-    if not given.no_postgis:
+    if given.only != "postgis":
+        with scratch_folder(setup) as folder:
+            cluster = Varde(setup, folder, given.nodes)
+            if given.shards:
+                cluster = FinelyCut(setup, folder, given.nodes)
+                cluster.shard_features = 2 * int(given.features) // given.shards
+            with running(cluster):
+                measure_varde(cluster, given)
+    if given.only != "varde":
         with scratch_folder(setup) as folder, running(server := LonePostgis(setup, folder)):
-            measure_postgis(server, sample)
+            measure_postgis(server, given.repeats)
 
 
 if __name__ == "__main__":

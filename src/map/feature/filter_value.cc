@@ -54,7 +54,11 @@ icu::UnicodeString decomposed_without(std::string_view text, Goes goes) {
   return kept;
 }
 
-bool is_whole(Number number) { return std::abs(number) <= 0x1p64L && number == std::trunc(number); }
+// From 2^63 on, a Number has no bits left for a fraction.
+bool is_whole(Number number) {
+  const Number size = std::abs(number);
+  return size < 0x1p63L ? static_cast<int64_t>(number) == number : size <= 0x1p64L;
+}
 
 // As numbers if both can be read so, and otherwise as text.
 std::partial_ordering order_across_types(const Value& left, const Value& right) {
@@ -199,7 +203,9 @@ std::optional<std::string> spelling_of(const Value& value) {
   if (const auto* flag = std::get_if<bool>(&value)) return *flag ? "true" : "false";
   const auto* number = std::get_if<Number>(&value);
   if (number == nullptr) return std::nullopt;
-  return is_whole(*number) ? fmt::format("{:.0f}", *number) : fmt::format("{}", static_cast<double>(*number));
+  if (!is_whole(*number)) return fmt::format("{}", static_cast<double>(*number));
+  const bool fits = *number != 0 && std::abs(*number) < 0x1p63L;  // A zero may have a sign.
+  return fits ? fmt::to_string(static_cast<int64_t>(*number)) : fmt::format("{:.0f}", *number);
 }
 
 std::optional<bool> truth_of(const Value& value) {

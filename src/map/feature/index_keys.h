@@ -5,6 +5,8 @@
 // probes. Keys ignore case, accents and types, so an index finds too much, and the filter decides.
 #pragma once
 
+#include <bitset>
+
 #include "map/feature/version.h"
 
 namespace varde {
@@ -30,6 +32,23 @@ bool may_be_sought(const Sought& sought, Feature feature);
 
 // The same for two texts that are equal with CASEI or ACCENTI. That of a prefix is a prefix.
 std::string coarse_text(std::string_view text);
+
+// For a scan without an index. It turns most features away by how their keys would begin, which is several
+// times quicker than to evaluate the filter.
+class KeyScreen {
+ public:
+  explicit KeyScreen(const Filter& filter);
+  bool rules_out(Feature feature, const Dictionary* dictionary);  // Requires that it is no stub.
+
+ private:
+  struct Field {
+    Bytes name;
+    uint32_t sizes = 0;        // A bit for each size that a start has.
+    std::bitset<4096> starts;  // By their hashes.
+  };
+  std::vector<Field> fields_;
+  Bytes buffer_;
+};
 
 class KeyMaker {
  public:

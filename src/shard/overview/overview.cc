@@ -69,7 +69,6 @@ Task<> Overview::catch_up() {
 Task<Overview::Named> Overview::probe(const Question& question) {
   constexpr int kRounds = 4;
   const Layer layer = live_layer(question.collections.front());
-  const Lifetimes lifetimes = question.since ? Lifetimes{} : Lifetimes::visible_at(time_of_the_map(question));
   Named finders;
   Meter meter(context_.env);
   uint64_t probed = 0;
@@ -82,40 +81,23 @@ Task<Overview::Named> Overview::probe(const Question& question) {
         has_paused = true;
         co_await meter.refill();
       }
-      if (round == kRounds || may_have(id, question, lifetimes, question.since.value_or(kNever)))
-        finders.insert(id);
+      if (round == kRounds || may_have(id, question)) finders.insert(id);
     }
     if (!has_paused) co_return finders;
     co_await catch_up();
   }
 }
 
-bool Overview::may_have(GroupId id, const Question& question, const Lifetimes& lifetimes,
-                        Timestamp changed_after) const {
+bool Overview::may_have(GroupId id, const Question& question) const {
+  const Lifetimes lifetimes = question.since ? Lifetimes{} : Lifetimes::visible_at(time_of_the_map(question));
   const auto shard = leaders_.find(id);
   try {
-    return shard != leaders_.end() &&
-           Indexes(shard->second->state().store())
-               .may_have(question.collections.front(), question.sought, lifetimes, changed_after);
+    return shard != leaders_.end() && Indexes(shard->second->state().store())
+                                          .may_have(question.collections.front(), question.sought, lifetimes,
+                                                    question.since.value_or(kNever));
   } catch (const Damaged&) {
     return true;  // It will find that out for itself.
   }
-}
-
-// Whether the part may add or replace a version that is sought.
-bool Overview::may_write(GroupId id, const Question& question, const Pending& pending) const {
-  constexpr size_t kFewWrites = 32, kFewBytes = 8 << 10;
-  const Part& part = *pending.part;
-  if (question.sought.empty() || part.landing || part.staged || part.writes.size() > kFewWrites) return true;
-  const auto is_sought = [&](BytesView image) {
-    return image.size() > kFewBytes || may_be_sought(question.sought, Feature(image));
-  };
-  const auto adds = [&](const RowWrite& write) {
-    return write.row.layer == live_layer(question.collections.front()) && write.image &&
-           is_sought(*write.image);
-  };
-  return enforced("canvass-pending-keys") && (std::ranges::any_of(part.writes, adds) ||
-                                              may_have(id, question, Lifetimes::visible_at(kLatest), kNever));
 }
 
 void Overview::look_at(GroupId id) {
@@ -213,7 +195,13 @@ void Overview::name_pending(const Question& question, Named& named) const {
     const Concurrency& concurrency = leaders_.at(id)->leader()->concurrency();
     const auto is_written = [&](CollectionId collection) {
       charge(50ns);
-      const auto matters = [&](const Pending& pending) { return may_write(id, question, pending); };
+      const auto matters = [&](const Pending& pending) {
+        try {
+          return pending.may_write(collection, question.sought);
+        } catch (const Damaged&) {
+          return true;
+        }
+      };
       return concurrency.blocker(time_of_the_map(question),
                                  Blocks(Region{live_layer(collection), question.area}, matters)) != nullptr;
     };

@@ -24,9 +24,7 @@ class Overview {
   Task<Canvassed> answer(const Question& question);
   Canvassed compose(const Question& question, const Quorums::Names& pledges, const Named& finders);
   Task<Named> probe(const Question& question);
-  [[nodiscard]] bool may_have(GroupId id, const Question& question, const Lifetimes& lifetimes,
-                              Timestamp changed_after) const;
-  [[nodiscard]] bool may_write(GroupId id, const Question& question, const Pending& pending) const;
+  [[nodiscard]] bool may_have(GroupId id, const Question& question) const;
   Task<> catch_up();
   void look_at(GroupId id);
   [[nodiscard]] bool can_answer(const Question& question) const;

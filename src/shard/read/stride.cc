@@ -23,11 +23,12 @@ bool Stride::pass(const Env& env, const Predicate& read, KeyRange& keys, Scan sc
   const KeyRange stretch = keys;
   const Duration began = effort.total, until = began + 2 * env.slice();
   const Filter* filter = sifts(read) ? read.filter() : nullptr;
+  if (filter != nullptr && !screen_) screen_.emplace(*filter);
   const auto may_match = [&](const Version& row) {
     const size_t size = row.feature.bytes().size();
     if (filter == nullptr || size > kLargestSifted || row.feature.is_stub()) return true;
     charge(filter->cost() + (size > kLargestSifted / 8 ? filter->cost_of_size(row.feature) : 0ns));
-    return filter->accepts(row.feature, row.dictionary);
+    return !screen_->rules_out(row.feature, row.dictionary) && filter->accepts(row.feature, row.dictionary);
   };
   std::vector<Key> sample;
   size_t rows = 0;

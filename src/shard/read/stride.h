@@ -2,6 +2,7 @@
 // filter first, on the rows as they are stored, so a row that fails costs neither a position nor a copy.
 #pragma once
 
+#include "map/feature/index_keys.h"
 #include "shard/protocol/judge.h"
 
 namespace varde {
@@ -27,6 +28,7 @@ class Stride {
   uint64_t met = 0, passed_over = 0;
 
  private:
+  std::optional<KeyScreen> screen_;
   Key length_ = kEndKey;
   Key last_length_ = 0;
   size_t last_rows_ = 0;

@@ -1,12 +1,32 @@
 #include "shard/vote/pending.h"
 
 #include "base/rules.h"
+#include "map/feature/filter.h"
+#include "store/index/indexes.h"
 
 namespace varde {
 namespace {
 
 // A larger row has a leaf to itself, and is cheaper to read than to send.
 constexpr size_t kLargestReplaced = 4 << 10;
+
+// So that searches of a whole collection for different values are not in each other's way.
+std::vector<Sought> sought_by(const Store& store, std::span<const Premise> premises) {
+  constexpr size_t kFewPremises = 8, kShortFilter = 512;
+  std::vector<Sought> sought;
+  for (size_t i = 0; i < premises.size() && premises.size() <= kFewPremises; ++i) {
+    const Query& query = premises[i].query;
+    if (query.filter.empty() || query.filter.size() > kShortFilter ||
+        !Indexes(store).are_kept_of(query.collection) ||
+        (query.filter_frame && !query.filter_frame->covers.empty()))
+      continue;
+    charge(kCompilingAByte * query.filter.size());
+    sought.resize(premises.size());
+    if (const Result<Filter> filter = Filter::parse(query.filter, query.filter_frame))
+      sought[i] = Indexes(store).sought_by(query.collection, &*filter);
+  }
+  return sought;
+}
 
 bool share_a_row(const Overlay& mine, const Overlay& theirs) {
   bool shared = false;
@@ -21,7 +41,11 @@ bool share_a_row(const Overlay& mine, const Overlay& theirs) {
 }  // namespace
 
 Pending::Pending(const Store& store, TxnId txn, std::shared_ptr<const Part> shared, std::vector<Region> reads)
-    : store(store), txn(txn), part(std::move(shared)), reads(std::move(reads)) {
+    : store(store),
+      txn(txn),
+      part(std::move(shared)),
+      reads(std::move(reads)),
+      sought(sought_by(store, part->premises)) {
   if (part->landing || part->staged) row_bits = UINT64_MAX;
   touches.reserve(part->writes.size());
   for (const RowWrite& write : part->writes) {
@@ -58,6 +82,23 @@ bool Pending::writes_in(const Region& region) const {
          std::ranges::any_of(touches, [&](const Touch& touch) { return touch.hits(region); });
 }
 
+bool Pending::may_write(CollectionId collection, const Sought& wanted) const {
+  constexpr size_t kFewWrites = 32, kFewBytes = 8 << 10;
+  if (wanted.empty() || part->landing || part->staged || touches.size() > kFewWrites) return true;
+  const auto is_sought = [&](Feature image) {
+    return image.bytes().size() > kFewBytes || may_be_sought(wanted, image);
+  };
+  for (size_t i = 0; i < touches.size() && enforced("pending-keys"); ++i) {
+    const RowWrite& write = part->writes[i];
+    if (write.row.layer != live_layer(collection)) continue;
+    if (write.image && is_sought(Feature(*write.image))) return true;
+    if (touches[i].version == kNever) continue;
+    const std::optional<Version> old = store.find(write.row.layer, write.row.id);
+    if (!old || old->begin != touches[i].version || is_sought(old->feature)) return true;
+  }
+  return false;
+}
+
 bool Pending::writes_near(const GridBox& area) const {
   return part->landing || (bounds && bounds->touches(area));
 }
@@ -79,7 +120,12 @@ bool Pending::writes_to(WorkspaceId space) const {
 }
 
 bool Pending::writes_what_is_read_by(const Pending& reader) const {
-  return std::ranges::any_of(reader.reads, [&](const Region& read) { return writes_in(read); });
+  for (size_t i = 0; i < reader.reads.size(); ++i) {
+    const Region& read = reader.reads[i];
+    if (writes_in(read) && (reader.sought.empty() || may_write(read.layer.collection, reader.sought[i])))
+      return true;
+  }
+  return false;
 }
 
 bool Pending::shares_a_row_with(const Pending& other) const {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "map/feature/index_keys.h"
 #include "shard/protocol/messages.h"
 #include "shard/protocol/overlay.h"
 #include "shard/state/ledger.h"
@@ -19,6 +20,8 @@ struct Pending {
   }
   // These may say yes when only the boxes meet.
   [[nodiscard]] bool writes_in(const Region& region) const;
+  // False only if no version that it adds or ends is sought.
+  [[nodiscard]] bool may_write(CollectionId collection, const Sought& wanted) const;
   [[nodiscard]] bool writes_near(const GridBox& area) const;
   [[nodiscard]] bool writes_row(const RowKey& row) const;
   [[nodiscard]] bool writes_to(WorkspaceId space) const;
@@ -30,6 +33,7 @@ struct Pending {
   TxnId txn;
   std::shared_ptr<const Part> part;
   std::vector<Region> reads;      // One per premise.
+  std::vector<Sought> sought;     // Likewise, unless no index serves any of them.
   std::vector<Touch> touches;     // One per write, in the same order.
   std::optional<GridBox> bounds;  // Around the touches.
   uint64_t row_bits = 0;          // One for each row written. Parts that share a row share a bit.

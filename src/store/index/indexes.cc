@@ -142,10 +142,13 @@ IndexProgress Indexes::progress(CollectionId collection, const IndexFields& fiel
   return progress;
 }
 
+bool Indexes::are_kept_of(CollectionId collection) const {
+  return store_.wanted_indexes && store_.wanted_indexes->contains(collection);
+}
+
 Sought Indexes::sought_by(CollectionId collection, const Filter* filter) const {
-  const std::shared_ptr<const WantedIndexes>& wanted = store_.wanted_indexes;
-  if (filter == nullptr || !wanted || !wanted->contains(collection)) return {};
-  return varde::sought_by(*filter, wanted->at(collection));
+  if (filter == nullptr || !are_kept_of(collection)) return {};
+  return varde::sought_by(*filter, store_.wanted_indexes->at(collection));
 }
 
 bool Indexes::may_have(CollectionId collection, const Sought& sought, const Lifetimes& lifetimes,

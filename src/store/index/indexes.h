@@ -30,6 +30,7 @@ class Indexes {
   Task<> build_some();
   [[nodiscard]] IndexProgress progress(CollectionId collection, const IndexFields& fields) const;
 
+  [[nodiscard]] bool are_kept_of(CollectionId collection) const;
   [[nodiscard]] Sought sought_by(CollectionId collection, const Filter* filter) const;
   // False only if none of the live map's selected versions is sought, or none of those that began or ended
   // after that time. It reads no row.

@@ -35,7 +35,9 @@ TEST(IndexKeys, OfAnAcceptedFeatureAreSought) {
   const std::vector<std::string> texts{"",     "a",  "A",   "á",       "ab",           "ß",
                                        "SS",   "1",  "01",  "1.0",     " 1",           "1́",
                                        "true", "-0", "1e0", long_text, long_text + "y"};
-  const std::vector<std::string> others{"1", "1.0", "0", "-0.0", "10", "0.5", "true", "false"};
+  const std::vector<std::string> others{"1",  "1.0",       "0",         "-0.0",
+                                        "10", "123456789", "123456788", "18446744073709551615",
+                                        "-1", "0.5",       "true",      "false"};
   const std::vector<IndexFields> indexes{{"a"}, {"b", "a"}, {"a", "b", "c"}};
   Random random(1);
   const auto one_of = [&](const auto& all) { return std::string(all[random.below(all.size())]); };
@@ -64,22 +66,26 @@ TEST(IndexKeys, OfAnAcceptedFeatureAreSought) {
     return random.chance(0.6) ? json::quote(one_of(texts)) : random.chance(0.8) ? one_of(others) : "null";
   };
 
-  size_t accepted = 0, ruled_out = 0;
+  size_t accepted = 0, ruled_out = 0, screened_out = 0;
   for (int round = 0; round < 3000; ++round) {
     const std::string text = condition(condition, 2);
     const Filter filter = parse(text);
     const Sought sought = sought_by(filter, indexes);
-    for (int count = 0; count < 100 && !sought.empty(); ++count) {
+    KeyScreen screen(filter);
+    for (int count = 0; count < 100; ++count) {
       const Bytes row =
           *make_feature({}, fmt::format(R"({{"a":{},"b":{},"c":{}}})", value(), value(), value()));
       const bool is_sought = may_be_sought(sought, Feature(row));
       ruled_out += is_sought ? 0 : 1;
+      const bool is_screened_out = screen.rules_out(Feature(row), nullptr);
+      screened_out += is_screened_out ? 1 : 0;
       if (!filter.accepts(Feature(row))) continue;
       ++accepted;
-      ASSERT_TRUE(is_sought) << text << " " << Feature(row).properties();
+      ASSERT_TRUE(is_sought && !is_screened_out) << text << " " << Feature(row).properties();
     }
   }
   EXPECT_GT(accepted, 10'000);
+  EXPECT_GT(screened_out, 30'000);
   EXPECT_GT(ruled_out, 100'000);
 }
 
