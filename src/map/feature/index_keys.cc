@@ -16,7 +16,6 @@ using cql::Operand;
 using cql::Value;
 
 constexpr char kEndOfValue = '\0';
-constexpr std::string_view kKeyOfStubs = "\xff";  // No UTF-8 begins so.
 constexpr Duration kPrefix = 200ns;
 
 // A value is filed under its text, and under its number if that is spelt otherwise.

@@ -15,7 +15,8 @@ class Filter;
 
 using IndexFields = std::vector<std::string>;
 
-inline constexpr size_t kMostPrefixes = 4096;  // Of one probe.
+inline constexpr size_t kMostPrefixes = 4096;            // Of one probe.
+inline constexpr std::string_view kKeyOfStubs = "\xff";  // It is in every probe. No UTF-8 begins so.
 
 struct Probe {
   IndexFields fields;
@@ -56,8 +57,7 @@ class KeyMaker {
   static constexpr Duration kCost = 400ns;   // Of a feature.
 
   explicit KeyMaker(const IndexFields& fields);
-  // None if the first field has no value to compare. Those of a stub are in every probe. They are valid until
-  // the next call.
+  // None if the first field has no value to compare. They are valid until the next call.
   std::span<const Bytes> keys_of(Feature feature, const Dictionary* dictionary = nullptr);
 
  private:

@@ -32,12 +32,13 @@ bool join(const Probe& probe, Iterator end, Seek seek, Read read, FunctionRef<bo
 }  // namespace
 
 void SortedKeys::add(std::span<const Bytes> keys, RowNumber row) {
-  for (const Bytes& key : keys) {
+  constexpr size_t kMostTextBytes = 1 << 30;  // Further rows are always found.
+  for (const Bytes& own : keys) {
+    const BytesView key = texts_.size() < kMostTextBytes ? BytesView(own) : kKeyOfStubs;
     if (!entries_.empty() && key_of(entries_.back()) == key) {
       entries_.push_back({entries_.back().text, row});
       continue;
     }
-    VARDE_CHECK(texts_.size() < UINT32_MAX);
     entries_.push_back({static_cast<uint32_t>(texts_.size()), row});
     texts_.append(1, static_cast<char>(key.size())).append(key);
   }

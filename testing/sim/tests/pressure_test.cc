@@ -140,7 +140,7 @@ TEST(Search, ThatExaminesManyRowsLetsOthersIn) {
   Stage stage({.nodes = 1});
   for (int32_t x = 0; x < 6; ++x) {
     for (int32_t y = 0; y < 6; ++y) {
-      std::vector houses(600, house_in({x, y}));
+      std::vector houses(1800, house_in({x, y}));
       houses[300].item.fields[0] = 7;
       ASSERT_EQ(stage.commit(1, houses).status, 200);
     }
@@ -153,6 +153,7 @@ TEST(Search, ThatExaminesManyRowsLetsOthersIn) {
   turns_of(1, "", 0);
   const uint64_t at_once = turns_of(1, "", 0);
   EXPECT_GE(turns_of(0, "", 10'000), at_once + 20);
+  stage.world.most_effort = 2ms;
   EXPECT_GE(turns_of(0, "&filter=a%3D7", 36), at_once + 20);
 }
 
