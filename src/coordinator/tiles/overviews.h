@@ -1,7 +1,7 @@
 // Pictures of the tiles that have too many features to be drawn on request. They are only in memory, and
 // nothing else rests on them.
 //
-// Such a tile is a sheet, kept by the host that leads the shard at its middle. A sheet has a sketch of each
+// Such a tile is a sheet, kept by a host that its hash chooses. A sheet has a sketch of each
 // of its quarters, which is drawn from the features or, if they too are many, from the sheet below. A round
 // of renewal goes down from the tile of the whole world, and carries one canvass's word on which shards have
 // changed.
@@ -30,6 +30,7 @@ struct SheetRequest {
   struct News {
     Timestamp since{}, until{};
     std::vector<KeyRange> changed;
+    Duration sweep{};  // The time over which to spread the work.
   };
   struct Reply {
     enum class State : uint8_t { absent, being_drawn, ready };
@@ -39,7 +40,7 @@ struct SheetRequest {
     uint64_t digest = 0;
     Bytes bytes;
   };
-  Key key = 0;
+  Key key = 0;  // For the router, which has no use for it here.
   Purpose purpose{};
   Look look;
   tile::TileId id;
@@ -60,14 +61,22 @@ class Overviews {
   using News = SheetRequest::News;
   struct Quarter;
   struct Sheet;
+  struct Wanted {
+    Instant when;             // A client last asked this host,
+    SharedBytes description;  // and the collection had this.
+  };
 
+  [[nodiscard]] HostId keeper_of(const Look& look, tile::TileId id) const;
+  Task<> await_return(HostId host);
   Task<Result<SheetRequest::Reply>> ask(SheetRequest request, Instant deadline);
   Task<Result<SheetRequest::Reply>> serve(const SheetRequest& request);
   Task<SheetRequest::Reply> reply_to(const SheetRequest& request, std::shared_ptr<Sheet> sheet);
   Task<> renew(std::shared_ptr<Sheet> sheet, std::optional<News> news, bool fills);
-  Task<Status> renew_quarter(const Look& look, tile::TileId id, Quarter& quarter, const News& news,
+  Task<Status> renew_quarter(const Look& look, tile::TileId id, Quarter& quarter, News news, Duration delay,
                              bool fills);
-  Task<Result<std::optional<Drawing>>> draw_in_turn(const Look& look, tile::TileId id, Timestamp at_least);
+  Task<Result<bool>> amend(const Look& look, tile::TileId id, Quarter& quarter, const News& news);
+  template <class T>
+  Task<T> in_turn(Task<T> work);
   Task<> drive(Look look);
   Task<> tidy();
 
@@ -75,8 +84,9 @@ class Overviews {
   Draughtsman& draughtsman_;
   size_t memory_bytes_;
   std::map<std::pair<Look, tile::TileId>, std::shared_ptr<Sheet>> sheets_;
-  std::map<Look, Instant> wanted_;  // When a client last asked this host.
+  std::map<Look, Wanted> wanted_;
   std::deque<Future<Done>> turns_;  // The first is drawing.
+  std::set<HostId> silent_;
   bool is_tidying_ = false;
   Scope chores_;
 };
