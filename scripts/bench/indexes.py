@@ -146,6 +146,10 @@ def measure_varde(cluster: Varde, given: argparse.Namespace) -> None:
     trial = Trial(cluster, given.repeats)
     print(f"| Varde, {len(cluster.status()['shards']):,} shards, ms | Median | Longest | Processor |")
     print("| --- | --: | --: | --: |")
+    for _ in range(30):  # Files may still be being merged.
+        if cpu_during(cluster, lambda: time.sleep(1))[0] < 50 * given.nodes:
+            break
+    trial.count(trial.sample[0])  # It fills the caches.
     trial.searches("Scan", SCANS)
     trial.row("Build two indexes", [PLAIN], trial.define)
     megabytes = [round(index["bytes"] / 1e6, 1) for index in trial.indexes]

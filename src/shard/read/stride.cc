@@ -19,23 +19,41 @@ KeyRange Stride::next(Key from, Key end) const {
   return {from, length_ >= end - from ? end : roundest_key(from + length_ / 2, from + length_)};
 }
 
+bool Stride::may_match(const Filter& filter, const Version& row) {
+  const size_t size = row.feature.bytes().size();
+  if (size > kLargestSifted || row.feature.is_stub()) return true;
+  charge(filter.cost() + (size > kLargestSifted / 8 ? filter.cost_of_size(row.feature) : 0ns));
+  return !screen_->rules_out(row.feature, row.dictionary) && filter.accepts(row.feature, row.dictionary);
+}
+
+// Rows that are sifted are taken only at the end, so a stretch that turns out too long can be cut short.
 bool Stride::pass(const Env& env, const Predicate& read, KeyRange& keys, Scan scan, Offer take) {
-  const KeyRange stretch = keys;
+  const Key begin = keys.begin;
   const Duration began = effort.total, until = began + 2 * env.slice();
   const Filter* filter = sifts(read) ? read.filter() : nullptr;
   if (filter != nullptr && !screen_) screen_.emplace(*filter);
-  const auto may_match = [&](const Version& row) {
-    const size_t size = row.feature.bytes().size();
-    if (filter == nullptr || size > kLargestSifted || row.feature.is_stub()) return true;
-    charge(filter->cost() + (size > kLargestSifted / 8 ? filter->cost_of_size(row.feature) : 0ns));
-    return !screen_->rules_out(row.feature, row.dictionary) && filter->accepts(row.feature, row.dictionary);
-  };
   std::vector<Key> sample;
-  size_t rows = 0;
+  std::vector<std::tuple<Version, size_t, Key>> sifted;
+  Duration cut_at = filter != nullptr ? began + env.slice() * 3 / 4 : until;
+  last_length_ = keys.end - begin;
+  last_rows_ = 0;
+  // A scan favours low keys, so it has met most of the rows below those of its sample.
+  const auto cut_short = [&] {
+    cut_at = effort.total + env.slice() / 2;
+    std::erase_if(sample, [&](Key key) { return key >= keys.end; });
+    std::ranges::sort(sample);
+    if (sample.size() < kSampled) return;
+    const Key low = sample[sample.size() * 5 / 8], high = sample[sample.size() * 7 / 8];
+    if (low == high) return;
+    keys.end = roundest_key(low, high);
+    length_ = last_length_ = keys.end - sample.front();
+  };
   scan(keys, [&](const Version& row, size_t tag) {
     if (effort.total > until) keys.end = 0;
     if (keys.end == 0) return;
-    const bool is_sampled = rows++ % kSampled == 0, is_wanted = may_match(row);
+    if (effort.total > cut_at) cut_short();
+    const bool is_sampled = last_rows_++ % kSampled == 0;
+    const bool is_wanted = filter == nullptr || may_match(*filter, row);
     if (!is_sampled && !is_wanted) return;
     const std::optional<Key> key = row.feature.first_key_in(read.area());
     if (!key || !keys.contains(*key)) {
@@ -43,17 +61,21 @@ bool Stride::pass(const Env& env, const Predicate& read, KeyRange& keys, Scan sc
       return;
     }
     if (is_sampled) sample.push_back(*key);
-    if (is_wanted) take(row, tag);
+    if (filter == nullptr) return take(row, tag);
+    if (!is_wanted) return;
+    sifted.emplace_back(row, tag, *key);
+    cut_at -= read.cost();
   });
+  for (const auto& [row, tag, key] : sifted) {
+    if (effort.total > until + env.slice()) keys.end = 0;
+    if (keys.contains(key)) take(row, tag);
+  }
   took_ = effort.total - began;
-  last_rows_ = rows;
-  met += rows;
-  last_length_ = stretch.end - stretch.begin;
+  met += last_rows_;
   if (keys.end != 0) return true;
-  // A scan favours low keys, so about half of what it had time for lies below their median.
   std::ranges::sort(sample);
-  length_ = std::clamp<Key>(sample.empty() ? 0 : sample[sample.size() / 2] - stretch.begin, 1,
-                            (last_length_ + 1) / 2);
+  length_ = std::clamp<Key>(sample.empty() ? 0 : sample[sample.size() / 2] - begin, 1,
+                            last_length_ - last_length_ / 2);
   ++failures_;
   return false;
 }
@@ -61,7 +83,7 @@ bool Stride::pass(const Env& env, const Predicate& read, KeyRange& keys, Scan sc
 // What a pass costs without rows is no reason to keep it short.
 void Stride::succeed(const Env& env) {
   if (took_ > env.slice() && last_rows_ > 1) {
-    length_ = (last_length_ + 1) / 2;
+    length_ = last_length_ - last_length_ / 2;
   } else if (took_ < env.slice() / 4 || last_rows_ <= 1) {
     const Key growth = last_rows_ == 0 ? 8 : 2;
     length_ = std::min(length_, kEndKey / growth) * growth;

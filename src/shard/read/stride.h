@@ -17,8 +17,8 @@ class Stride {
 
   // The next stretch, which begins at `from` and ends by `end`.
   [[nodiscard]] KeyRange next(Key from, Key end) const;
-  // Offers the rows that may match and have their positions in the stretch. `take` may lower keys.end. False
-  // if that took too long: its findings are then void, and the next stretch is shorter.
+  // Offers the rows that may match and have their positions in the stretch. It and `take` may lower keys.end.
+  // False if that took too long: its findings are then void, and the next stretch is shorter.
   bool pass(const Env& env, const Predicate& read, KeyRange& keys, Scan scan, Offer take);
   void succeed(const Env& env);  // After a pass that has missed nothing.
   // No stretch is short enough, as with thousands of rows on one key.
@@ -28,6 +28,8 @@ class Stride {
   uint64_t met = 0, passed_over = 0;
 
  private:
+  bool may_match(const Filter& filter, const Version& row);
+
   std::optional<KeyScreen> screen_;
   Key length_ = kEndKey;
   Key last_length_ = 0;
