@@ -172,7 +172,12 @@ def test_a_unique_key_is_refused_by_every_way_in(live: Service) -> None:
             "part of a unique key" in live.commit(insert(name, point(0, 0, code=unfit)), status=422)["detail"]
         )
 
+    for long in ('"' * 1024, "x" * 99 + "a", "x" * 99 + "b"):
+        live.add(name, point(0, 0, code=long))
+        live.commit(insert(name, point(50, 9, code=long)), status=422)
+
     live.commit(update(name, ids[1], code=2), update(name, ids[2], code=1))
+    live.commit(update(name, ids[1], code=1), update(name, ids[2], code=3), status=422)
     live.commit(move(name, ids[3], 50, 50), update(name, ids[4], lanes=2))
     live.add(name, point(0, 0), point(0, 0, code=None), point(0, 0, code="5"), point(0, 0, code=True))
     live.commit(delete(name, ids[5]), insert(name, point(9, 9, code=5)))

@@ -5,7 +5,7 @@
 namespace varde::api {
 namespace {
 
-constexpr size_t kMostIndexes = 8, kMostFields = 4, kLongestName = 256;
+constexpr size_t kMostIndexes = 8, kMostFields = KeyMaker::kMostFields, kLongestName = 256;
 
 std::vector<JsonText::Member> members_of(const Index& index) {
   return {{"fields", index.fields}, {"unique", index.unique}};

@@ -177,10 +177,11 @@ Task<Status> Inspection::check_neighbours(Plan& plan, Instant deadline) {
 Task<Result<bool>> Inspection::is_outdated(Instant deadline) {
   if (const Status refreshed = co_await context_.catalog.refresh(deadline); !refreshed) {
     // The caller may have no right to read a neighbour.
-    co_return fail(
-        Errc::unavailable, "it breaks a rule, unless that has ended, and {}. The rule: {}",
-        refreshed.error().detail,
-        violations_.front().other ? "features may not overlap or cross" : refusal_of(violations_).detail);
+    co_return fail(Errc::unavailable, "it breaks a rule, unless that has ended, and {}. The rule: {}",
+                   refreshed.error().detail,
+                   violations_.front().other && violations_.front().rule != Violation::Rule::unique
+                       ? "features may not overlap or cross"
+                       : refusal_of(violations_).detail);
   }
   if (std::exchange(has_refreshed_, true)) co_return has_old_rules();
   co_return context_.catalog.view().definitions.revision != revision_;

@@ -12,7 +12,7 @@ namespace {
 
 using Values = std::vector<Bytes>;
 
-constexpr size_t kLongestValue = 1024;
+constexpr size_t kLongestValue = 1024, kLongestEscape = 6;
 // For one search. A text that spells a number may have two prefixes.
 constexpr size_t kMostKeys = kMostPrefixes / 4, kMostBytes = kMaxFilterBytes / 4;
 
@@ -26,9 +26,11 @@ KeyOf key_of(Feature feature, const IndexFields& fields) {
   KeyOf key;
   for (const std::string& field : fields) {
     const BytesView stored = json::find(feature.properties(), json::quote(field));
-    if (stored.size() > kLongestValue + 2) return {.unfit = &field};
+    if (stored.size() > kLongestEscape * kLongestValue + 2) return {.unfit = &field};
     const cql::Value value = cql::stored_value(stored);
-    if (std::holds_alternative<cql::Opaque>(value)) return {.unfit = &field};
+    const auto* text = std::get_if<std::string>(&value);
+    if (std::holds_alternative<cql::Opaque>(value) || (text != nullptr && text->size() > kLongestValue))
+      return {.unfit = &field};
     if (std::holds_alternative<cql::Null>(value)) continue;
     const auto* number = std::get_if<cql::Number>(&value);
     key.values.push_back(number != nullptr ? *cql::spelling_of(*number + 0) : Bytes(stored));
@@ -96,10 +98,9 @@ void UniqueKeys::replace(const FeatureKey& key, const Ruling& ruling, std::optio
     KeyOf wanted = after ? key_of(after->feature(), fields) : KeyOf{};
     // The commit checks that `before` is what it replaces, so a key that stays is like any other feature's.
     // While the features are being checked, one that moved could be missed.
-    if (stands && wanted.unfit == nullptr &&
-        wanted.values == (before ? key_of(*before, fields).values : Values()))
-      continue;
-    Claim& claim = claims[key.id] = {std::move(wanted.values)};
+    Values former = stands && before ? key_of(*before, fields).values : Values();
+    if (stands && wanted.unfit == nullptr && wanted.values == former) continue;
+    Claim& claim = claims[key.id] = {std::move(wanted.values), std::move(former)};
     if (after) claim.claimant = culprit_of(context_.catalog.view(), *after);
     taken_ += claim.values.empty() ? 0 : 1;
     if (wanted.unfit == nullptr || violations.size() == kMostViolations) continue;
@@ -132,6 +133,12 @@ Task<Status> UniqueKeys::check_index(const Name& name, const Claims& claims, Tim
     const Claim* later = &claim;
     if (later->claimant.write < first->second->claimant.write) std::swap(later, first->second);
     report(*later, first->second->claimant);
+  }
+  // So keys that only change hands need no search.
+  for (const auto& [id, claim] : claims) {
+    if (meter.spent()) co_await meter.refill();
+    charge(300ns);
+    taken.erase(claim.given_up);
   }
 
   Reader reader(context_, deadline);

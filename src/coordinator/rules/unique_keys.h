@@ -24,7 +24,8 @@ class UniqueKeys {
  private:
   using Values = std::vector<Bytes>;  // As JSON, with one spelling for each number.
   struct Claim {
-    Values values;  // Empty if the feature has no key, or is deleted.
+    Values values;    // Empty if the feature has no key, or is deleted.
+    Values given_up;  // Its former key, if no other feature can have that.
     Violation::Culprit claimant;
   };
   using Name = std::pair<CollectionId, std::vector<std::string>>;  // Of an index.

@@ -11,6 +11,7 @@
 namespace varde {
 
 class Dictionary;
+struct KnownProbes;
 
 inline constexpr size_t kMaxFilterBytes = 256 << 10;
 inline constexpr Format kAccentsFormat = 4;
@@ -79,6 +80,8 @@ class Filter {
   [[nodiscard]] cql::Dialect dialect() const { return dialect_; }
   [[nodiscard]] const std::set<std::string>& properties() const { return properties_; }
   [[nodiscard]] const std::vector<Box>& covers() const { return covers_; }
+
+  mutable std::shared_ptr<const KnownProbes> probes;  // For sought_by(), on its host's thread alone.
 
  private:
   void weigh(const cql::Condition& condition);

@@ -4,6 +4,7 @@
 #include <boost/algorithm/string/replace.hpp>
 
 #include "base/effort.h"
+#include "base/hash.h"
 #include "map/feature/filter.h"
 #include "map/feature/json.h"
 #include "map/feature/property.h"
@@ -18,6 +19,17 @@ using cql::Value;
 constexpr char kEndOfValue = '\0';
 constexpr Duration kPrefix = 200ns;
 
+constexpr size_t kLongestStart = 48, kLargeFilter = 16 << 10;
+
+// A hash stands for the rest of a long one.
+Bytes shortened(Bytes spelling) {
+  if (spelling.size() <= kLongestStart) return spelling;
+  const uint64_t hash = hash64(spelling);
+  spelling.resize(kLongestStart);
+  put_fixed(spelling, hash);
+  return spelling;
+}
+
 // A value is filed under its text, and under its number if that is spelt otherwise.
 using Spellings = boost::container::small_vector<Bytes, 2>;
 
@@ -25,7 +37,7 @@ Spellings spellings_of(const Value& value) {
   const auto* text = std::get_if<std::string>(&value);
   const std::optional<std::string> spelt = text != nullptr ? coarse_text(*text) : cql::spelling_of(value);
   if (!spelt) return {};
-  Spellings spellings{*spelt};
+  Spellings spellings{shortened(*spelt)};
   // Without its accents, a text may come to spell a number.
   if (const auto number = cql::number_of(text != nullptr ? Value(*spelt) : value)) {
     Bytes digits = *cql::spelling_of(*number + 0);  // Zero loses its sign.
@@ -100,7 +112,11 @@ std::optional<Choice> choice_in(const Condition& condition, BytesView name) {
     case Condition::Kind::like:
       if (!reads(operands[0], name)) break;
       choice = {{coarse_text(condition.pattern->prefix())}, !condition.pattern->has_wildcards()};
-      if (choice.is_exact) choice.starts.front() += kEndOfValue;
+      if (Bytes& start = choice.starts.front(); choice.is_exact) {
+        start = shortened(start) + kEndOfValue;
+      } else {
+        start.resize(std::min(start.size(), kLongestStart));
+      }
       is_known = !choice.starts.front().empty();
       break;
     default:
@@ -163,8 +179,6 @@ uint64_t load_start(BytesView text) {
 
 size_t slot_of(uint64_t start) { return start * 0x9e3779b97f4a7c15 >> 52; }
 
-void cut(Bytes& key) { key.resize(std::min(key.size(), KeyMaker::kLongestKey)); }
-
 }  // namespace
 
 std::string coarse_text(std::string_view text) {
@@ -194,7 +208,17 @@ bool Probe::admits(BytesView key) const {
   return next != prefixes.begin() && key.starts_with(*std::prev(next));
 }
 
+struct KnownProbes {
+  std::vector<IndexFields> indexes;
+  Sought sought;
+};
+
+// A long list goes to many shards of one host.
 Sought sought_by(const Filter& filter, std::span<const IndexFields> indexes) {
+  if (filter.probes && std::ranges::equal(filter.probes->indexes, indexes)) {
+    for (const Probe& probe : filter.probes->sought) charge(10ns * probe.prefixes.size());
+    return filter.probes->sought;
+  }
   Sought sought;
   for (const IndexFields& fields : indexes) {
     std::vector<Bytes> prefixes;
@@ -202,7 +226,6 @@ Sought sought_by(const Filter& filter, std::span<const IndexFields> indexes) {
         !add_prefixes(filter.root(), quoted(fields), prefixes))
       continue;
     prefixes.emplace_back(kKeyOfStubs);
-    std::ranges::for_each(prefixes, cut);
     std::ranges::sort(prefixes);
     Probe& probe = sought.emplace_back(fields);
     for (Bytes& prefix : prefixes) {
@@ -210,6 +233,8 @@ Sought sought_by(const Filter& filter, std::span<const IndexFields> indexes) {
         probe.prefixes.push_back(std::move(prefix));
     }
   }
+  if (filter.bytes() > kLargeFilter)
+    filter.probes = std::make_shared<const KnownProbes>(std::vector(indexes.begin(), indexes.end()), sought);
   return sought;
 }
 
@@ -221,8 +246,7 @@ bool may_be_sought(const Sought& sought, Feature feature) {
 }
 
 KeyScreen::KeyScreen(const Filter& filter) {
-  constexpr size_t kLargestFilter = 16 << 10;
-  if (filter.bytes() > kLargestFilter) return;
+  if (filter.bytes() > kLargeFilter) return;
   std::vector<IndexFields> fields;
   for (const std::string& name : filter.properties()) fields.push_back({name});
   for (const Probe& probe : sought_by(filter, fields)) {
@@ -275,8 +299,8 @@ std::span<const Bytes> KeyMaker::keys_of(Feature feature, const Dictionary* dict
     if (spellings.empty() && name.data() == names_.front().data()) return {};
     spellings.resize(std::max<size_t>(spellings.size(), 1));
     for (size_t index = keys_.size(); index-- > 0;) {
-      if (spellings.size() > 1) cut(keys_.emplace_back(keys_[index] + spellings.back() + kEndOfValue));
-      cut(keys_[index].append(spellings.front()) += kEndOfValue);
+      if (spellings.size() > 1) keys_.push_back(keys_[index] + spellings.back() + kEndOfValue);
+      keys_[index].append(spellings.front()) += kEndOfValue;
     }
   }
   return keys_;

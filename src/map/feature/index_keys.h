@@ -53,8 +53,8 @@ class KeyScreen {
 
 class KeyMaker {
  public:
-  static constexpr size_t kLongestKey = 64;  // The rest is cut off.
-  static constexpr Duration kCost = 400ns;   // Of a feature.
+  static constexpr size_t kMostFields = 4;  // So a key takes under 256 bytes.
+  static constexpr Duration kCost = 400ns;  // Of a feature.
 
   explicit KeyMaker(const IndexFields& fields);
   // None if the first field has no value to compare. They are valid until the next call.

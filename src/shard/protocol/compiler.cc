@@ -6,11 +6,13 @@ namespace varde {
 namespace {
 
 constexpr size_t kMostKnown = 32, kMostBytes = 16 << 20;
+constexpr size_t kWorthKeeping = 2048;  // Bytes of a filter.
 
 }  // namespace
 
 Soon<Result<Predicate>> Compiler::compile(const Query& query) {
-  if (is_too_long(env_, Predicate::cost_to_compile(query))) return compile_aside(query);
+  if (query.filter.size() > kWorthKeeping || is_too_long(env_, Predicate::cost_to_compile(query)))
+    return compile_aside(query);
   return Predicate::compile(query);
 }
 

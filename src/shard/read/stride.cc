@@ -29,7 +29,7 @@ bool Stride::may_match(const Filter& filter, const Version& row) {
 // Rows that are sifted are taken only at the end, so a stretch that turns out too long can be cut short.
 bool Stride::pass(const Env& env, const Predicate& read, KeyRange& keys, Scan scan, Offer take) {
   const Key begin = keys.begin;
-  const Duration began = effort.total, until = began + 2 * env.slice();
+  const Duration began = effort.total, until = began + (sifts(read) ? 3 : 2) * env.slice();
   const Filter* filter = sifts(read) ? read.filter() : nullptr;
   if (filter != nullptr && !screen_) screen_.emplace(*filter);
   std::vector<Key> sample;

@@ -100,6 +100,8 @@ TEST(IndexKeys, NarrowAsFarAsTheFieldsAreGiven) {
   EXPECT_EQ(prefixes("street IN ('a', 'b') AND number LIKE '1%'"), "a/1 b/1");
   EXPECT_EQ(prefixes("street = 'a' AND number = '01' OR street = 'b'"), "a/01/ a/1/ b/");
   EXPECT_EQ(prefixes("street LIKE 'a%' AND number = 1"), "a");
+  const std::string stem = "street = '" + std::string(99, 'x');
+  EXPECT_NE(prefixes(stem + "a'"), prefixes(stem + "b'"));
   for (const char* text : {"number = 1", "street LIKE '%a'", "street = 'a' OR lanes = 1", "street > 'a'",
                            "street = DATE('2020-01-01')", "street = name", "NOT street = 'a'"})
     EXPECT_EQ(prefixes(text), "none") << text;
