@@ -198,6 +198,17 @@ def test_a_unique_key_is_refused_by_every_way_in(live: Service) -> None:
     assert undo.post("/commit", status=422)["violations"][0]["id"] == ids[20]
 
 
+@pytest.mark.parametrize("deletes", [False, True])
+def test_a_key_that_both_sides_gave_up_is_not_taken_twice(live: Service, deletes: bool) -> None:
+    name = live.collection(indexes=UNIQUE)
+    (first,) = live.add(name, point(0, 0, code="old"))
+    edit = live.workspace()
+    for x, side in enumerate((edit, live)):
+        frees = delete(name, first) if deletes else update(name, first, code="new")
+        side.commit(frees, insert(name, point(x, 9, code="old")))
+    assert edit.call("POST", "/commit", None).status_code in (409, 422)
+
+
 def test_a_key_of_two_fields_may_repeat_either(live: Service) -> None:
     name = live.collection(indexes=[{"fields": ["street", 'n"o'], "unique": True}])
 
