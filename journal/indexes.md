@@ -1,0 +1,49 @@
+# Attribute indexes and unique keys
+
+## The problem
+
+Finding one feature by its number among 8 million took 7.9 s, and eight times as long as counting it. An index must give the scan's answer at any snapshot and in workspaces,
+through splits, merges, moves, loads, backups and restores, and must not ask each of 25,000 shards. [The manual](../docs/indexes.md) has the figures.
+
+## Where the entries are
+
+| Design | For | Against | Verdict |
+| --- | --- | --- | --- |
+| Rows of their own, placed by the key | A look-up asks two shards on any cluster, and a unique key is one row | A landing has no row writes, so workspaces, merges, reverts, staging, the mender and restores would each derive entries. An old snapshot needs old entries, also from before the index. Each change of a key is a commit on two more shards. Prefixes need ordered placement, with hot ends | Not built |
+| In each data file, on disk | Survives a restart, and takes no memory when idle | A new file format. Building rewrites every file on every replica, and a host's probe may wait for the disk | Not built |
+| **Derived from each run, in the leader's memory** | Nothing is logged, stored or sent, so no path that moves data knows of it | Each host is asked. Memory. A new leader scans until it has built its own | Chosen |
+
+A run's rows never change, and its dead rows are a bitmap. So an index of a run needs no upkeep, a split shares it, and a flush or merge makes the next one as it writes.
+A run without an index is scanned, and the filter judges every row that an index finds. So no state of the index can change an answer, and building needs no fence.
+Old snapshots work because history is runs too. For a file the hits become a bitmap of rows to skip, and the ordinary walk does the rest.
+
+The canvass already vouches for shards without asking them, with the lock and the ceiling. It now also leaves out those whose indexes have nothing, which serves pages, counts, searches by distance,
+receipts and a workspace's review alike. A host still probes each of its shards' runs in memory. One sorted list for the host would end that, at twice the memory, and was not built.
+
+## Keys
+
+The study warned that `301` equals `"0301"` and `"301"` while those two differ, and asked for declared types. An index that may find too much needs none: a value is filed under its text and under its number.
+Keys drop case and accents, so one index serves all four ways to compare. A test goes through the first three planes of Unicode. Iota has to be dropped too, since `CASEI` makes it of a mark that `ACCENTI` removes.
+
+Keys were first cut at 64 bytes. A tester's URIs shared a longer start, and 10,000 inserts slowed from 0.6 s to 3.6 s. A hash now stands for what follows the first 48 bytes of a value.
+
+## Unique keys
+
+A commit searches for the keys that it takes, and those searches become its premises, as with `noOverlap`. That is one small class, and covers every way in because they all pass the inspection.
+It costs three canvasses for each commit that takes a key, so a cluster's rate of those does not grow with its hosts. Rows placed by the key would scale, and are the next step if a national load needs it.
+
+- The first version let any pending write of the collection stand in the way of such a premise. Eight clients that inserted different keys had 520 of 1,251 attempts refused. Comparing keys made that 16 of 756.
+- A tester's landing that permuted 60,000 keys never ended, since each shard parsed each list. Keys that only change hands now need no search, and a host parses a list once. New keys still cost keys times shards.
+- While a new key is being checked, a write is checked even if its key stays. Otherwise two duplicates could both move behind the check's cursor.
+
+## The scan
+
+Single runs on a machine with a load average of 20 to 50, so only the counts are firm.
+
+| Step | Effect |
+| --- | --- |
+| Test the filter on the stored row, in a count's stretches of keys, and order only the matches | A page then cost about what a count does: 554 and 523 ns of processor time a row |
+| First look at how the value's key would begin | A count went from 450 to 280 ns a row. Reading each number as a `long double` had been the largest part |
+| Cut a stretch short when it runs over, instead of repeating it | Rows examined for each that is there fell from 3.0 to 2.0. We had not suspected the repeats: towns are dense, and between them a stretch grows |
+
+Leaving the cost of loading leaves out of a stretch's time made stretches too long for a small cache, and a count ran out of time. Counting only that was also wrong: with very short slices an empty stretch never grew.
