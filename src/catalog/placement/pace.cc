@@ -10,7 +10,7 @@ namespace {
 struct AtOnce {
   double shards, empty_shards;
 };
-constexpr std::array<AtOnce, 4> kAtOnce{{{256, 256}, {8, 32}, {4, 16}, {2, 8}}};  // By pace.
+constexpr std::array<AtOnce, 4> kAtOnce{{{256, 256}, {4, 32}, {2, 16}, {1, 8}}};  // By pace.
 constexpr double kBytesAtOnce = 128 << 20;
 
 }  // namespace

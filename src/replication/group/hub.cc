@@ -520,8 +520,6 @@ void Hub::tick() {
   solitude.tick();
   snapshots.tick();
   // What they send leaves with the pings.
-  beat_at_ = env.turn_began();
-  advance_all(ticking_);
   for (const GroupId id : std::exchange(deferring_, {})) {
     Replica* replica = find(id);
     if (replica != nullptr && std::exchange(replica->deferring, false)) replica->slow_tick();

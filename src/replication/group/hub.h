@@ -51,8 +51,6 @@ class Hub {
   }
   void greet_first_company(const Membership& members);
 
-  // Whether this turn has a tick. What is sent now leaves with the pings, and shares their packets.
-  [[nodiscard]] bool on_the_beat() const { return beat_at_ == env.turn_began(); }
   [[nodiscard]] Fitness fitness() const { return fitness_; }
   // Moves the records that belong to no replica to the log's end if they are before `keep_from`, and
   // returns their batch.
@@ -132,7 +130,6 @@ class Hub {
   bool advance_scheduled_ = false, flush_scheduled_ = false, group_tick_scheduled_ = false,
        survey_due_ = true;
   uint64_t ticks_ = 0;
-  Instant beat_at_;
   Timer yield_, later_timer_, hedge_timer_, group_timer_, timer_;
   std::map<GroupId, std::unique_ptr<Replica>> replicas_;
   Scope tasks_;

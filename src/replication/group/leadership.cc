@@ -21,14 +21,6 @@ bool may_void_a_seal(const Hub& hub, const Replica& leader) {
   return std::ranges::any_of(leader.members().voters, is_dead) && !leader.members().is_majority(helps);
 }
 
-// A repair is many moves. A host that has clients takes their steps together, so that they share packets and
-// syncs.
-bool waits_for_the_beat(const Hub& hub, const Membership& members) {
-  const auto is_dead = [&](HostId voter) { return !hub.peers.alive(voter); };
-  return hub.vitals.busy() > kIdleHost && !hub.on_the_beat() &&
-         (!members.standbys.empty() || std::ranges::any_of(members.voters, is_dead));
-}
-
 }  // namespace
 
 Future<Status> Replica::propose_fork(Bytes command) {
@@ -73,7 +65,6 @@ void Replica::steer_move(Leading& leading) {
   };
   const Lineup& target = leading.move->target;
   if (members_.has_reached(target)) return finish(Done{});
-  if (waits_for_the_beat(hub_, members_)) return;
 
   const auto keeps_up = [&](HostId host) {
     return host == hub_.self || core_.lag(host).value_or(UINT64_MAX) <= kCaughtUpBytes;
