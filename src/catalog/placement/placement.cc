@@ -100,7 +100,6 @@ class Planner {
   Plan plan() && {
     for (Shard* shard : most_endangered_first()) {
       const bool urgent = !std::ranges::all_of(shard->team, &Seat::up) || is_mostly_slow(shard->team);
-      if (serving_ && copying_ >= static_cast<double>(ring_.size())) break;
       if (is_free(*shard) && shard->leader->can_send() && (urgent || shard->leader->can_be_disturbed()))
         weigh(*shard, &Planner::repair);
     }
@@ -176,7 +175,6 @@ class Planner {
       shard.leader->handing_over += 1 / kHandoversAtOnce;
     } else {
       shard.leader->sending += share_of_copies(copies, bytes, pace_of(*shard.leader, shard));
-      copying_ += share_of_copies(0, bytes, Pace::saturated);
     }
     account(shard, -1);
     shard.team = std::move(team);
@@ -527,9 +525,6 @@ class Planner {
   bool has_clients_ = false, serving_ = false, improving_ = false, lopsided_ = false;
   bool reclaiming_ = false;  // Some seat is, and until that is over the hosts only look uneven.
   double relieve_above_ = 0;
-  // The moves that copy, in hosts' budgets at the slowest pace. A repair that concerns a few hosts may go as
-  // fast as they can spare, but one that concerns all of them would slow every client.
-  double copying_ = 0;
   size_t span_ = 1;  // Shards this far apart on the curve are seldom in one place.
   Ring ring_;
   std::vector<Borders> borders_;

@@ -552,19 +552,6 @@ TEST_F(Repair, IsPacedAsSoonAsThereAreClients) {
   EXPECT_LE(plan(cluster_).moves.size(), 4 * 12);
 }
 
-TEST_F(Repair, OfAZoneHasOneCopyForEachBusyHostUnderWay) {
-  spread_out(18, 720);
-  for (NodeId node = 3; node <= 18; node += 3) host(host_id(node, 0)).up = false;
-  round();
-  for (NodeId node = 3; node <= 18; node += 3) lose(node);
-  for (Host& each : cluster_.hosts) each.other_load = 0.45;
-  const auto moves = plan(cluster_).moves;
-  ASSERT_EQ(moves.size(), 12);
-  EXPECT_EQ(moves[0].reason, "a node is dead");
-  for (const auto& [index, move, reason] : moves) cluster_.groups[index].moving = move;
-  EXPECT_TRUE(plan(cluster_).moves.empty());
-}
-
 TEST_F(PlacementTest, ThePiecesOfAQuietTownSpreadInABusyCluster) {
   add_nodes(30);
   add_shards(3000);
