@@ -1,46 +1,102 @@
 #!/usr/bin/python3
-"""Runs the mix on six nodes while one is killed and later restarted. Fails if an answer is wrong."""
+"""Runs the mix while a node is killed or frozen, all restart in turn, or a zone is killed.
+
+What is lost stays away until it has been rebuilt, and then returns. Fails if an answer is wrong, an operation
+fails, or a loss, a return or a restart costs over two seconds outside the gates.
+"""
 
 import argparse
 import os
 import signal
 import sys
-import threading
+import time
+from collections.abc import Callable
+from itertools import pairwise
 
-from servers import Setup, outside_gates, print_seconds, scheduled, varde
+from repair import under_load
+from servers import Report, Setup, Varde, outside_gates, running, scratch_folder
 
-WARM_UP = 10
+CALM_SECONDS, MOST_SECONDS_OUTSIDE = 8, 2
+SHARES = {"kill": 0.7, "freeze": 0.7, "restart": 0.7, "zone": 0.5}  # Of the highest rate inside the gates.
+
+
+def lose_and_regain(cluster: Varde, fault: str, mark: Callable[[str], None]) -> None:
+    lost = cluster.listing()[2::3] if fault == "zone" else cluster.listing()[1:2]
+
+    def held(status: Report) -> list[int]:
+        return [node["replicas"] for node in status["nodes"] if node["id"] in {each["id"] for each in lost}]
+
+    mark("loss and rebuilding")
+    for node in lost:
+        os.kill(node["pid"], signal.SIGSTOP if fault == "freeze" else signal.SIGKILL)
+    try:
+        time.sleep(2)
+        cluster.wait_for(lambda status: not any(held(status)))
+        time.sleep(2)
+        mark("return")
+    finally:
+        for node in lost:
+            if fault == "freeze":
+                os.kill(node["pid"], signal.SIGCONT)
+            else:
+                cluster.cluster("start", "--node", node["id"])
+    cluster.wait_for(lambda status: all(held(status)))
+
+
+def restart_in_turn(cluster: Varde, mark: Callable[[str], None]) -> None:
+    for node in cluster.listing():
+        mark(f"of node {node['id']}")
+        cluster.cluster("stop", "--node", node["id"])
+        cluster.cluster("up")
+        time.sleep(3)
+
+
+def holds_through(cluster: Varde, fault: str, rate: int) -> bool:
+    marks: list[tuple[int, str]] = []
+
+    def mark(event: str) -> None:
+        marks.append((int(time.time()), event))
+
+    with under_load(cluster, rate, warm_up=5) as report:
+        mark("before it")
+        time.sleep(CALM_SECONDS)
+        if fault == "restart":
+            restart_in_turn(cluster, mark)
+        else:
+            lose_and_regain(cluster, fault, mark)
+        time.sleep(CALM_SECONDS)
+        mark("")
+    held = report["failed"] == 0 and report["checked"] > 0
+    print(f"== {fault} at {rate} a second: {report['failed']} failed, {report['checked']} answers checked")
+    for (began, event), (ended, _) in pairwise(marks):
+        outside = outside_gates([second for second in report["timeline"] if began <= second["time"] < ended])
+        print(
+            f"== {fault}, {event}: {len(outside)} of {ended - began} s outside the gates {outside}",
+            flush=True,
+        )
+        held &= len(outside) <= MOST_SECONDS_OUTSIDE
+    return bool(held)
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     Setup.add_arguments(parser, features="10M")
-    parser.add_argument("--rate", type=int, help="operations a second [70%% of the highest inside the gates]")
-    parser.add_argument("--seconds", type=int, default=300, help="[%(default)s]")
+    parser.add_argument("--nodes", type=int, default=6, help="in three zones [%(default)s]")
+    parser.add_argument("--gated-rate", type=int, help="the highest inside the gates [searched for]")
+    parser.add_argument("--faults", nargs="+", choices=SHARES, default=list(SHARES), help="[all]")
+    parser.add_argument("--repair-after", default="20s", help="the cluster's setting [%(default)s]")
     given = parser.parse_args()
-    kill_at, restart_at = given.seconds / 3, given.seconds / 2
+    setup = Setup.of(given)
 
-    with varde(Setup.of(given), nodes=6) as cluster:
+    class Zoned(Varde):
+        def start(self, *options: object) -> None:
+            super().start("--zones", 3, "--repair-after", given.repair_after, *options)
+
+    with scratch_folder(setup) as folder, running(cluster := Zoned(setup, folder, given.nodes)):
         cluster.load()
-        rate = given.rate or round(0.7 * cluster.highest_rate(24_000))
-        victim = cluster.listing()[1]
-        faults = [
-            threading.Timer(WARM_UP + kill_at, os.kill, [victim["pid"], signal.SIGKILL]),
-            threading.Timer(WARM_UP + restart_at, cluster.cluster, ["start", "--node", victim["id"]]),
-        ]
-        with scheduled(faults):
-            [report] = cluster.bench("--rate", rate, "--seconds", given.seconds, "--warm-up", WARM_UP)
-        down = [node["id"] for node in cluster.status()["nodes"] if not node["up"]]
-
-    print_seconds(report, {}, ["search", "fix"])
-    print(
-        f"at {rate} a second, node {victim['id']} died at {kill_at:.0f} s and returned at {restart_at:.0f} s"
-    )
-    print("seconds outside the gates:", outside_gates(report["timeline"]))
-    if down:
-        sys.exit(f"nodes {down} were down at the end")
-    if report["checked"] == 0 or report["failed"] * 1000 > report["operations"]:
-        sys.exit("no answer was checked, or more than 0.1% of operations failed")
+        gated = given.gated_rate or cluster.highest_rate(4000 * given.nodes)
+        results = [holds_through(cluster, fault, round(SHARES[fault] * gated)) for fault in given.faults]
+    sys.exit(not all(results))
 
 
 if __name__ == "__main__":

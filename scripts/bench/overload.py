@@ -10,8 +10,9 @@ import statistics
 import subprocess
 import sys
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
 from dataclasses import replace
 from urllib.parse import urlsplit
 
@@ -170,10 +171,10 @@ def first_calm_second(tally: Tally, crowd: Crowd, gate: float) -> int | None:
     return next((at for at in range(crowd.seconds - 2) if all(map(is_calm, range(at, at + 3)))), None)
 
 
-def overload_with_a_crowd(given: argparse.Namespace, load: str) -> int:
-    """Prints a row, and gives how often a node was taken for dead."""
+@contextmanager
+def warmed_up(given: argparse.Namespace, load: str, cores: list[int]) -> Iterator[tuple[Varde, Crowd, float]]:
+    """A new cluster, the crowd that gets most from it in a few seconds, and that rate."""
     setup = Setup.of(given)
-    cores = replace(setup, server_cpus=setup.client_cpus).server_cores()[-setup.threads :]
     with varde(setup, nodes=given.nodes) as cluster:
         cluster.load()
         cluster.call("POST", "/collections", {"id": "points"})
@@ -183,8 +184,20 @@ def overload_with_a_crowd(given: argparse.Namespace, load: str) -> int:
             [urlsplit(node["url"]).port or 0 for node in cluster.listing()], requests_of(load, setup), 300, 3
         )
         offer(few, cores)  # Lets the shards split and spread.
-        peak, best = max((rate_of(few, each * given.nodes, cores), each) for each in (20, 80, 300))
+        peak, best = max(
+            (rate_of(few, each * given.nodes, cores), each * given.nodes) for each in (20, 80, 300)
+        )
+        yield cluster, replace(few, connections=best), peak
 
+
+def overload_with_a_crowd(given: argparse.Namespace, load: str) -> int:
+    """Prints a row, and gives how often a node was taken for dead."""
+    setup = Setup.of(given)
+    cores = replace(setup, server_cpus=setup.client_cpus).server_cores()[-setup.threads :]
+    # Writes make the map larger, and a longer run pays for more splits and merges, overloaded or not.
+    with warmed_up(given, load, cores) as (_, few, _):
+        lasting = rate_of(replace(few, seconds=given.seconds), few.connections, cores)
+    with warmed_up(given, load, cores) as (cluster, few, peak):
         timeout = 2 if load == "hot-impatient" else None
         crowd = replace(
             few, connections=given.connections, seconds=given.seconds, rate=3 * peak, timeout=timeout
@@ -196,10 +209,9 @@ def overload_with_a_crowd(given: argparse.Namespace, load: str) -> int:
         recovery = "never" if calm is None else f"{after.ended - steady.seconds + calm - tally.ended:.1f}"
         done, late = (tally.count(200, span) / len(span) for span in (seconds, seconds[-5:]))
         slowest = max(tally.sorted_times(status, seconds)[-1] for status in (200, 429, 503, 504))
-        later_peak = rate_of(few, best * given.nodes, cores)  # Writes have made the map larger.
         print(
-            f"{load:14}{peak:7.0f}{later_peak:7.0f}{done:7.0f}{done / peak:8.0%}{late / peak:9.0%}"
-            f"{tally.count(429, seconds):8}"
+            f"{load:14}{peak:7.0f}{lasting:8.0f}{done:7.0f}{done / peak:8.0%}{late / peak:9.0%}"
+            f"{done / lasting:9.0%}{tally.count(429, seconds):8}"
             f"{tally.count(503, seconds) + tally.count(504, seconds):8}"
             f"{tally.count(0, seconds):9}{slowest:8.1f}{recovery:>9}{tally.busiest:10.0%}",
             flush=True,
@@ -223,10 +235,11 @@ def main() -> None:
     if given.loads:
         print(
             " " * 14
-            + "  peak a second    done of the 1st peak          503,          slowest in gates  clients'"
+            + "   peak a second    done of the short peak   of the"
+            + "          503,          slowest in gates  clients'"
         )
         print(
-            "load           before  later   done     all last 5 s"
+            "load            short lasting   done     all last 5 s  lasting"
             "     429     504 timeouts    in s     in s       CPU"
         )
     silences = sum(overload_with_a_crowd(given, load) for load in given.loads)

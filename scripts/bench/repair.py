@@ -85,27 +85,15 @@ def lose_and_regain(cluster: Varde, ids: range) -> None:
 
 
 @contextmanager
-def under_load(cluster: Varde, rate: int) -> Iterator[None]:
+def under_load(cluster: Varde, rate: int, warm_up: int = 1) -> Iterator[Report]:
+    """Fills in the report at the end."""
     reports = cluster.folder / "reports.json"
-    options = [
-        "--rate",
-        rate,
-        "--seconds",
-        3600,
-        "--warm-up",
-        1,
-        "--json",
-        reports,
-        "--threads",
-        cluster.setup.threads,
-    ]
-    with in_background(cluster.setup.as_client(*cluster.generator(), *options)):
-        time.sleep(3)
-        yield
-    report = json.loads(reports.read_text().splitlines()[-1])
-    seconds = report["timeline"]
-    slow = outside_gates(seconds)
-    print(f"clients: {report['failed']} failed, {len(slow)} of {len(seconds)} s outside the gates: {slow}")
+    load = ["--rate", rate, "--seconds", 3600, "--warm-up", warm_up, "--threads", cluster.setup.threads]
+    report: Report = {}
+    with in_background(cluster.setup.as_client(*cluster.generator(), *load, "--json", reports)):
+        time.sleep(warm_up + 2)
+        yield report
+    report.update(json.loads(reports.read_text().splitlines()[-1]))
 
 
 def main() -> None:
@@ -128,8 +116,10 @@ def main() -> None:
         watch(cluster, lambda _: True)
         zone = range(3, given.nodes + 1, 3)
         for lost in (zone[-1:], zone):
-            with under_load(cluster, given.rate):
+            with under_load(cluster, given.rate) as report:
                 lose_and_regain(cluster, lost)
+            slow = outside_gates(seconds := report["timeline"])
+            print(f"{report['failed']} failed, {len(slow)} of {len(seconds)} s outside the gates: {slow}")
 
 
 if __name__ == "__main__":
