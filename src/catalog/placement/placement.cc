@@ -23,6 +23,11 @@ constexpr size_t kMaxMovesPerPlan = 5000;
 // Twice what a host needs to take writes. An only replica goes nowhere that it would leave with less.
 constexpr uint64_t kAmpleBytes = 512 << 20;
 
+// The loss of over one host in so many concerns all the others. While they serve clients, only a few of them
+// then copy at a time (journal/repair.md).
+constexpr size_t kHostsToAWideLoss = 8;
+constexpr double kHostsToACopy = 3, kFewestCopies = 4;
+
 // A second's allowance for up to so many hosts.
 constexpr Allowance kEachSecond{.handovers = 20, .copies = 6, .bytes = 30e6};
 constexpr double kHostsToAnAllowance = 120;
@@ -79,6 +84,7 @@ class Planner {
       reclaiming_ |= std::ranges::any_of(shard.standbys, &Seat::reclaiming);
       account(shard, +1);
     }
+    loss_is_wide_ = (cluster.hosts.size() - ring_.size()) * kHostsToAWideLoss > cluster.hosts.size();
     has_clients_ = ring_.mean(&Seat::measured) > kNoticeable;
     for (const Host& host : cluster.hosts) {
       Seat& seat = ring_.seat(host.id);
@@ -100,6 +106,7 @@ class Planner {
   Plan plan() && {
     for (Shard* shard : most_endangered_first()) {
       const bool urgent = !std::ranges::all_of(shard->team, &Seat::up) || is_mostly_slow(shard->team);
+      if (!has_room_for_repairs()) break;
       if (is_free(*shard) && shard->leader->can_send() && (urgent || shard->leader->can_be_disturbed()))
         weigh(*shard, &Planner::repair);
     }
@@ -163,6 +170,11 @@ class Planner {
     return pace_of_repair(seat.measured, margin_of(shard.team));
   }
 
+  [[nodiscard]] bool has_room_for_repairs() const {
+    return !loss_is_wide_ || !serving_ ||
+           copying_ < std::max(kFewestCopies, static_cast<double>(ring_.size()) / kHostsToACopy);
+  }
+
   void reassign(Shard& shard, Team team, Seat* leader) {
     const uint64_t bytes = shard.group.bytes + shard.group.dead_bytes;
     shard.leader->disturbed += shard.weight.load / kLoadAtOnce;
@@ -175,6 +187,7 @@ class Planner {
       shard.leader->handing_over += 1 / kHandoversAtOnce;
     } else {
       shard.leader->sending += share_of_copies(copies, bytes, pace_of(*shard.leader, shard));
+      copying_ += share_of_copies(0, bytes, Pace::saturated);
     }
     account(shard, -1);
     shard.team = std::move(team);
@@ -298,8 +311,9 @@ class Planner {
   [[nodiscard]] Seat* recruit(const Shard& shard, const Team& team, bool to_lead) const {
     const auto price = [&](const Seat& seat) { return cost_->of_replica(shard.weight, seat, to_lead); };
     Seat* near = ring_.recruit(team, price, Random(shard.group.id).next());
-    if (!near || team.empty() || !lacks_a_member(shard.team)) return near;
-    // A lost host's few neighbours would take all that it had, and then pass most of it on.
+    if (!near || team.empty() || !lacks_a_member(shard.team) || loss_is_wide_) return near;
+    // A lost host's few neighbours would take all that it had, and then pass most of it on. But after a wide
+    // loss every host has such neighbours, and going further would only give them all more peers.
     return ring_.further_than(*near, team, price, Cost::of_a_stranger(shard.weight));
   }
 
@@ -524,6 +538,8 @@ class Planner {
   Allowance allowance_;
   bool has_clients_ = false, serving_ = false, improving_ = false, lopsided_ = false;
   bool reclaiming_ = false;  // Some seat is, and until that is over the hosts only look uneven.
+  bool loss_is_wide_ = false;
+  double copying_ = 0;  // The moves that copy. Empty shards count for less.
   double relieve_above_ = 0;
   size_t span_ = 1;  // Shards this far apart on the curve are seldom in one place.
   Ring ring_;

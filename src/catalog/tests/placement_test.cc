@@ -552,6 +552,25 @@ TEST_F(Repair, IsPacedAsSoonAsThereAreClients) {
   EXPECT_LE(plan(cluster_).moves.size(), 4 * 12);
 }
 
+TEST_F(Repair, OfAZoneIsGentleOnBusyHostsAndGivesThemFewNewPeers) {
+  spread_out(120, 12'000);
+  for (NodeId node = 3; node <= 120; node += 3) host(host_id(node, 0)).up = false;
+  round();
+  for (NodeId node = 3; node <= 120; node += 3) lose(node);
+  for (Host& each : cluster_.hosts) each.other_load = 0.45;
+  const auto moves = plan(cluster_).moves;
+  EXPECT_EQ(moves.size(), 27);
+  EXPECT_EQ(moves.at(0).reason, "a node is dead");
+  for (const auto& [index, move, reason] : moves) cluster_.groups[index].moving = move;
+  EXPECT_TRUE(plan(cluster_).moves.empty());
+
+  for (Group& group : cluster_.groups) group.moving.reset();
+  for (Host& each : cluster_.hosts) each.other_load = 0;
+  settle();
+  EXPECT_LE(most_peers(), 16);
+  EXPECT_LE(replicas().second, 500);
+}
+
 TEST_F(PlacementTest, ThePiecesOfAQuietTownSpreadInABusyCluster) {
   add_nodes(30);
   add_shards(3000);
