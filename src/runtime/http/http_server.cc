@@ -12,22 +12,7 @@ namespace {
 
 // Smaller bodies have room of their own, so that large ones cannot crowd them out.
 constexpr uint64_t kLargeBodyBytes = 64 << 10;
-constexpr size_t kReplySliceBytes = 256 << 10;  // Sending them takes about as long as a slice of other work.
 constexpr Duration kLinger = 5s;
-
-CalledBack idle_time(Loop& loop) {
-  return CalledBack([&loop](Loop::Callback resume) { loop.when_idle(std::move(resume)); });
-}
-
-std::array<BytesView, 3> take_front(std::array<BytesView, 3>& pieces, size_t bytes) {
-  std::array<BytesView, 3> front;
-  for (size_t i = 0; i < pieces.size(); ++i) {
-    front[i] = pieces[i].substr(0, bytes);
-    pieces[i].remove_prefix(front[i].size());
-    bytes -= front[i].size();
-  }
-  return front;
-}
 
 HttpRefusal overloaded(std::string_view what) {
   return {429, "overloaded", fmt::format("this node has too many {}; try again, or try another node", what)};
@@ -245,12 +230,8 @@ Task<bool> HttpServer::reply(Stream& stream, const HttpResponse& response, bool 
   // Replies that leave together wake their readers less often, and the kernel stays in the processor's
   // caches.
   co_await stream.flush_time();
-  for (size_t left = head.size() + (with_body ? size : 0);; co_await idle_time(loop_)) {
-    const size_t now = left > 2 * kReplySliceBytes ? kReplySliceBytes : left;
-    std::array<BytesView, 3> slice = take_front(pieces, now);
-    if (co_await stream.write(slice, limits_.patience) != Io::ok) co_return false;
-    if ((left -= now) == 0) co_return keep_alive;
-  }
+  const Io sent = co_await stream.write(std::span(pieces).first(with_body ? 3 : 1), limits_.patience);
+  co_return sent == Io::ok&& keep_alive;
 }
 
 Task<bool> HttpServer::reply_in_parts(Stream& stream, HttpResponse response, bool with_body, bool keep_alive,
@@ -268,7 +249,7 @@ Task<bool> HttpServer::reply_in_parts(Stream& stream, HttpResponse response, boo
                               limits_.patience) != Io::ok)
       co_return false;
     if (!more) break;
-    co_await idle_time(loop_);
+    co_await CalledBack([this](Loop::Callback resume) { loop_.when_idle(std::move(resume)); });
     part.clear();
     more = response.more(part);
   }
