@@ -15,6 +15,7 @@ namespace {
 
 constexpr int kSerialBits = 12;
 constexpr int kTurnTimePerSliceTime = 9;  // While both are waiting.
+constexpr size_t kFewSlices = 4;
 constexpr Duration kLongestDelay = 24h * 365 * 10;
 
 }  // namespace
@@ -127,7 +128,9 @@ void Loop::run() {
   while (!stopped_) {
     wait_for_input();
     if (!slices_.empty() && !has_work(turn_began_)) {
-      run_slice();
+      filling_ = slices_.size() <= kFewSlices;
+      const Duration took = run_slice();
+      if (std::exchange(filling_, false)) idle_time_ += took;
       continue;
     }
     run_all(input_);

@@ -43,7 +43,11 @@ class Loop {
   void cancel_timer(TimerId timer) { timers_.erase(timer); }
 
   [[nodiscard]] Instant turn_began() const { return turn_began_; }
-  [[nodiscard]] Duration busy_time() const { return now() - started_ - idle_time_; }
+  // Without the slices of a bulky request or two that only filled idle time. Those hold nobody up, and are no
+  // reason to batch writes for longer or to move shards.
+  [[nodiscard]] Duration busy_time() const {
+    return (filling_ ? turn_began_ : now()) - started_ - idle_time_;
+  }
   // Called after each turn with the time that it took.
   void observe_turns(std::function<void(Duration)> observer) { observer_ = std::move(observer); }
 
@@ -64,7 +68,7 @@ class Loop {
   const Instant started_ = now();
   Instant turn_began_ = started_, turn_ended_ = started_;
   Duration idle_time_{};
-  bool stopped_ = false;
+  bool stopped_ = false, filling_ = false;
   std::vector<Callback> posted_, turn_end_, flushes_, input_, running_;
   std::vector<std::unique_ptr<WatchState>> unwatched_;  // This turn's callbacks may still point to them.
   std::deque<Callback> slices_;

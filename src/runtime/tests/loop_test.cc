@@ -60,6 +60,23 @@ TEST(Loop, RunsSlicesThoughItIsNeverIdle) {
   EXPECT_GT(turns, 0);
 }
 
+TEST(Loop, IsNotBusyWithAFewSlicesButIsWithMany) {
+  const auto busy_share = [](int jobs) {
+    Loop loop;
+    const Instant began = Loop::now();
+    int slices = 0;
+    Loop::Callback slice = [&] {
+      std::this_thread::sleep_for(10ms);
+      ++slices < 20 ? loop.when_idle(slice) : loop.stop();
+    };
+    for (int job = 0; job < jobs; ++job) loop.when_idle(slice);
+    loop.run();
+    return loop.busy_time() * 1.0 / (Loop::now() - began);
+  };
+  EXPECT_LT(busy_share(1), 0.5);
+  EXPECT_GT(busy_share(10), 0.5);
+}
+
 TEST(Loop, FiresTimersByDeadlineAndNeverEarly) {
   Loop loop;
   std::vector<int> fired;
