@@ -241,6 +241,7 @@ struct Doubt {
 // Compares the live map at `since` and at `up_to`, for the overlay as it was at `overlay_at`.
 struct ReviewRequest {
   static constexpr Verb kVerb = 70;
+  static constexpr bool kCancellable = true;
   struct Reply {
     std::vector<Finding> findings;
     std::vector<Doubt> doubts;
