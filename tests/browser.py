@@ -111,13 +111,19 @@ class Page:
             points = [{"id": i, "x": x, "y": y} for i, (x, y) in enumerate(fingers)]
             self.browser.execute_cdp_cmd("Input.dispatchTouchEvent", {"type": kind, "touchPoints": points})
 
-    def point_at(self, longitude: float, latitude: float) -> Any:
-        """Moves the mouse there."""
+    def pixel_of(self, longitude: float, latitude: float) -> Position:
+        """From the map's top left corner."""
         west, south, east, north = self.view()
         low, here, high = (math.asinh(math.tan(math.radians(y))) for y in (south, latitude, north))
-        canvas = self.find("#map")
-        right = ((longitude - west) / (east - west) - 0.5) * canvas.size["width"]
-        down = (0.5 - (here - low) / (high - low)) * canvas.size["height"]
+        size = self.find("#map").size
+        return (longitude - west) / (east - west) * size["width"], (high - here) / (high - low) * size[
+            "height"
+        ]
+
+    def point_at(self, longitude: float, latitude: float) -> Any:
+        """Moves the mouse there."""
+        canvas, (x, y) = self.find("#map"), self.pixel_of(longitude, latitude)
+        right, down = x - canvas.size["width"] / 2, y - canvas.size["height"] / 2
         return webdriver.ActionChains(self.browser, duration=0).move_to_element_with_offset(
             canvas, right, down
         )

@@ -245,10 +245,13 @@ struct CollectionSummary {
 
 class Backups;
 class Keys;
+class Tiles;
 struct HistoryPage;  // These are in coordinator/history/past.h.
 struct Revert;
 struct Reverted;
 struct Whereabouts;  // In coordinator/workspace/whereabouts.h.
+
+struct IndexReport;
 
 class Database {
  public:
@@ -265,6 +268,7 @@ class Database {
                          Instant until);  // See coordinator/rules/proposals.h.
 
   Task<Result<std::vector<CollectionSummary>>> summarise(std::vector<CollectionId> collections);
+  Task<IndexReport> index_progress(const Collection& collection);  // By the hosts that answer.
   // Of every feature, after every acknowledged write. It adds no dependency to a workspace.
   Task<Result<Traits>> survey(Session& session, WorkspaceId workspace, CollectionId collection,
                               bool with_remnants = false);
@@ -325,6 +329,7 @@ class Database {
 
   [[nodiscard]] Backups& backups();
   [[nodiscard]] Keys& keys();
+  [[nodiscard]] Tiles& tiles();
 
  private:
   struct Parts;
