@@ -86,3 +86,19 @@ every shard had to compile them within its 3 s.
 - In one run each, `commit-of-most-bytes` made a fix wait 130 ms (3.6 s before commits were staged), and `write-on-most-shards` 1.2 s (2 s). The machine's load was near 50. A schema of 49,000 names takes a turn of 67 ms.
 - With 59,000 pins one turn took 110 ms: every shard that considers a clean-up copies and sorts all pins, and all did so in one tick. Metering the tick
   left a turn of 78 ms, in one run, so that was not the only cause.
+
+## What the cases have in common
+
+We sampled the loops only during turns of over 3 ms, and looked for causes that several cases share. Three nodes on three cores, beside 7,000 operations a second, on a machine whose disk and other cores were busy.
+
+| Cause | Change |
+| --- | --- |
+| Slices fill idle time, so one bulky request made its hosts look saturated. They then batched every write for 12 ms, and split and moved shards | Up to four waiting slices count as idle |
+| Two costly threads could take 40% of a loop's core | Each takes a tenth |
+| A review that outlasted its request went on beside each repeat. In two runs that gave bystanders a p99 of 0.3 to 0.5 s | It is cancelled |
+| A huge commit had eight batches under way | Two, in a cluster that has clients, for the first third of its time |
+| A reply of many megabytes is sent in one turn | Slices (`21c67897`) gained nothing in `full-pages`: search p99 18 and 18 ms against 15 and 13. Taken out |
+
+Two runs of each variant differed more than the variants did, so no change's own gain is known.
+
+The rest are single steps of 20 to 90 ms, each of its own kind: copying a feature of 16 MB between buffers six times, merging maps of 49,000 names, encoding and decoding 10,000 premises, and passing over a pile.

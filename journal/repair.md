@@ -47,3 +47,41 @@ on 120 nodes no host takes over a sixth of a lost one's replicas. The same goes 
 
 Logs are kept for a standby for up to an hour, within their usual memory. Quiet shards that have one are not balanced meanwhile. A shard whose log outgrows that memory is copied whole, as is one whose new replica wins an election.
 Wider recruiting gives hosts more peers, and only later moves take those away again.
+
+## Under load
+
+The [simulated day](cpu-model.md) prices packets, syncs and copies, and checks no answers. These runs have 18 nodes and 3,245 shards, whose gated rate is near 10,000 a second:
+
+```sh
+varde-scale day --nodes 18 --features 20000000 --shift-seconds 999 --rate 5100 --seconds 100 --trouble kill --zone --trouble-at 5 --repair-after 5 --back-at 80
+```
+
+The loss takes the median machine from 34% to 47% busy, and the busiest to 70%, which is close to the gates with no repair at all. Repair at each host's own pace took the median to 70%.
+
+| Seeds 11, 12 and 13 | Seconds outside the gates, of 95 | Copies a second |
+| --- | --- | --: |
+| Each host's own pace | 40, 46, 33 | About 100 |
+| At most one copy for each host at once (`59252d45`) | 45, 47, 30 | About 60 |
+| About one for three hosts | 17, 33, 11 | About 22 |
+| That, and recruiting among neighbours. Chosen | 15, 16, 13 | About 22 |
+
+**The aim of two seconds is missed,** and the gain is bought with time. In the last two rows the zone returned before half of it was rebuilt, so a whole rebuilding would have more such seconds. They are
+narrow misses: the whole runs' p99 was 8.7 to 9.6 ms for searches and 24 to 26 for fixes. A shard is one failure from stopping for four times as long. A cluster that is under a fifth busy, or has lost only one node, is not slowed.
+
+What decided it was a run on 120 machines, before these changes. Rebuilding took them from 50% to 82% busy, and a change of towns then cost seconds. Their loops read 30 points less than the machines, whose network shares the core, so a host's own
+figure overstates what it can spare. And packets stayed half as many again after the copying had ended. We take that for the cost of wider recruiting: in the planner's test of 120 nodes it left a host with up to 29 peers, and recruiting among neighbours 13.
+
+**Taking steps together lost** (`e292434f`). A move is about 45 messages, so I had all of a host's repairs step at its tick and share packets. With twice as many at once, the median machine was 5 points less busy at a slightly lower rate.
+But the bursts made the tail worse: 22 of 27 seconds were outside the gates against 18, in one seed. Keeping a busy shard's leader where it was changed nothing.
+
+**A zone's return takes one move for each shard that was rebuilt,** since each must give a vote back. That cannot be less. Those moves copy little, and only the first second of the return was clearly outside the gates.
+
+One node at 6,700 a second, rebuilt after 5 s and back after 25, with seeds 21, 22 and 23. No operation failed.
+
+| Seconds outside the gates, of 32, for the loss and the return together | 21 | 22 | 23 |
+| --- | --: | --: | --: |
+| Killed | 2 | 2 | 14 |
+| Frozen | 2 | 2 | 8 |
+| Cut off | 3 | 1 | 10 |
+
+Seed 23 was nearer to its own gated rate: its fix p99 was 17 to 30 ms before the fault.

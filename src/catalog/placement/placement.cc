@@ -23,9 +23,9 @@ constexpr size_t kMaxMovesPerPlan = 5000;
 // Twice what a host needs to take writes. An only replica goes nowhere that it would leave with less.
 constexpr uint64_t kAmpleBytes = 512 << 20;
 
-// The loss of over one host in so many concerns all the others. While they serve clients, only a few of them
-// then copy at a time (journal/repair.md).
-constexpr size_t kHostsToAWideLoss = 8;
+// The loss of several nodes, and of over one in so many, concerns all the others. While they serve clients,
+// only a few of them then copy at a time (journal/repair.md).
+constexpr size_t kNodesToAWideLoss = 8;
 constexpr double kHostsToACopy = 3, kFewestCopies = 4;
 
 // A second's allowance for up to so many hosts.
@@ -65,10 +65,8 @@ class Planner {
  public:
   explicit Planner(const Cluster& cluster)
       : replicas_(cluster.replicas), allowance_(cluster.allowance), ring_(cluster) {
-    std::set<NodeId> nodes;
-    for (const Host& host : cluster.hosts) {
-      if (!host.leaving) nodes.insert(node_of(host.id));
-    }
+    std::set<NodeId> nodes, lost;
+    for (const Host& host : cluster.hosts) (host.leaving ? lost : nodes).insert(node_of(host.id));
     span_ = std::clamp<size_t>(nodes.size(), 1, grain::breadth(nodes.size()) * 3 / 2);
     // A small cluster has every shard on nearly every node, and few searches cross the borders of few shards.
     const bool is_finely_cut = span_ > 1 && cluster.groups.size() > kFewShardsToANode * nodes.size();
@@ -84,7 +82,7 @@ class Planner {
       reclaiming_ |= std::ranges::any_of(shard.standbys, &Seat::reclaiming);
       account(shard, +1);
     }
-    loss_is_wide_ = (cluster.hosts.size() - ring_.size()) * kHostsToAWideLoss > cluster.hosts.size();
+    loss_is_wide_ = lost.size() > 1 && lost.size() * kNodesToAWideLoss > lost.size() + nodes.size();
     has_clients_ = ring_.mean(&Seat::measured) > kNoticeable;
     for (const Host& host : cluster.hosts) {
       Seat& seat = ring_.seat(host.id);
