@@ -6,8 +6,11 @@ packages under [bench] in scripts/packages.txt; `make compare` sees to both.
 """
 
 import argparse
+import math
+import random
 import statistics
 from collections.abc import Callable, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
 from pathlib import Path
 
@@ -17,13 +20,13 @@ from servers import Database, Postgis, Report, Setup, Varde, postgis, varde
 CLIENTS_PER_CORE = 32  # Enough to saturate it.
 POOLS = (1, 2, 4, 8, 16)
 # Long edits as the mix has them at 20,000 operations a second. PostGIS is spared them.
-LONG_EDITS = ("--edits", 880)
+LONG_EDITS = ("--edits", 880, "--opening", 5)
 
 # The first open-loop trial offers each database this share of its own closed-loop peak.
 FIRST_SHARE, STEP = 0.6, 0.15
-# Long enough for the long edits to open, which in real use they do over an hour.
-# Their number grows with the rate, so above this rate the time does too.
-TRIAL_WARM_UP, WARM_UP_RATE = 15, 20_000
+# The long edits open before the warm-up, since in real use that work is spread over an hour.
+# Their number grows with the rate, so they get a second for each this many operations a second.
+OPENING_RATE = 4000
 # Short trials find the limit roughly. Only a long one counts, and each failure lowers the rate this much.
 STEP_DOWN = 0.07
 LATE_MS = 2  # A generator whose own p99 is above this takes too much of the gates.
@@ -76,11 +79,8 @@ class Comparison:
         self.rows.append(f"| {measure} | {spread(ours)} | {spread(theirs)} | {ratio} | {target}x |")
 
     def alternate(self, ours: Callable[[int], Report], theirs: Callable[[int], Report]) -> list[list[Report]]:
-        """Each is given the same seeds."""
-        runs = [
-            (ours(seed), theirs(seed))
-            for seed in range(len(self.rows) * 100, len(self.rows) * 100 + self.given.repeats)
-        ]
+        """Each is given the same new seeds."""
+        runs = [(ours(seed), theirs(seed)) for seed in random.sample(range(10**9), self.given.repeats)]
         return [list(side) for side in zip(*runs, strict=True)]
 
     def run(self, database: Database, *options: object) -> Callable[[int], Report]:
@@ -141,8 +141,8 @@ class Comparison:
 
     def trial(self, database: Database, rate: float, seconds: int) -> Report:
         print(f"\n== {database.name}: {rate:.0f} a second for {seconds} s", flush=True)
-        warm_up = self.given.trial_warm_up or round(TRIAL_WARM_UP * max(1, rate / WARM_UP_RATE))
-        timing = ("--seconds", seconds, "--warm-up", warm_up)
+        opening = math.ceil(rate / OPENING_RATE)
+        timing = ("--seconds", seconds, "--opening", opening, "--warm-up", self.given.trial_warm_up)
         return database.bench(*timing, "--rate", round(rate, -2))[0]
 
     def highest_rate(self, database: Database, peak: float, curve: list[Report]) -> float:
@@ -163,10 +163,12 @@ class Comparison:
         ours.give_each_node_a_core()
         peaks = self.run(ours, *self.saturate), self.with_best_pool(theirs, *self.saturate)
         curves: dict[str, list[Report]] = {ours.name: [], theirs.name: []}
-        first, second = (
-            self.highest_rate(database, peak(1)["rate"], curves[database.name])
-            for database, peak in zip((ours, theirs), peaks, strict=True)
-        )
+
+        def search(database: Database, peak: Callable[[int], Report]) -> float:
+            return self.highest_rate(database, peak(1)["rate"], curves[database.name])
+
+        with ThreadPoolExecutor(2 if self.given.postgis_cpus else 1) as pool:
+            first, second = pool.map(search, (ours, theirs), peaks)
         if self.given.plot:
             self.given.plot.write_text(plot_latency(curves))
         target = 8 if self.given.tls or self.given.node_threads > 1 else 10
@@ -206,11 +208,17 @@ def main() -> None:
         default=8,
         help="of Varde's generator, which needs a core for each 8,000 operations a second [%(default)s]",
     )
+    parser.add_argument(
+        "--postgis-cpus",
+        nargs=2,
+        metavar=("SERVERS", "CLIENT"),
+        help="give PostGIS cores of its own, and run its gated trials beside Varde's, on the same disk",
+    )
     parser.add_argument("--repeats", type=int, default=3, help="[%(default)s]")
     parser.add_argument("--plot", type=Path, help="write latency against throughput to this SVG file")
     parser.add_argument("--trials", type=int, default=5, help="short open loops of each [%(default)s]")
     parser.add_argument("--trial-seconds", type=int, default=15, help="of a short one [%(default)s]")
-    parser.add_argument("--trial-warm-up", type=int, help="in seconds [15 for each 20,000 a second]")
+    parser.add_argument("--trial-warm-up", type=int, default=10, help="in seconds [%(default)s]")
     parser.add_argument("--long-trials", type=int, default=5, help="of each, at most [%(default)s]")
     parser.add_argument("--long-seconds", type=int, default=120, help="of a long one [%(default)s]")
     parser.add_argument("--only", nargs="+", choices=PARTS, default=PARTS, help="just these parts")
@@ -231,7 +239,9 @@ def main() -> None:
 
     if "costs" in given.only or "gates" in given.only:
         faster = replace(setup, threads=given.varde_threads)
-        with varde(faster) as ours, postgis(setup.beside()) as theirs:
+        servers, client = given.postgis_cpus or (setup.server_cpus, setup.client_cpus)
+        beside = replace(setup.beside(), server_cpus=servers, client_cpus=client)
+        with varde(faster) as ours, postgis(beside) as theirs:
             comparison.load(ours, theirs)
             if "costs" in given.only:
                 comparison.costs(ours, theirs)
