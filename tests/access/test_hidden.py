@@ -152,3 +152,41 @@ def test_refusals_over_a_deletion_do_not_name_it(staff, secret):
     edit.add(secret.name, point(3, 3) | {"id": "bunker-1"})
     secret.root.call("DELETE", f"/collections/{secret.name}", 204)
     secret.absent_from(secret.outsider.visit(edit).call("POST", "/commit", 410).json())
+
+
+@pytest.mark.parametrize("keep", ["mine", "theirs"])
+@pytest.mark.parametrize("lacks", ["collection", "area"])
+def test_a_colleague_answers_no_clash_beyond_their_rights(staff, secret, lacks, keep):
+    name, colleague = f"outsider-{secret.roads}", secret.outsider
+    if lacks == "area":
+        name = f"local-{secret.roads}"
+        colleague = staff.hire(name, role="editor", area=[0, 0, 2, 2])
+    secret.root.add(secret.name, point(9, 9, a="base") | {"id": "b"})
+    edit = staff.kari.workspace(editors=[name])
+    edit.commit(update(secret.name, "b", a="Kari's"))
+    staff.ola.commit(update(secret.name, "b", a="Ola's"))
+    theirs = colleague.visit(edit)
+    theirs.call("POST", "/rebase", 403, json={"upTo": theirs.get("/conflicts")["upTo"], "others": keep})
+    assert [clash["id"] for clash in edit.call("POST", "/commit", 409).json()["conflicts"]] == ["b"]
+
+
+def test_a_colleague_answers_a_clash_in_their_area(staff, secret):
+    colleague = staff.hire(f"local-{secret.roads}", role="editor", area=[0, 0, 2, 2])
+    secret.root.add(secret.roads, point(1, 1, a="base") | {"id": "r"})
+    edit = staff.kari.workspace(editors=[f"local-{secret.roads}"])
+    edit.commit(update(secret.roads, "r", a="Kari's"))
+    staff.ola.commit(update(secret.roads, "r", a="Ola's"))
+    theirs = colleague.visit(edit)
+    theirs.call("POST", "/rebase", 200, json={"upTo": theirs.get("/conflicts")["upTo"], "others": "mine"})
+    edit.call("POST", "/commit", 200)
+
+
+def test_a_colleague_neither_drops_hidden_reads_nor_gets_cursors_into_them(staff, secret):
+    edit = staff.kari.workspace(editors=[f"outsider-{secret.roads}"])
+    edit.search(secret.name)
+    edit.search(secret.roads)
+    theirs = secret.outsider.visit(edit)
+    theirs.call("DELETE", "/dependencies", 204)
+    assert [read["collection"] for read in edit.get("/dependencies")["dependencies"]] == [secret.name]
+    secret.root.add(secret.name, *(point(x, 1) | {"id": f"bunker-{x}"} for x in range(3)))
+    assert theirs.get("/conflicts", limit=1)["links"] == []

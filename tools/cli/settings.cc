@@ -45,6 +45,8 @@ void SettingsFlags::add_options(CLI::App& command) {
         ->check(CLI::PositiveNumber.description(""))
         ->group("Cluster settings");
   }
+  // Off by default, since a new map must open at once. Turn it on for a cluster that a backup goes into, so
+  // that no client takes the empty map for an answer. See journal/backup.md.
   add_optional_flag(command, "--restore", awaits_restore_,
                     "Answer no client until `varde restore` has finished")
       ->group("Cluster settings");

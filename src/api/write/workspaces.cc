@@ -217,6 +217,9 @@ Result<Rebase> parse_rebase(const Call& call) {
   JsonParser parser;
   const JsonObject body =
       TRY(JsonObject::parse(parser, call.request.body, {"upTo", "resolve", "others", "exact"}));
+  // "exact" refuses an answer for a feature that was written since the listing. It is off by default, since a
+  // script writes its own merge and then answers "mine". Turn it on where a person answers what was shown.
+  // See journal/map-page.md.
   Rebase rebase{.up_to = std::string(TRY(body.require<std::string_view>("upTo"))),
                 .exact = TRY(body.find<bool>("exact")).value_or(false)};
   if (const auto others = TRY(body.find<std::string_view>("others")))

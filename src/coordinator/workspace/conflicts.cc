@@ -83,9 +83,11 @@ Task<Result<Conflicts>> Lander::describe(const Draft& draft, Timestamp up_to,
     co_return std::move(page);
   };
   Conflicts conflicts = CO_TRY(co_await room.fill(deadline_, fill));
-  if (conflicts.list.size() < clashes.size()) {
-    conflicts.next = sign(context_, Listing{id_, up_to, clashes[conflicts.list.size()]});
-  }
+  // A cursor tells where its feature lies.
+  const auto next = std::ranges::find_if(clashes.subspan(conflicts.list.size()), [&](const Finding& clash) {
+    return session_.may_read(context_.catalog.view(), clash.collection);
+  });
+  if (next != clashes.end()) conflicts.next = sign(context_, Listing{id_, up_to, *next});
   co_return conflicts;
 }
 

@@ -61,6 +61,7 @@ class Lander {
   Task<Status> move_base(Draft& draft, Timestamp up_to, const Findings& findings,
                          const std::set<FeatureKey>& given_up);
   // Applies the answers, or else sets `refused` and fails.
+  Task<Status> check_may_answer(const Draft& draft, Timestamp up_to, Findings answered);
   Task<Status> answer(Draft& draft, Timestamp up_to, const Rebase& rebase, std::optional<Conflicts>& refused);
   Task<Result<bool>> contests_more(const Draft& then, const Draft& now, Timestamp up_to,
                                    const Findings& clashes);

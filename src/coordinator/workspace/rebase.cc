@@ -3,6 +3,7 @@
 
 #include "base/hash.h"
 #include "base/rules.h"
+#include "coordinator/rights.h"
 #include "coordinator/workspace/landing.h"
 #include "coordinator/workspace/merging.h"
 #include "shard/protocol/pins.h"
@@ -131,6 +132,37 @@ Task<Status> Lander::refuse_with_new_listing(std::optional<Conflicts>& refused) 
   co_return Error{Errc::conflict};
 }
 
+// A clash may be a colleague's, in what this session cannot see or could not have written.
+Task<Status> Lander::check_may_answer(const Draft& draft, Timestamp up_to, Findings answered) {
+  const CatalogView& view = context_.catalog.view();
+  std::erase_if(answered, [&](const Finding& clash) {
+    const Collection* collection = view.collection_with(clash.collection);
+    return collection != nullptr && has_role(session_, Account::Role::editor, collection->name);
+  });
+  if (!std::ranges::all_of(answered,
+                           [&](const Finding& clash) { return session_.may_read(view, clash.collection); }))
+    co_return fail(Errc::forbidden,
+                   "something clashes in a collection that {} may not read, so another editor must rebase",
+                   session_.user);
+  answered = CO_TRY(co_await needing_work(draft, std::move(answered)));
+  constexpr size_t kAtOnce = 64;
+  for (size_t first = 0; first < answered.size(); first += kAtOnce) {
+    std::vector<std::pair<CollectionId, Own>> edits;
+    const auto note = [&](const Finding& clash, const Own& own, const Lookup& /*live*/) -> Result<bool> {
+      if (own.edit) edits.emplace_back(clash.collection, own);
+      return true;
+    };
+    CO_TRY(co_await compare(
+        draft, up_to, std::span(answered).subspan(first, std::min(kAtOnce, answered.size() - first)), note));
+    for (const auto& [collection, own] : edits) {
+      const auto before = own.base ? std::optional(own.base->feature()) : std::nullopt;
+      const auto after = own.image ? std::optional(own.image->feature()) : std::nullopt;
+      CO_TRY(co_await check_write(context_.env, context_.catalog, session_, collection, before, after));
+    }
+  }
+  co_return Done{};
+}
+
 // An answer is to a clash as the listing showed it. It is applied so, or the rebase is refused.
 Task<Status> Lander::answer(Draft& draft, Timestamp up_to, const Rebase& rebase,
                             std::optional<Conflicts>& refused) {
@@ -157,7 +189,7 @@ Task<Status> Lander::answer(Draft& draft, Timestamp up_to, const Rebase& rebase,
 
   // An answer that names no clash is a slip, and `others` may then do the opposite of what it meant.
   bool unseen = !std::ranges::all_of(std::views::keys(answers), was_listed);
-  Findings unanswered, conditional, rewritten;
+  Findings answered, unanswered, conditional, rewritten;
   std::set<FeatureKey> given_up;
   for (const Finding& finding : findings) {
     if (!was_listed(key_of(finding))) {
@@ -166,6 +198,7 @@ Task<Status> Lander::answer(Draft& draft, Timestamp up_to, const Rebase& rebase,
     }
     const std::optional<Rebase::Keep> keep = answer_to(finding);
     if (!keep && finding.clash) unanswered.push_back(finding);
+    if (keep && session_.rights) answered.push_back(finding);
     if (keep == theirs) given_up.insert(key_of(finding));
     if (keep == merge || (keep && then)) conditional.push_back(finding);
   }
@@ -182,6 +215,7 @@ Task<Status> Lander::answer(Draft& draft, Timestamp up_to, const Rebase& rebase,
   }
   if (!unseen && !rewritten.empty()) unseen = CO_TRY(co_await contests_more(*then, draft, up_to, rewritten));
   if (unseen) co_return co_await refuse_with_new_listing(refused);
+  if (!answered.empty()) CO_TRY(co_await check_may_answer(draft, up_to, std::move(answered)));
   if (unanswered.empty()) co_return co_await move_base(draft, up_to, findings, given_up);
 
   std::ranges::sort(unanswered);

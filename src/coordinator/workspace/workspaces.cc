@@ -351,6 +351,10 @@ Task<Status> Workspaces::drop_dependencies(Session& session, WorkspaceId id, std
     std::vector<FetchRequest::Wanted> wanted;
     for (const auto& [row, query] : reads) {
       if (only && dependency_id(row) != only) continue;
+      // An owner who has lost a right must be able to go on.
+      if (session.user != draft.record.about.owner &&
+          !session.may_read(context_.catalog.view(), query.collection))
+        continue;
       wanted.push_back({row});
       draft.drop_wide_read(row);
     }
