@@ -68,6 +68,9 @@ Task<Timestamp> ReplicaReads::common_time(GridBox area, Timestamp floor, ReadFro
 Task<Result<SearchReply>> ReplicaReads::search(SearchRequest request, ReadFrom from, bool quick,
                                                Instant deadline) {
   const ShardInfo& shard = router_.map().at(request.key).shard;
+  if (shard.leader == self_ && from != ReadFrom::leader && shard.replicas.size() > 1 &&
+      (from == ReadFrom::here || router_.popularity().has(shard.id, env_.now())))
+    request.replica = shard.id;
   if (!has_choice(shard, from)) return router_.call(std::move(request), deadline);
   const bool covered = request.time.mode == ReadTime::Mode::exact && request.time.at == covered_at_ &&
                        std::ranges::count(covered_, shard.id) > 0;

@@ -6,6 +6,7 @@
 #include "shard/overview/holdings.h"
 #include "shard/overview/remnants.h"
 #include "shard/read/scans.h"
+#include "shard/read/staleness.h"
 #include "shard/state/history.h"
 #include "shard/state/known_conversions.h"
 
@@ -24,6 +25,16 @@ Error history_gone() {
 Task<Status> give_up(std::string why) { co_return Error{Errc::outcome_unknown, std::move(why)}; }
 
 constexpr auto kNothingToFold = [] { return true; };
+
+// The newest time up to `at` at which no pending part can write in the region.
+Timestamp beneath_pending(const Concurrency& concurrency, const Region& region, Timestamp at) {
+  const auto step_down = [&](const Pending& part) {
+    at = std::min(at, part.window.earliest - 1ns);
+    return false;
+  };
+  std::ignore = concurrency.pending().first(Blocks(region, step_down));
+  return at;
+}
 
 }  // namespace
 
@@ -153,6 +164,11 @@ Task<Result<SearchReply>> Leader::serve(const SearchRequest& request) {
       if (ledger().newest > request.time.at && enforced("fresh-guess")) co_return Error{Errc::stale};
     }
     at = CO_TRY(co_await choose_time(request.key, request.time, writes_map, request.witness));
+    // A follower could have answered from as long ago. Waiting would take a round of the log.
+    if (request.replica != 0 && request.time.mode == ReadTime::Mode::current) {
+      const Timestamp clear = beneath_pending(concurrency_, map, at);
+      if (clear >= request.time.at && clear + stalest_answer(catalog_.view()) >= at) at = clear;
+    }
     concurrency_.lock(map, at);
     CO_TRY(co_await admit(request.key, at, writes_map, kNothingToFold));
   }

@@ -1,6 +1,7 @@
 #include "shard/read/follower.h"
 
 #include "base/rules.h"
+#include "shard/read/staleness.h"
 #include "shard/state/history.h"
 #include "shard/state/known_conversions.h"
 
@@ -9,7 +10,6 @@ namespace {
 
 // None of these decides what is correct, only how old a true answer may be and who gives it.
 constexpr Duration kRenewAfter = 50ms;
-constexpr Duration kStalest = 200ms;
 // Searches stop waiting for a grant that the leader has owed for the first time, and the follower at the
 // second.
 constexpr Duration kSilence = 200ms, kGrantTime = 2s;
@@ -105,9 +105,7 @@ Task<Result<Timestamp>> Follower::await_time(const SearchRequest& request, const
 Timestamp Follower::covered(Key key, const GridBox& area) const {
   if (!held_ || !held_->keys.contains(key)) return kNever;
   const Timestamp at = covered_by(*held_, area, held_->until);
-  // The answer's cursor and receipt must still have most of the recent window before them.
-  const Duration stalest = std::min(kStalest, catalog_.view().settings.recent_window / 6);
-  return at + stalest < clock_.now() ? kNever : at;
+  return at + stalest_answer(catalog_.view()) < clock_.now() ? kNever : at;
 }
 
 std::optional<Timestamp> Follower::time_for(const SearchRequest& request, const GridBox& area,

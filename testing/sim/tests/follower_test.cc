@@ -169,6 +169,48 @@ TEST_F(Followers, AnswerOldSessionsWhenTheLeaderHasDiedOnlyWhileTheyAreFreshEnou
   EXPECT_EQ(search(stranger_, busy).houses, 2);
 }
 
+// Its log is slow, and a commit in the first town is under way.
+class LeaderBesideACommit : public Followers {
+ protected:
+  LeaderBesideACommit() {
+    make_popular();
+    for (const NodeId node : shard_.replicas) {
+      if (node != shard_.leader)
+        stage_.cluster.node(node).for_each_env([](SimEnv& env) { env.send_delay = 400ms; });
+    }
+  }
+  void during_a_commit(Duration after, const Meanwhile& step) {
+    const auto meanwhile = [&] {
+      stage_.world.run_for(after);
+      step();
+    };
+    EXPECT_EQ(stage_.commit(shard_.leader, {house_in(town(0))}, {}, meanwhile).status, 200);
+  }
+};
+
+TEST_F(LeaderBesideACommit, AnswersBeneathItAtOnce) {
+  during_a_commit(20ms, [&] {
+    const Found found = search(shard_.leader, token_);
+    EXPECT_EQ(found.houses, 0);
+    EXPECT_LT(found.took, 5ms);
+  });
+}
+
+TEST_F(LeaderBesideACommit, WaitsForItOnRequest) {
+  during_a_commit(20ms, [&] { EXPECT_EQ(search(shard_.leader, token_, "leader").houses, 1); });
+}
+
+TEST_F(LeaderBesideACommit, WaitsForItIfTheSessionHasSeenALaterTime) {
+  during_a_commit(20ms, [&] {
+    ASSERT_EQ(search(shard_.leader, token_, "leader", {3, 3, 5, 5}).houses, 0);
+    EXPECT_EQ(search(shard_.leader, token_).houses, 1);
+  });
+}
+
+TEST_F(LeaderBesideACommit, WaitsForItRatherThanBeAQuarterOfASecondBehind) {
+  during_a_commit(250ms, [&] { EXPECT_EQ(search(shard_.leader, token_).houses, 1); });
+}
+
 TEST_F(Followers, AreAskedForInOneOfThreeWords) {
   EXPECT_EQ(search(follower_, token_, "nearest").status, 400);
 }
