@@ -17,7 +17,7 @@ namespace {
 
 // Half of the sizes at which shards split by default.
 constexpr uint64_t kFeaturesPerShard = 125'000, kBytesPerShard = 128 << 20;
-constexpr uint64_t kFewestFeaturesPerShard = 20'000, kShardsPerNode = 4;
+constexpr uint64_t kFewestFeaturesPerShard = 20'000, kShardsPerHost = 4;
 constexpr size_t kCutsPerRequest = 512, kFewestCutsToShare = 50;
 
 Instant now() { return std::chrono::steady_clock::now(); }
@@ -33,13 +33,13 @@ std::vector<Key> missing_cuts(const ClusterMap& map, std::vector<Key> cuts) {
 // How many shards lack a leader, or have one that leads more than its share. Leaders move as easily during
 // the load, so that matters only as a sign that replicas have yet to move.
 size_t misplaced_shards(const ClusterMap& map) {
-  if (std::ranges::all_of(map.shards, [&](const auto& shard) { return shard.replicas >= map.nodes.size(); }))
-    return 0;
-  std::map<NodeId, size_t> led;
-  for (const ClusterMap::Shard& shard : map.shards) ++led[shard.leader];
-  const size_t share = map.shards.size() * 5 / (4 * map.nodes.size()) + 1;
+  const size_t hosts = map.hosts();
+  if (std::ranges::all_of(map.shards, [&](const auto& shard) { return shard.replicas >= hosts; })) return 0;
+  std::map<HostId, size_t> led;
+  for (const ClusterMap::Shard& shard : map.shards) ++led[host_id(shard.leader, shard.thread.value_or(0))];
+  const size_t share = map.shards.size() * 5 / (4 * hosts) + 1;
   size_t misplaced = 0;
-  for (const auto& [node, count] : led) misplaced += node == 0 ? count : count - std::min(count, share);
+  for (const auto& [host, count] : led) misplaced += node_of(host) == 0 ? count : count - std::min(count, share);
   return misplaced;
 }
 
@@ -138,20 +138,20 @@ Async<Result<CollectionShape>> ensure_collection(Client& client, CollectionShape
   co_return co_await describe_collection(client, wanted.name);
 }
 
-std::vector<Key> plan_cuts(LoadEstimate estimate, size_t nodes) {
-  const uint64_t for_nodes = std::min(nodes * kShardsPerNode, estimate.features / kFewestFeaturesPerShard);
+std::vector<Key> plan_cuts(LoadEstimate estimate, size_t hosts) {
+  const uint64_t for_hosts = std::min(hosts * kShardsPerHost, estimate.features / kFewestFeaturesPerShard);
   const uint64_t wanted =
-      std::max({estimate.features / kFeaturesPerShard, estimate.bytes / kBytesPerShard, for_nodes});
+      std::max({estimate.features / kFeaturesPerShard, estimate.bytes / kBytesPerShard, for_hosts});
   const auto features = static_cast<double>(estimate.features);
   std::ranges::sort(estimate.sample);
   return grain::cuts_for(estimate.sample, features,
-                         features / static_cast<double>(std::max<uint64_t>(wanted, 1)), nodes);
+                         features / static_cast<double>(std::max<uint64_t>(wanted, 1)), hosts);
 }
 
 Async<Status> spread_shards(Client& client, LoadEstimate estimate, bool ask) {
   if (Status known = co_await client.refresh(); !known) co_return known;
   std::vector<Key> cuts =
-      missing_cuts(client.map(), plan_cuts(std::move(estimate), client.map().nodes.size()));
+      missing_cuts(client.map(), plan_cuts(std::move(estimate), client.map().hosts()));
   if (cuts.empty()) co_return Done{};
   if (!ask) {
     if (Status spread = co_await await_spread(client, cuts); !spread) co_return spread;
@@ -160,7 +160,7 @@ Async<Status> spread_shards(Client& client, LoadEstimate estimate, bool ask) {
     if (cuts.empty()) co_return Done{};
   }
   for (const std::vector<Key>& round : grain::in_rounds(cuts)) {
-    if (Status made = co_await ask_for_cuts(client, round, client.map().nodes.size() / 4); !made)
+    if (Status made = co_await ask_for_cuts(client, round, client.map().hosts() / 4); !made)
       co_return made;
     if (Status spread = co_await await_spread(client, round); !spread) co_return spread;
   }

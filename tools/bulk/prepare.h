@@ -29,11 +29,11 @@ struct LoadEstimate {
   uint64_t features = 0, bytes = 0;
 };
 
-// Where to cut so that no shard has to split during the load every node gets several and every place is
+// Where to cut so that no shard has to split during the load, every host gets several and every place is
 // spread (catalog/placement/grain.h), in key order. A small load gets no cuts.
-std::vector<Key> plan_cuts(LoadEstimate estimate, size_t nodes);
+std::vector<Key> plan_cuts(LoadEstimate estimate, size_t hosts);
 
-// Waits until shards are cut as planned and have spread over the nodes, which is cheap while they are
+// Waits until shards are cut as planned and have spread over the hosts, which is cheap while they are
 // empty. Of several loaders with the same estimate, only one need `ask` for the cuts.
 Async<Status> spread_shards(Client& client, LoadEstimate estimate, bool ask);
 

@@ -16,7 +16,7 @@ struct ClientOptions {
   bool session = true;            // Whether to send session tokens.
   Duration patience = 30s;        // How long to go on retrying one request.
   HttpOptions http;
-  size_t most_under_way = 48;  // With one node. Fewer while it is slow, unless there is no patience.
+  size_t most_under_way = 48;  // With one thread of a node. Fewer while it is slow, given patience.
   // Is told what a request waits for, each time that it has taken `long_wait` more.
   std::function<void(const std::string&)> on_long_wait;
   Duration long_wait = 10s;
@@ -32,11 +32,13 @@ struct ClusterMap {
   struct Node {
     NodeId id = 0;
     std::string url;
+    size_t threads = 1;
   };
   struct Shard {
     KeyRange keys;
     NodeId leader = 0;  // Zero if there is none.
     size_t replicas = 0;
+    std::optional<uint8_t> thread;  // Of the leader. Nodes before 0.4.0 do not tell.
   };
   std::vector<Node> nodes;
   std::vector<Shard> shards;  // In key order.
@@ -44,6 +46,7 @@ struct ClusterMap {
 
   static Result<ClusterMap> parse(BytesView json);
   [[nodiscard]] const Shard* shard_at(Key key) const;
+  [[nodiscard]] size_t hosts() const;  // The nodes' threads, or one for each if the shards name none.
 };
 
 // For further clients, so that none depends on the node that the user named.
@@ -85,7 +88,7 @@ class Client {
   class Wait;
 
   Allowance& allowance_for(const Routes::Trip& trip, bool writes);
-  Allowance& allowance_of(const Routes::Peer& peer, Path path, bool writes);
+  Allowance& allowance_of(const Routes::Place& place, Path path, bool writes);
   Async<Turn> await_turn(const CallOptions& options, bool writes);
   // One try, which may be hedged.
   Async<Result<HttpResponse>> try_once(const HttpRequest& request, const CallOptions& options, Wait& wait);
@@ -102,7 +105,8 @@ class Client {
   Routes routes_;
   Prober prober_;
   // Reads and writes have one each, so that slow commits neither narrow nor fill that of searches.
-  std::map<std::tuple<const Routes::Peer*, Path, bool>, Allowance> allowances_;
+  // So has each of a node's threads, or one that is swamped would hold up the requests for all.
+  std::map<const Routes::Peer*, std::map<std::tuple<uint8_t, Path, bool>, Allowance>> allowances_;
   std::string token_;
   uint64_t retries_ = 0;
 };

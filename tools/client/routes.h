@@ -73,7 +73,9 @@ class Routes {
 
   // Peers are never forgotten, so requests under way may point to them.
   Peer& peer_at(std::string_view url);
-  void learn(KeyRange keys, Peer& leader) { learn(keys, Range{{&leader}}); }
+  void learn(KeyRange keys, Peer& leader, std::optional<uint8_t> thread = {}) {
+    learn(keys, Range{{&leader, thread}});
+  }
   // From a reply's Varde-Route, Varde-Thread and Varde-Readers, which may be empty. Returns the leader that
   // they name, or null.
   Peer* learn(std::string_view correction, std::string_view thread = {}, std::string_view readers = {},

@@ -206,8 +206,9 @@ Reply get_cluster_nodes(Call& call) {
 
 Reply get_cluster_routes(Call& call) {
   const Box plane = inhabited_plane(call.catalog.view());
-  const JsonText shards = JsonText::array_of(call.admin.known_shards(),
-                                             [&](const ShardInfo& shard) { return describe(shard, plane); });
+  const JsonText shards = JsonText::array_of(call.admin.known_shards(), [&](const ShardInfo& shard) {
+    return describe(shard, plane, {{"thread", shard.leader == kNoHost ? JsonText() : lane_of(shard.leader)}});
+  });
   co_return respond(200, JsonText::object({{"nodes", known_nodes(call)}, {"shards", shards}}));
 }
 

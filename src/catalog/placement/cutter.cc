@@ -31,7 +31,7 @@ Cutter::Cutter(Rpc& rpc, const CatalogState& state, const Census& census)
 Task<> Cutter::run() {
   for (;;) {
     co_await sleep(env_, std::clamp<Duration>(state_.view.settings.recent_window / 10, 5s, 30s));
-    if (state_.view.format >= 4 && grain::breadth(state_.nodes.size()) > 1 && !state_.view.restoring())
+    if (state_.view.format >= 4 && grain::breadth(grain::count_hosts(state_.nodes)) > 1 && !state_.view.restoring())
       std::ignore = co_await make_a_round();
   }
 }
@@ -43,8 +43,8 @@ Task<Status> Cutter::make_a_round() {
     features += piece.features;
     largest = std::max(largest, piece.features);
   }
-  const size_t nodes = state_.nodes.size();
-  const uint64_t finest = grain::finest(features, nodes);
+  const size_t hosts = grain::count_hosts(state_.nodes);
+  const uint64_t finest = grain::finest(features, hosts);
   if (largest < 2 * finest) co_return Done{};
 
   last_round_ = pieces;
@@ -59,20 +59,20 @@ Task<Status> Cutter::make_a_round() {
     co_await all(env_, std::exchange(samples, {}));
     co_await sleep(env_, kSamplingPause);
   }
-  if (planned_for_ == nodes) co_return Done{};
+  if (planned_for_ == hosts) co_return Done{};
 
-  auto plan_all = [pieces, nodes] { return plan(*pieces, nodes); };
+  auto plan_all = [pieces, hosts] { return plan(*pieces, hosts); };
   std::map<HostId, std::vector<Key>> cuts = co_await offload(env_, Work::costly, std::move(plan_all));
-  if (cuts.empty() && std::ranges::none_of(*pieces, &Piece::changed)) planned_for_ = nodes;
+  if (cuts.empty() && std::ranges::none_of(*pieces, &Piece::changed)) planned_for_ = hosts;
   const Duration pause = std::max<Duration>(kPauseOfAHost, kPauseOfTheCluster * std::ssize(cuts));
-  std::vector<Task<Status>> hosts;
+  std::vector<Task<Status>> cutting;
   size_t count = 0;
   for (auto& [host, keys] : cuts) {
     count += keys.size();
-    hosts.push_back(cut(host, std::move(keys), pause));
+    cutting.push_back(cut(host, std::move(keys), pause));
   }
   if (count > 0) spdlog::info("making {} cuts, so that no shard holds much of a town", count);
-  co_await all(env_, std::move(hosts));
+  co_await all(env_, std::move(cutting));
   co_return Done{};
 }
 
@@ -103,11 +103,11 @@ Task<Status> Cutter::take_sample(Piece& piece, uint64_t every) {
   co_return Done{};
 }
 
-std::map<HostId, std::vector<Key>> Cutter::plan(const std::vector<Piece>& pieces, size_t nodes) {
+std::map<HostId, std::vector<Key>> Cutter::plan(const std::vector<Piece>& pieces, size_t hosts) {
   std::vector<Key> keys;
   uint64_t features = 0;
   std::vector<KeyRange> still;
-  const size_t breadth = grain::breadth(nodes);
+  const size_t breadth = grain::breadth(hosts);
   for (size_t index = 0; index < pieces.size(); ++index) {
     const Piece& piece = pieces[index];
     if (!piece.sample) continue;
@@ -119,7 +119,7 @@ std::map<HostId, std::vector<Key>> Cutter::plan(const std::vector<Piece>& pieces
       still.push_back(piece.range);
   }
   std::map<HostId, std::vector<Key>> cuts;
-  for (const Key cut : grain::further_cuts(keys, static_cast<double>(features), still, nodes))
+  for (const Key cut : grain::further_cuts(keys, static_cast<double>(features), still, hosts))
     cuts[std::ranges::upper_bound(pieces, cut, {}, [](const Piece& piece) { return piece.range.end; })
              ->leader]
         .push_back(cut);

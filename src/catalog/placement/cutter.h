@@ -31,7 +31,7 @@ class Cutter {
   Task<Status> make_a_round();
   Task<Result<std::vector<Piece>>> list_pieces();
   Task<Status> take_sample(Piece& piece, uint64_t every);
-  static std::map<HostId, std::vector<Key>> plan(const std::vector<Piece>& pieces, size_t nodes);
+  static std::map<HostId, std::vector<Key>> plan(const std::vector<Piece>& pieces, size_t hosts);
   Task<Status> cut(HostId host, std::vector<Key> cuts, Duration pause);
 
   Rpc& rpc_;
@@ -39,7 +39,7 @@ class Cutter {
   const CatalogState& state_;
   const Census& census_;
   std::shared_ptr<const std::vector<Piece>> last_round_ = std::make_shared<std::vector<Piece>>();
-  size_t planned_for_ = 0;  // The number of nodes for which the present samples call for no cut.
+  size_t planned_for_ = 0;  // The number of hosts for which the present samples call for no cut.
   Scope scope_;
 };
 

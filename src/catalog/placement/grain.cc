@@ -8,8 +8,7 @@ namespace varde::grain {
 namespace {
 
 // Every host knows every shard, so even a map of nothing but villages must not have too many.
-constexpr size_t kMostShardsPerNode = 800, kMostShards = 100'000;
-constexpr size_t kBroadest = 32;
+constexpr size_t kMostShardsPerHost = 800, kMostShards = 100'000;
 constexpr double kOverShare = 1.5;  // Halving a shard of this many shares leaves it about right.
 constexpr double kFarOverShare = 2;
 constexpr size_t kFewestSamples = 5;
@@ -71,11 +70,11 @@ std::vector<Place> places_of(std::span<const Key> sample) {
 
 class Chart {
  public:
-  Chart(std::span<const Key> sample, double features, size_t nodes)
+  Chart(std::span<const Key> sample, double features, size_t hosts)
       : sample_(sample),
         each_(features / static_cast<double>(std::max<size_t>(sample.size(), 1))),
-        finest_(static_cast<double>(finest(static_cast<uint64_t>(features), nodes)) / each_),
-        breadth_(static_cast<double>(breadth(nodes))),
+        finest_(static_cast<double>(finest(static_cast<uint64_t>(features), hosts)) / each_),
+        breadth_(static_cast<double>(breadth(hosts))),
         places_(breadth_ > 1 ? places_of(sample) : std::vector<Place>()) {}
 
   [[nodiscard]] bool has_more_of_a_place(std::span<const Key> piece, double shares) const {
@@ -108,22 +107,22 @@ class Chart {
 
 }  // namespace
 
-size_t breadth(size_t nodes) { return std::clamp<size_t>(nodes, 4, 3 + kBroadest) - 3; }
+size_t breadth(size_t hosts) { return std::clamp<size_t>(hosts, 4, kHostsOfTheBroadest) - 3; }
 
-uint64_t finest(uint64_t features, size_t nodes) {
+uint64_t finest(uint64_t features, size_t hosts) {
   return std::max<uint64_t>(kFinest,
-                            features / std::clamp<size_t>(nodes * kMostShardsPerNode, 1, kMostShards));
+                            features / std::clamp<size_t>(hosts * kMostShardsPerHost, 1, kMostShards));
 }
 
-std::vector<Key> cuts_for(std::span<const Key> sample, double features, double largest, size_t nodes) {
+std::vector<Key> cuts_for(std::span<const Key> sample, double features, double largest, size_t hosts) {
   std::vector<Key> cuts;
-  Chart(sample, features, nodes).cut(sample, largest, cuts);
+  Chart(sample, features, hosts).cut(sample, largest, cuts);
   return cuts;
 }
 
 std::vector<Key> further_cuts(std::span<const Key> sample, double features, std::span<const KeyRange> shards,
-                              size_t nodes) {
-  const Chart chart(sample, features, nodes);
+                              size_t hosts) {
+  const Chart chart(sample, features, hosts);
   std::vector<Key> cuts;
   for (const KeyRange keys : shards) {
     const std::span piece(std::ranges::lower_bound(sample, keys.begin),

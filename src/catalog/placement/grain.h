@@ -15,20 +15,29 @@ namespace varde::grain {
 // Features. Below this, most searches would cross shards.
 inline constexpr uint64_t kFinest = 2000;
 
-// Over how many shards, on different hosts, each place is spread. One, where every node has nearly all of
-// the map anyway.
-size_t breadth(size_t nodes);
+// Over how many shards, on different hosts, each place is spread. One, where every host has nearly all of
+// the map anyway. A host is a thread: a few large nodes need the cuts as much as many small ones
+// (journal/threads.md).
+size_t breadth(size_t hosts);
+inline constexpr size_t kBroadest = 32, kHostsOfTheBroadest = kBroadest + 3;
+
+// Of the catalogue's nodes. It stops counting when it has `enough`.
+size_t count_hosts(const auto& nodes, size_t enough = SIZE_MAX) {
+  size_t hosts = 0;
+  for (auto node = nodes.begin(); node != nodes.end() && hosts < enough; ++node) hosts += node->second.lanes;
+  return hosts;
+}
 
 // In features: kFinest, unless that could make too many shards.
-uint64_t finest(uint64_t features, size_t nodes);
+uint64_t finest(uint64_t features, size_t hosts);
 
 // Where to cut for a load, in order, given an even sample of its keys, in order. No shard gets much more than
 // `largest` features.
-std::vector<Key> cuts_for(std::span<const Key> sample, double features, double largest, size_t nodes);
+std::vector<Key> cuts_for(std::span<const Key> sample, double features, double largest, size_t hosts);
 
 // The same for these shards of a map that exists. One that a load might have made is left alone.
 std::vector<Key> further_cuts(std::span<const Key> sample, double features, std::span<const KeyRange> shards,
-                              size_t nodes);
+                              size_t hosts);
 
 // The cuts in rounds, each of which multiplies the shards. If these spread after each round, no host has to
 // make, and send away, more than a few.
