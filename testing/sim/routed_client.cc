@@ -43,8 +43,7 @@ RoutedClient::Line& RoutedClient::line_to(const Routes::Place& place, bool spill
   const std::pair key(place.thread.value_or(0), spill);
   if (const auto found = lines.find(key); found != lines.end()) return found->second;
   const size_t most = crowd_ > 0 ? crowd_ : ClientOptions().most_under_way;
-  return lines.emplace(key, Line{{never_run_, crowd_ > 0 || spill ? most : 2, most}})
-      .first->second;
+  return lines.emplace(key, Line{{never_run_, crowd_ > 0 || spill ? most : 2, most}}).first->second;
 }
 
 void RoutedClient::wake_one(Line& line) {

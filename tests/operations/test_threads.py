@@ -8,6 +8,7 @@ import ssl
 from urllib.parse import urlsplit
 
 import pytest
+import requests
 from cluster import varde, wait_until
 
 THREADS = 3
@@ -90,3 +91,11 @@ def test_the_command_keeps_its_connections_on_their_threads(make_cluster, tmp_pa
     )
     operations = json.loads((tmp_path / "report").read_text())["rate"] * 2
     assert 0 < Caller(cluster, False).moves() - before < operations / 4
+
+
+def test_a_load_spreads_its_towns_over_the_threads_of_one_node(make_cluster):
+    cluster = make_cluster(nodes=1, threads=8)
+    varde("generate", "--url", cluster.url, "--features", "100k")
+    shards = requests.get(f"{cluster.url}/cluster/routes", timeout=15).json()["shards"]
+    assert len(shards) > 20
+    assert {shard["thread"] for shard in shards} == set(range(8))

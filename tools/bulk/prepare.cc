@@ -39,7 +39,8 @@ size_t misplaced_shards(const ClusterMap& map) {
   for (const ClusterMap::Shard& shard : map.shards) ++led[host_id(shard.leader, shard.thread.value_or(0))];
   const size_t share = map.shards.size() * 5 / (4 * hosts) + 1;
   size_t misplaced = 0;
-  for (const auto& [host, count] : led) misplaced += node_of(host) == 0 ? count : count - std::min(count, share);
+  for (const auto& [host, count] : led)
+    misplaced += node_of(host) == 0 ? count : count - std::min(count, share);
   return misplaced;
 }
 
@@ -150,8 +151,7 @@ std::vector<Key> plan_cuts(LoadEstimate estimate, size_t hosts) {
 
 Async<Status> spread_shards(Client& client, LoadEstimate estimate, bool ask) {
   if (Status known = co_await client.refresh(); !known) co_return known;
-  std::vector<Key> cuts =
-      missing_cuts(client.map(), plan_cuts(std::move(estimate), client.map().hosts()));
+  std::vector<Key> cuts = missing_cuts(client.map(), plan_cuts(std::move(estimate), client.map().hosts()));
   if (cuts.empty()) co_return Done{};
   if (!ask) {
     if (Status spread = co_await await_spread(client, cuts); !spread) co_return spread;
@@ -160,8 +160,7 @@ Async<Status> spread_shards(Client& client, LoadEstimate estimate, bool ask) {
     if (cuts.empty()) co_return Done{};
   }
   for (const std::vector<Key>& round : grain::in_rounds(cuts)) {
-    if (Status made = co_await ask_for_cuts(client, round, client.map().hosts() / 4); !made)
-      co_return made;
+    if (Status made = co_await ask_for_cuts(client, round, client.map().hosts() / 4); !made) co_return made;
     if (Status spread = co_await await_spread(client, round); !spread) co_return spread;
   }
   co_return Done{};

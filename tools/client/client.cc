@@ -75,15 +75,20 @@ Result<ClusterMap> ClusterMap::parse(BytesView json) try {
   simdjson::dom::parser parser;
   const simdjson::dom::element root = parser.parse(json.data(), json.size());
   ClusterMap map;
+  const auto small_number = [](simdjson::simdjson_result<simdjson::dom::element> member) {
+    return member.is_uint64() ? std::optional<uint8_t>(member.get_uint64().value()) : std::nullopt;
+  };
   for (const simdjson::dom::element node : root["nodes"]) {
     map.nodes.push_back({static_cast<NodeId>(node["id"].get_uint64().value()),
-                         std::string(node["url"].get_string().value())});
+                         std::string(node["url"].get_string().value()),
+                         small_number(node["threads"]).value_or(1)});
   }
   for (const simdjson::dom::element shard : root["shards"]) {
     map.shards.push_back(
         {{parse_key(shard["keys"].at(0)), parse_key(shard["keys"].at(1))},
          static_cast<NodeId>(shard["leader"].is_uint64() ? shard["leader"].get_uint64().value() : 0),
-         shard["replicas"].get_array().value().size()});
+         shard["replicas"].get_array().value().size(),
+         small_number(shard["thread"])});
   }
   std::ranges::sort(map.shards, {}, &Shard::keys);
   return map;
@@ -94,6 +99,14 @@ Result<ClusterMap> ClusterMap::parse(BytesView json) try {
 const ClusterMap::Shard* ClusterMap::shard_at(Key key) const {
   const auto above = std::ranges::upper_bound(shards, key, {}, [](const Shard& s) { return s.keys.begin; });
   return above == shards.begin() ? nullptr : &*std::prev(above);
+}
+
+size_t ClusterMap::hosts() const {
+  if (std::ranges::none_of(shards, [](const Shard& shard) { return shard.thread.has_value(); }))
+    return nodes.size();
+  size_t hosts = 0;
+  for (const Node& node : nodes) hosts += std::max<size_t>(node.threads, 1);
+  return hosts;
 }
 
 ClientOptions with_every_node(ClientOptions options, const ClusterMap& map) {
@@ -181,19 +194,19 @@ Async<Result<HttpResponse>> Client::send(HttpRequest request, CallOptions option
   }
 }
 
-Allowance& Client::allowance_of(const Routes::Peer& peer, Path path, bool writes) {
+Allowance& Client::allowance_of(const Routes::Place& place, Path path, bool writes) {
   const size_t most = options_.most_under_way;
-  return allowances_
-      .try_emplace({&peer, path, writes}, io_,
+  return allowances_[place.peer]
+      .try_emplace({place.thread.value_or(0), path, writes}, io_,
                    options_.patience > 0s && path != Path::spill ? kLeastAllowance : most, most)
       .first->second;
 }
 
 Allowance& Client::allowance_for(const Routes::Trip& trip, bool writes) {
-  const Routes::Peer *peer = trip.place.peer, *leader = routes_.leader_of(trip.near);
-  if (trip.to_follower) return allowance_of(*peer, Path::spill, writes);
-  return leader && leader != peer ? allowance_of(*leader, Path::round, writes)
-                                  : allowance_of(*peer, Path::straight, writes);
+  if (trip.to_follower) return allowance_of(trip.place, Path::spill, writes);
+  Routes::Peer* const leader = routes_.leader_of(trip.near);
+  return leader && leader != trip.place.peer ? allowance_of({leader}, Path::round, writes)
+                                             : allowance_of(trip.place, Path::straight, writes);
 }
 
 Async<Client::Turn> Client::await_turn(const CallOptions& options, bool writes) {
@@ -296,8 +309,8 @@ Async<Result<HttpResponse>> Client::exchange(Turn turn, const HttpRequest& reque
   turn.allowance.adjust(/*prompt=*/reply && reply->status != 429 && now() - trip.sent < kSlowReply);
   give_back();
   if (lesson.replaced) {
-    for (const Path path : {Path::straight, Path::round}) {
-      for (const bool writes : {false, true}) allowance_of(*trip.expected, path, writes).wake_all();
+    for (auto& [kind, allowance] : allowances_[trip.expected]) {
+      if (std::get<Path>(kind) != Path::spill) allowance.wake_all();
     }
   }
   if (lesson.deposed) http_.abandon(trip.expected->url);
@@ -324,7 +337,7 @@ Async<Status> Client::refresh() {
         if (!node.url.empty()) peers[node.id] = &routes_.peer_at(node.url);
       }
       for (const ClusterMap::Shard& shard : map_.shards) {
-        if (Routes::Peer* leader = peers[shard.leader]) routes_.learn(shard.keys, *leader);
+        if (Routes::Peer* leader = peers[shard.leader]) routes_.learn(shard.keys, *leader, shard.thread);
       }
       co_return Done{};
     }

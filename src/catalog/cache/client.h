@@ -58,7 +58,10 @@ class CatalogClient final : public Catalog {
     return state().nodes.size() + view().barred.nodes.size() > 1;
   }
   [[nodiscard]] std::vector<HostId> hosts() const override;
-  [[nodiscard]] size_t breadth() const override { return grain::breadth(state().nodes.size()); }
+  [[nodiscard]] size_t breadth() const override {
+    return grain::breadth(format() < 4 ? state().nodes.size()
+                                       : grain::count_hosts(state().nodes, grain::kHostsOfTheBroadest));
+  }
   void report_soon() override;
   void report(const HostReport& host) override;
   Task<Result<Collection>> create_collection(Collection collection, Errand errand) override;

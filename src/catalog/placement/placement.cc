@@ -13,7 +13,7 @@ namespace varde::catalog::placement {
 namespace {
 
 constexpr double kMostHiddenDemand = 5;
-constexpr size_t kFewShardsToANode = 8;
+constexpr size_t kFewShardsToAHost = 8;
 constexpr float kNotableBorder = 0.4;
 
 // A move stalls its shard for a few log rounds, so moving little of a host's load at a time keeps moves out
@@ -60,13 +60,9 @@ class Planner {
  public:
   explicit Planner(const Cluster& cluster)
       : replicas_(cluster.replicas), allowance_(cluster.allowance), ring_(cluster) {
-    std::set<NodeId> nodes;
-    for (const Host& host : cluster.hosts) {
-      if (!host.leaving) nodes.insert(node_of(host.id));
-    }
-    span_ = std::clamp<size_t>(nodes.size(), 1, grain::breadth(nodes.size()) * 3 / 2);
-    // A small cluster has every shard on nearly every node, and few searches cross the borders of few shards.
-    const bool is_finely_cut = span_ > 1 && cluster.groups.size() > kFewShardsToANode * nodes.size();
+    span_ = std::clamp<size_t>(ring_.size(), 1, grain::breadth(ring_.size()) * 3 / 2);
+    // A small cluster has every shard on nearly every host, and few searches cross the borders of few shards.
+    const bool is_finely_cut = span_ > 1 && cluster.groups.size() > kFewShardsToAHost * ring_.size();
     borders_ = is_finely_cut ? borders_of(cluster.groups) : std::vector<Borders>(cluster.groups.size());
     shards_.reserve(cluster.groups.size());
     for (const Group& group : cluster.groups) {

@@ -14,10 +14,8 @@ std::vector<ShardState> shards_on_the_map(Cluster& cluster) {
   return shards;
 }
 
-TEST(Cutter, SpreadsATownOnceItsClusterHasGrownAndThenRests) {
-  World world(1);
-  Cluster cluster(world, {.nodes = 3, .settings = {.recent_window = 50s}});
-  world.run_for(2s);
+void build_a_town(Cluster& cluster) {
+  cluster.world().run_for(2s);
   ASSERT_EQ(cluster.call(1, check::post("/collections", R"({"id":"houses"})"))->status, 201);
   const bench::Map map({.features = 200'000});
   for (uint64_t slot = 20; slot < 44; ++slot) {
@@ -30,6 +28,25 @@ TEST(Cutter, SpreadsATownOnceItsClusterHasGrownAndThenRests) {
     ASSERT_EQ(cluster.call(1, binary_transaction(binary::write(transaction), std::to_string(slot)))->status,
               200);
   }
+}
+
+TEST(Cutter, SpreadsATownOverTheThreadsOfFewNodes) {
+  World world(1);
+  Cluster cluster(world, {.nodes = 3, .lanes = 4, .settings = {.recent_window = 50s}});
+  build_a_town(cluster);
+  world.run_for(60s);
+  std::set<HostId> leaders;
+  for (NodeId node = 1; node <= 3; ++node)
+    cluster.node(node).for_each_group([&](const Group& group) { leaders.insert(group.leader()); });
+  EXPECT_GE(shards_on_the_map(cluster).size(), 6);
+  EXPECT_LE(shards_on_the_map(cluster).size(), 16);
+  EXPECT_GE(leaders.size(), 6);
+}
+
+TEST(Cutter, SpreadsATownOnceItsClusterHasGrownAndThenRests) {
+  World world(1);
+  Cluster cluster(world, {.nodes = 3, .settings = {.recent_window = 50s}});
+  build_a_town(cluster);
   world.run_for(20s);
   ASSERT_EQ(shards_on_the_map(cluster).size(), 1);
 

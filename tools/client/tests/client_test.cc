@@ -33,9 +33,9 @@ class SlowCluster : public testing::Test {
   size_t ask_together(size_t requests) {
     Client client(io_, {.urls = {seed_}});
     EXPECT_TRUE(block_on(io_, client.refresh()));
-    size_t left = requests;
+    size_t left = requests, asked = 0;
     const auto ask = [&]() -> Async<> {
-      EXPECT_TRUE(co_await client.fetch({"GET", "/search"}, {.near = 5}));
+      EXPECT_TRUE(co_await client.fetch({"GET", "/search"}, {.near = asked++ % threads_}));
       --left;
     };
     for (size_t i = 0; i < requests; ++i) asio::co_spawn(io_, ask, asio::detached);
@@ -54,6 +54,7 @@ class SlowCluster : public testing::Test {
   asio::io_context io_{1};
   std::list<tcp::acceptor> doors_;
   std::string seed_;
+  size_t threads_ = 1;  // Of node 1. Each leads the key of its number, and the last all further ones.
 
  private:
   Async<> accept(tcp::acceptor& door) {
@@ -68,9 +69,12 @@ class SlowCluster : public testing::Test {
       most_held_ = std::max(most_held_, ++held_);
       co_await sleep_for(100ms);
       --held_;
-      const std::string body = fmt::format(
-          R"({{"nodes":[{}],"shards":[{{"keys":["{:016x}","{:016x}"],"leader":1,"replicas":[1]}}]}})", nodes_,
-          0, kEndKey);
+      std::string shards;
+      for (Key key = 0; key < threads_; ++key) {
+        shards += fmt::format(R"({}{{"keys":["{:016x}","{:016x}"],"leader":1,"thread":{},"replicas":[1]}})",
+                              key > 0 ? "," : "", key, key + 1 < threads_ ? key + 1 : kEndKey, key);
+      }
+      const std::string body = fmt::format(R"({{"nodes":[{}],"shards":[{}]}})", nodes_, shards);
       const std::string reply =
           fmt::format("HTTP/1.1 200 OK\r\nContent-Length: {}\r\n\r\n{}", body.size(), body);
       co_await asio::async_write(socket, asio::buffer(reply), asio::use_awaitable);
@@ -83,6 +87,11 @@ class SlowCluster : public testing::Test {
 };
 
 TEST_F(SlowCluster, ALeaderGetsFewRequestsAtOnce) { EXPECT_LE(ask_together(24), 10); }
+
+TEST_F(SlowCluster, EachThreadOfANodeGetsItsOwnFew) {
+  threads_ = 3;
+  EXPECT_THAT(ask_together(3 * 24), testing::AllOf(testing::Gt(20), testing::Le(30)));
+}
 
 TEST_F(SlowCluster, GoingRoundAFailedLeaderDoesNotMultiplyThem) {
   doors_.front().close();
