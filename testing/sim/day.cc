@@ -36,7 +36,10 @@ class Day {
     world_.thinning = options.thinning;
     const Settings settings{.shard_features = options.shard_features / options.thinning,
                             .repair_after = options.repair_after * 1s};
-    cluster_.emplace(world_, ClusterOptions{.nodes = options.nodes, .zones = 3, .settings = settings});
+    cluster_.emplace(world_, ClusterOptions{.nodes = options.nodes,
+                                            .lanes = static_cast<uint8_t>(options.threads),
+                                            .zones = 3,
+                                            .settings = settings});
   }
 
   Result<DayResult> play() {
@@ -69,7 +72,7 @@ class Day {
       measure(seconds_[second]);
       report(/*all=*/false);
     }
-    const double busy = std::reduce(busy_.begin(), busy_.end()) / (options_.seconds * 1.0s) / options_.nodes;
+    const double busy = std::reduce(busy_.begin(), busy_.end()) / (options_.seconds * 1.0s) / hosts();
     world_.run_until([&] { return under_way_ == 0; }, 2min);
     report(/*all=*/true);
     say_(
@@ -77,7 +80,7 @@ class Day {
                     "{:.0f}% busy; {:.0f} us of CPU an operation",
                     milliseconds(whole_.searches, 0.5), milliseconds(whole_.searches, 0.99),
                     milliseconds(whole_.fixes, 0.5), milliseconds(whole_.fixes, 0.99),
-                    whole_.failed + under_way_, 100 * busy, 1e6 * busy * options_.nodes / options_.rate));
+                    whole_.failed + under_way_, 100 * busy, 1e6 * busy * hosts() / options_.rate));
     const auto outside = static_cast<uint32_t>(
         std::ranges::count_if(seconds_ | std::views::drop(options_.trouble_at), [](const Second& second) {
           return milliseconds(second.latencies.searches, 0.99) > kSearchGate ||
@@ -95,6 +98,8 @@ class Day {
     uint64_t unfinished = 0, done = 0;
     std::string machines;
   };
+
+  [[nodiscard]] uint32_t hosts() const { return options_.nodes * options_.threads; }
 
   void for_each_env(FunctionRef<void(SimEnv&)> visit) {
     for (NodeId node = 1; node <= options_.nodes; ++node) cluster_->node(node).for_each_env(visit);
@@ -256,7 +261,7 @@ class Day {
   std::deque<RoutedClient> generators_;
   std::vector<std::string> tokens_;  // By tablet.
   std::vector<Second> seconds_;
-  std::vector<Duration> busy_{options_.nodes};
+  std::vector<Duration> busy_{hosts()};
   std::vector<uint64_t> copies_;  // That each node has taken.
   MessageTally tally_;
   Latencies whole_;

@@ -22,6 +22,7 @@ enum class Trouble : uint8_t {
 
 struct DayOptions {
   uint32_t nodes = 120;
+  uint32_t threads = 1;  // Of each node.
   uint64_t seed = 1;
   uint64_t features = 200'000'000, thinning = 100, shard_features = 250'000;
   double rate = 68'000;

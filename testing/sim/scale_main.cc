@@ -156,6 +156,7 @@ class Experiment {
 void add_options(CLI::App& app, DayOptions& day) {
   app.option_defaults()->always_capture_default();
   app.add_option("--nodes", day.nodes)->check(CLI::Range(3, 10'000));
+  app.add_option("--threads", day.threads, "Of each node")->check(CLI::Range(1, 64));
   app.add_option("--seed", day.seed);
   app.add_option("--features", day.features, "Of the map that is played")
       ->check(CLI::Range(uint64_t{100'000}, bench::kMostFeatures));
@@ -211,7 +212,7 @@ int main(int argc, char** argv) {
   spdlog::cfg::load_env_levels();
   if (*play) {
     // A cluster smaller than the brief's gets its share of the map and the traffic.
-    const double share = std::min(1.0, day.nodes / 120.0);
+    const double share = std::min(1.0, day.nodes * day.threads / 120.0);
     if (play->count("--rate") == 0) day.rate *= share;
     if (play->count("--features") == 0)
       day.features = std::llround(static_cast<double>(day.features) * share);

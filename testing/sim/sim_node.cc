@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/numbers.h"
+
 namespace varde::sim {
 
 SimNode::SimNode(World& world, HostConfig config, std::vector<check::Violation>& complaints)
@@ -155,7 +157,9 @@ Task<> SimNode::retire(Lane& lane) {
 void SimNode::serve(HttpRequest request, Future<Result<HttpResponse>> reply) {
   if (!up_ || lanes_retiring_ || shunned)
     return reply.set(Error{Errc::unavailable, "the connection was refused"});
-  Lane& lane = lanes_[world_.random().below(lanes_.size())];
+  const auto named = parse_number<size_t>(find_header(request.headers, "varde-thread"));
+  const size_t drawn = world_.random().below(lanes_.size());
+  Lane& lane = lanes_[named && *named < lanes_.size() ? *named : drawn];
   unanswered_.emplace(++requests_, std::move(reply));
   lane.env.post([this, &lane, request = std::move(request), number = requests_]() mutable {
     lane.tasks->spawn(answer(lane, std::move(request), number));
