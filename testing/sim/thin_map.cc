@@ -63,7 +63,9 @@ Status ThinMap::load(Cluster& cluster, uint64_t shard_features) const {
   // As many shards as a loader gives a map that is as much larger as the shards are smaller.
   LoadEstimate estimate{.features = map_.spec().features * Settings().shard_features / shard_features};
   for (const auto& [key, bytes] : features) estimate.sample.push_back(key);
-  const std::vector<Key> cuts = plan_cuts(std::move(estimate), cluster.nodes() * cluster.options().lanes);
+  const std::vector<Key> cuts =
+      plan_cuts(std::move(estimate),
+                grain::hosts_to_cut_for(cluster.nodes(), cluster.nodes() * cluster.options().lanes));
   TRY(await_rest(cluster));
   TRY(expect(
       cluster.call(1, check::post("/collections", fmt::format(R"({{"id":"{}"}})", bench::kCollection)))));

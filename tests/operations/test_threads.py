@@ -94,8 +94,8 @@ def test_the_command_keeps_its_connections_on_their_threads(make_cluster, tmp_pa
 
 
 def test_a_load_spreads_its_towns_over_the_threads_of_one_node(make_cluster):
-    cluster = make_cluster(nodes=1, threads=8)
+    cluster = make_cluster(nodes=1, threads=16)
     varde("generate", "--url", cluster.url, "--features", "100k")
     shards = requests.get(f"{cluster.url}/cluster/routes", timeout=15).json()["shards"]
     assert len(shards) > 20
-    assert {shard["thread"] for shard in shards} == set(range(8))
+    assert {shard["thread"] for shard in shards} == set(range(16))

@@ -151,7 +151,8 @@ std::vector<Key> plan_cuts(LoadEstimate estimate, size_t hosts) {
 
 Async<Status> spread_shards(Client& client, LoadEstimate estimate, bool ask) {
   if (Status known = co_await client.refresh(); !known) co_return known;
-  std::vector<Key> cuts = missing_cuts(client.map(), plan_cuts(std::move(estimate), client.map().hosts()));
+  const size_t hosts = grain::hosts_to_cut_for(client.map().nodes.size(), client.map().hosts());
+  std::vector<Key> cuts = missing_cuts(client.map(), plan_cuts(std::move(estimate), hosts));
   if (cuts.empty()) co_return Done{};
   if (!ask) {
     if (Status spread = co_await await_spread(client, cuts); !spread) co_return spread;

@@ -59,8 +59,9 @@ class CatalogClient final : public Catalog {
   }
   [[nodiscard]] std::vector<HostId> hosts() const override;
   [[nodiscard]] size_t breadth() const override {
-    return grain::breadth(format() < 4 ? state().nodes.size()
-                                       : grain::count_hosts(state().nodes, grain::kHostsOfTheBroadest));
+    const auto& nodes = state().nodes;
+    const bool only_nodes_count = format() < 4 || nodes.size() >= grain::kHostsOfTheBroadest;
+    return grain::breadth(only_nodes_count ? nodes.size() : grain::hosts_to_cut_for(nodes));
   }
   void report_soon() override;
   void report(const HostReport& host) override;

@@ -31,7 +31,7 @@ Cutter::Cutter(Rpc& rpc, const CatalogState& state, const Census& census)
 Task<> Cutter::run() {
   for (;;) {
     co_await sleep(env_, std::clamp<Duration>(state_.view.settings.recent_window / 10, 5s, 30s));
-    if (state_.view.format >= 4 && grain::breadth(grain::count_hosts(state_.nodes)) > 1 &&
+    if (state_.view.format >= 4 && grain::breadth(grain::hosts_to_cut_for(state_.nodes)) > 1 &&
         !state_.view.restoring())
       std::ignore = co_await make_a_round();
   }
@@ -44,7 +44,7 @@ Task<Status> Cutter::make_a_round() {
     features += piece.features;
     largest = std::max(largest, piece.features);
   }
-  const size_t hosts = grain::count_hosts(state_.nodes);
+  const size_t hosts = grain::hosts_to_cut_for(state_.nodes);
   const uint64_t finest = grain::finest(features, hosts);
   if (largest < 2 * finest) co_return Done{};
 

@@ -15,18 +15,25 @@ namespace varde::grain {
 // Features. Below this, most searches would cross shards.
 inline constexpr uint64_t kFinest = 2000;
 
-// Over how many shards, on different hosts, each place is spread. One, where every host has nearly all of
-// the map anyway. A host is a thread: a few large nodes need the cuts as much as many small ones
+// How many hosts a cluster is cut for. A few large nodes need the cuts as many small ones do, but a node's
+// further threads count half: that takes most of the delay from a change of towns, for less of the cost
 // (journal/threads.md).
+constexpr size_t hosts_to_cut_for(size_t nodes, size_t threads) { return (nodes + threads) / 2; }
+
+// The same for the catalogue's nodes.
+size_t hosts_to_cut_for(const auto& nodes) {
+  size_t count = 0, threads = 0;
+  for (const auto& [id, node] : nodes) {
+    ++count;
+    threads += node.lanes;
+  }
+  return hosts_to_cut_for(count, threads);
+}
+
+// Over how many shards, on different hosts, each place is spread. One, where every host has nearly all of
+// the map anyway.
 size_t breadth(size_t hosts);
 inline constexpr size_t kBroadest = 32, kHostsOfTheBroadest = kBroadest + 3;
-
-// Of the catalogue's nodes. It stops counting when it has `enough`.
-size_t count_hosts(const auto& nodes, size_t enough = SIZE_MAX) {
-  size_t hosts = 0;
-  for (auto node = nodes.begin(); node != nodes.end() && hosts < enough; ++node) hosts += node->second.lanes;
-  return hosts;
-}
 
 // In features: kFinest, unless that could make too many shards.
 uint64_t finest(uint64_t features, size_t hosts);

@@ -60,9 +60,14 @@ class Planner {
  public:
   explicit Planner(const Cluster& cluster)
       : replicas_(cluster.replicas), allowance_(cluster.allowance), ring_(cluster) {
-    span_ = std::clamp<size_t>(ring_.size(), 1, grain::breadth(ring_.size()) * 3 / 2);
+    std::set<NodeId> nodes;
+    for (const Host& host : cluster.hosts) {
+      if (!host.leaving) nodes.insert(node_of(host.id));
+    }
+    const size_t hosts = grain::hosts_to_cut_for(nodes.size(), ring_.size());
+    span_ = std::clamp<size_t>(hosts, 1, grain::breadth(hosts) * 3 / 2);
     // A small cluster has every shard on nearly every host, and few searches cross the borders of few shards.
-    const bool is_finely_cut = span_ > 1 && cluster.groups.size() > kFewShardsToAHost * ring_.size();
+    const bool is_finely_cut = span_ > 1 && cluster.groups.size() > kFewShardsToAHost * hosts;
     borders_ = is_finely_cut ? borders_of(cluster.groups) : std::vector<Borders>(cluster.groups.size());
     shards_.reserve(cluster.groups.size());
     for (const Group& group : cluster.groups) {

@@ -32,7 +32,7 @@ void build_a_town(Cluster& cluster) {
 
 TEST(Cutter, SpreadsATownOverTheThreadsOfFewNodes) {
   World world(1);
-  Cluster cluster(world, {.nodes = 3, .lanes = 4, .settings = {.recent_window = 50s}});
+  Cluster cluster(world, {.nodes = 3, .lanes = 7, .settings = {.recent_window = 50s}});
   build_a_town(cluster);
   world.run_for(60s);
   std::set<HostId> leaders;
