@@ -29,6 +29,8 @@ EDIT = {"base": {"properties": {"a": None}}, "mine": {"type": "Feature", "proper
 ROUTES = {
     "GET /": (GUEST,),
     "GET /api": (GUEST,),
+    "GET /tileMatrixSets": (GUEST,),
+    "GET /tileMatrixSets/WebMercatorQuad": (GUEST,),
     "GET /conformance": (GUEST,),
     "GET /collections": (GUEST,),
     "GET /map": (GRANTEE,),
@@ -40,6 +42,9 @@ ROUTES = {
     f"GET {ONE}/schema": (LOOK,),
     f"GET {ONE}/queryables": (LOOK,),
     f"GET {ONE}/count": (LOOK,),
+    f"GET {ONE}/tiles": (LOOK,),
+    f"GET {ONE}/tiles/WebMercatorQuad": (LOOK,),
+    f"GET {ONE}/tiles/WebMercatorQuad/{{tileMatrix}}/{{tileRow}}/{{tileCol}}": (LOOK,),
     f"GET {ONE}/items": (LOOK,),
     f"POST {ONE}/items": (WRITE, "", FEATURE),
     f"GET {ITEM}": (LOOK,),
@@ -129,6 +134,7 @@ FIXED = {
     "number": "9999",
     "accountName": "passer-by",
     "groupName": "passers-by",
+    **dict.fromkeys(["tileMatrix", "tileRow", "tileCol"], "0"),
     **dict.fromkeys(["areaId", "backupId", "dependencyId"], NOTHING),
 }
 

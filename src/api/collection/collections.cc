@@ -5,12 +5,14 @@
 #include "api/collection/approval.h"
 #include "api/collection/dataset.h"
 #include "api/collection/fixed_conversions.h"
+#include "api/collection/indexes.h"
 #include "api/collection/rules.h"
 #include "api/http/json_object.h"
 #include "api/http/json_stream.h"
 #include "api/names.h"
 #include "api/profile.h"
 #include "api/routes.h"
+#include "api/tiles/zoom_rules.h"
 #include "base/hash.h"
 #include "catalog/state/state.h"
 #include "coordinator/rules/fence.h"
@@ -48,14 +50,19 @@ Result<Bytes> checked_encoding(const Description& description) {
               kMaxDescriptionBytes);
 }
 
-Result<Description> retitled(Description description, const JsonObject& body) {
+// The result may point into `tiles`.
+Result<Description> retitled(const Call& call, Description description, const JsonObject& body,
+                             std::optional<Bytes>& tiles) {
+  tiles = TRY(zoom_rules_in(call, body, description.storage));
+  if (tiles) description.tiles = *tiles;
   description.title = TRY(body.find<std::string_view>("title")).value_or(description.title);
   description.about = TRY(body.find<std::string_view>("description")).value_or(description.about);
   return description;
 }
 
 Result<Bytes> amended(const Call& call, Description description, const JsonObject& body) {
-  description = TRY(retitled(description, body));
+  std::optional<Bytes> tiles;
+  description = TRY(retitled(call, description, body, tiles));
   std::string properties, keywords;
   if (const auto schema = TRY(body.find<JsonElement>("schema"))) {
     description.properties = properties = TRY(declared_properties(*schema));
@@ -123,6 +130,7 @@ JsonText describe(const Summarised& summarised) {
       // Relations ignore case, but some clients know only this spelling.
       link("describedBy", kSchemaJson, url + "/schema?profile=geojson"),
       link("http://www.opengis.net/def/rel/ogc/1.0/queryables", kSchemaJson, url + "/queryables"),
+      link("http://www.opengis.net/def/rel/ogc/1.0/tilesets-vector", kJson, url + "/tiles"),
   });
   std::vector<JsonText::Member> members{
       {"id", id},
@@ -132,6 +140,7 @@ JsonText describe(const Summarised& summarised) {
       {"ids", collection.client_ids ? "client" : "server"},
       {"historySeconds", collection.history > 0s ? seconds(collection.history) : JsonText()},
       {"requireApproval", collection.needs_approval},
+      {"tiles", JsonText::raw(Bytes(description.tiles))},
       {"extent", JsonText::object({{"spatial", spatial}})},
       {"approximateCount", summary ? summary->features : JsonText()},
       {"crs", JsonText::array_of(systems, [](Crs crs) { return crs.uri(); })},
@@ -159,7 +168,10 @@ Task<std::vector<Summarised>> summarise_all(Call& call, std::vector<Collection> 
 }
 
 Task<Summarised> summarise(Call& call, Collection collection, Duration patience = kCatalogPatience) {
-  co_return std::move((co_await summarise_all(call, std::vector{std::move(collection)}, patience)).front());
+  Summarised one =
+      std::move((co_await summarise_all(call, std::vector{std::move(collection)}, patience)).front());
+  co_await add_progress(call, one.collection, one.rules);
+  co_return one;
 }
 
 // Also checks the workspace in the path.
@@ -182,7 +194,8 @@ Task<Result<Terms>> amended(Call& call, const JsonObject& body, Terms terms,
     co_return Error{Errc::forbidden, "only an admin may shorten a collection's history"};
   const std::optional<bool> approval =
       CO_TRY(co_await wanted_approval(call, body, terms.needs_approval, deadline));
-  Description description = CO_TRY(retitled(Description::of(terms.description.view()), body));
+  std::optional<Bytes> tiles;
+  Description description = CO_TRY(retitled(call, Description::of(terms.description.view()), body, tiles));
   if (schema)
     std::tie(description.properties, description.keywords) = std::pair(schema->properties, schema->keywords);
   co_return Terms{CO_TRY(checked_encoding(description)), history, approval.value_or(terms.needs_approval)};
@@ -195,7 +208,7 @@ Task<Result<Asked>> change(Call& call, const JsonObject& body, const Collection&
   const Description description = Description::of(BytesView(described));
   Collection wanted = was;
   const Asked asked = CO_TRY(co_await change_rules(call, body, wanted, description, deadline));
-  const auto schema = wanted.binding_rules().empty() ? std::optional(description) : std::nullopt;
+  const auto schema = is_to_enforce(wanted) ? std::nullopt : std::optional(description);
   // What comes with new rules waits for them. What comes later must not be undone when they stand.
   if (is_being_checked(wanted) && (asked.proposal != 0 || wanted.proposal->terms)) {
     std::optional<Terms>& terms = wanted.proposal->terms;
@@ -221,7 +234,7 @@ Task<Result<Asked>> change(Call& call, const JsonObject& body, const Collection&
     CO_TRY(co_await call.catalog.describe_collection(was, wanted.description, std::move(errand)));
   } else {
     CO_TRY(co_await call.database.check_can_fence(deadline));
-    if ((was.rules && !wanted.rules) || (was.needs_approval && !wanted.needs_approval))
+    if ((was.rules && was.rules != wanted.rules) || (was.needs_approval && !wanted.needs_approval))
       wanted.ending = CO_TRY(co_await call.database.begin_ending(deadline));
     CO_TRY(co_await call.catalog.redefine_collection(was, wanted, std::move(errand)));
   }
@@ -269,10 +282,10 @@ Reply list_collections(Call& call) {
 
 Reply create_collection(Call& call) {
   JsonParser parser;
-  const JsonObject body =
-      CO_TRY(JsonObject::parse(parser, call.request.body,
-                               {"id", "ids", "storageCrs", "title", "description", "schema", "enforce",
-                                "noOverlap", "notCrossedBy", "historySeconds", "requireApproval"}));
+  const JsonObject body = CO_TRY(
+      JsonObject::parse(parser, call.request.body,
+                        {"id", "ids", "storageCrs", "title", "description", "schema", "enforce", "noOverlap",
+                         "notCrossedBy", "historySeconds", "requireApproval", "tiles", "indexes"}));
   if (call.catalog.format() < kFenceFormat) co_await refresh_if_possible(call);
   Collection wanted = CO_TRY(parse_collection(call, body));
   CO_TRY(require_role(call.session, Account::Role::editor, wanted.name));
@@ -299,9 +312,10 @@ Reply get_collection(Call& call) {
 Reply patch_collection(Call& call) {
   const Instant deadline = call.deadline();
   JsonParser parser;
-  const Result<JsonObject> body = JsonObject::parse(parser, call.request.body,
-                                                    {"title", "description", "schema", "enforce", "noOverlap",
-                                                     "notCrossedBy", "historySeconds", "requireApproval"});
+  const Result<JsonObject> body =
+      JsonObject::parse(parser, call.request.body,
+                        {"title", "description", "schema", "enforce", "noOverlap", "notCrossedBy",
+                         "historySeconds", "requireApproval", "tiles", "indexes"});
   std::optional<CollectionId> id;
   if (call.earlier) id = static_cast<CollectionId>(parse_hex(call.earlier->note).value_or(0));
   for (;;) {
