@@ -8,6 +8,7 @@
 #include <array>
 #include <span>
 
+#include "base/knob.h"
 #include "runtime/posix.h"
 
 namespace varde {
@@ -197,7 +198,18 @@ void Loop::post_from_any_thread(Callback callback) {
 void Loop::wait_for_input() {
   const bool idle = slices_.empty() && !has_work(turn_ended_);
   if (idle) reactor_->ring_at(timers_.empty() ? Instant::max() : due(timers_.begin()->first));
-  for (const epoll_event& event : reactor_->poll(idle)) {
+  std::span<const epoll_event> events;
+  if (const int spin = idle ? trial::knob(trial::spin) : 0) {
+    for (const Instant until = turn_ended_ + spin * 1us; events.empty() && now() < until;) {
+      events = reactor_->poll(false);
+      if (events.empty()) sched_yield();
+    }
+  }
+  if (events.empty()) {
+    trial::counts[trial::sleeps] += idle;
+    events = reactor_->poll(idle);
+  }
+  for (const epoll_event& event : events) {
     if (event.data.ptr == &reactor_->alarm) {
       reactor_->alarm_at = Instant::max();
     } else if (event.data.ptr == &reactor_->bell) {

@@ -3,6 +3,7 @@
 #include <boost/container/small_vector.hpp>
 #include <numeric>
 
+#include "base/knob.h"
 #include "coordinator/search/cells.h"
 #include "coordinator/search/itinerary.h"
 #include "shard/protocol/overlay.h"
@@ -166,6 +167,7 @@ Task<Result<Answer>> Reader::gather(const Predicate& read, View view, Position f
 
   // One shard can choose the time by itself. That saves a round, unless the map turns out to be wrong.
   bool one_shard = context_.router.cell_of(first_key(area)).end >= end;
+  trial::counts[trial::crossing] += !one_shard;
   Answer answer{.at = view.time.at, .compact = view.compact};
   const View first_view = view;
   const Position first = from;

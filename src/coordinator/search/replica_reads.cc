@@ -2,6 +2,7 @@
 
 #include <boost/container/small_vector.hpp>
 
+#include "base/knob.h"
 #include "coordinator/search/cells.h"
 #include "shard/protocol/standing_grants.h"
 
@@ -68,6 +69,7 @@ Task<Timestamp> ReplicaReads::common_time(GridBox area, Timestamp floor, ReadFro
 Task<Result<SearchReply>> ReplicaReads::search(SearchRequest request, ReadFrom from, bool quick,
                                                Instant deadline) {
   const ShardInfo& shard = router_.map().at(request.key).shard;
+  trial::for_a_fix = from == ReadFrom::leader;
   if (!has_choice(shard, from)) return router_.call(std::move(request), deadline);
   const bool covered = request.time.mode == ReadTime::Mode::exact && request.time.at == covered_at_ &&
                        std::ranges::count(covered_, shard.id) > 0;
@@ -124,6 +126,7 @@ Task<> ReplicaReads::try_at(HostId host, Race& race) {
 Task<Result<SearchReply>> ReplicaReads::timed(HostId host, Task<Result<SearchReply>> call) {
   Promptness& promptness = hosts_[host];
   const Instant sent = env_.now();
+  trial::counts[trial::remote] += host != self_;
   bool replied = false;
   promptness.ask(sent);
   const Finally end([&] { promptness.end(sent, env_.now(), replied); });

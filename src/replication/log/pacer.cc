@@ -1,5 +1,6 @@
 #include "replication/log/pacer.h"
 
+#include "base/knob.h"
 #include "replication/group/hub.h"
 
 namespace varde::replica {
@@ -55,8 +56,10 @@ bool Pacer::release_if_due(bool syncing) {
 }
 
 Duration Pacer::gap() const {
-  const double pressure = std::clamp((hub_.vitals.busy() - kCalm) / (kBusy - kCalm), 0.0, 1.0);
-  return std::chrono::duration_cast<Duration>(kLongestGap * pressure);
+  const double busy = trial::knob(trial::calm) ? trial::knob(trial::calm) / 100.0 : kBusy;
+  const double pressure = std::clamp((hub_.vitals.busy() - kCalm) / (busy - kCalm), 0.0, 1.0);
+  const Duration longest = trial::knob(trial::gap) ? trial::knob(trial::gap) * 1ms : kLongestGap;
+  return std::chrono::duration_cast<Duration>(longest * pressure);
 }
 
 }  // namespace varde::replica

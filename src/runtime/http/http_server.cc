@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/knob.h"
 #include "api/admin/health.h"
 #include "base/env/reply_memory.h"
 #include "base/numbers.h"
@@ -229,7 +230,7 @@ Task<bool> HttpServer::reply(Stream& stream, const HttpResponse& response, bool 
   metrics_.reply_bytes.add(static_cast<int64_t>(size));
   // Replies that leave together wake their readers less often, and the kernel stays in the processor's
   // caches.
-  co_await stream.flush_time();
+  if (!trial::knob(trial::early_reply)) co_await stream.flush_time();
   const Io sent = co_await stream.write(std::span(pieces).first(with_body ? 3 : 1), limits_.patience);
   co_return sent == Io::ok&& keep_alive;
 }

@@ -1,4 +1,5 @@
 // Grants, beneath which followers answer searches.
+#include "base/knob.h"
 #include "base/rules.h"
 #include "shard/leader/leader.h"
 
@@ -60,7 +61,7 @@ Task<Result<std::optional<Grant>>> Leader::serve(const GrantRequest& request) {
 void Leader::grant_now_and_then() {
   if (searches_since_grant_ < kSearchesToAGrant || env_.now() < next_unasked_grant_) return;
   searches_since_grant_ = 0;
-  next_unasked_grant_ = env_.now() + kUnaskedGap;
+  next_unasked_grant_ = env_.now() + (trial::knob(trial::unasked) ? trial::knob(trial::unasked) * 1ms : kUnaskedGap);
   if (catalog_.format() < kGrantsFormat || group_.members().voters.size() == 1) return;
   std::optional<Grant> given = grant();
   if (!given) return;

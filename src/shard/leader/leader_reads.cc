@@ -1,5 +1,6 @@
 // Reads. Each one picks its time, leaves a lock, waits for the writes that may land beneath it, and checks
 // that the history is there. Whatever commits after that is above its time.
+#include "base/knob.h"
 #include "base/finally.h"
 #include "base/rules.h"
 #include "shard/leader/leader.h"
@@ -125,6 +126,7 @@ Status Leader::check_open(WorkspaceId space) const {
 }
 
 Task<Result<SearchReply>> Leader::serve(const SearchRequest& request) {
+  const bool for_a_fix = trial::for_a_fix;
   if (!knows_conversions(catalog_.view(), request)) co_return co_await hear_of_collections(env_, catalog_);
   std::optional<Predicate> compiled;
   const Predicate& read = *CO_TRY(co_await compiler_.predicate_of(request, compiled));
@@ -153,8 +155,22 @@ Task<Result<SearchReply>> Leader::serve(const SearchRequest& request) {
       if (ledger().newest > request.time.at && enforced("fresh-guess")) co_return Error{Errc::stale};
     }
     at = CO_TRY(co_await choose_time(request.key, request.time, writes_map, request.witness));
+    if (trial::knob(trial::beneath) && request.time.mode == ReadTime::Mode::current && !for_a_fix) {
+      Timestamp lower = at;
+      while (const Pending* part = concurrency_.blocker(lower, writes_map)) lower = part->window.earliest - 1ns;
+      if (lower < at && lower >= request.time.at && lower + 100ms > at) {
+        at = lower;
+        ++trial::counts[trial::stepped];
+      }
+    }
     concurrency_.lock(map, at);
+    const bool blocked = concurrency_.blocker(at, writes_map) != nullptr;
+    const Instant since = blocked ? env_.now() : Instant{};
     CO_TRY(co_await admit(request.key, at, writes_map, kNothingToFold));
+    if (blocked) {
+      ++trial::counts[trial::blocked];
+      trial::counts[trial::blocked_us] += (env_.now() - since) / 1us;
+    }
   }
 
   SearchReply reply{.at = at, .end = std::min(ledger().keys.end, request.end)};

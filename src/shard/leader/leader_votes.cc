@@ -1,4 +1,5 @@
 // Voting on a part: wait out what is in its way, compute its window, and make the vote durable.
+#include "base/knob.h"
 #include "base/rpc/unkeyed.h"
 #include "base/rules.h"
 #include "shard/leader/leader.h"
@@ -188,6 +189,7 @@ Leader::Cast Leader::accept(VoteKey key, Vote vote, Pending& pending, std::share
       key.txn, vote.window, for_the_log(std::move(logged)), std::exchange(pending.replaced, {}),
       retries_horizon_of(catalog_.view(), catalog_.format(), state_.store())}));
   if (applied.ready()) return {std::move(vote), std::move(applied)};
+  ++trial::counts[pending.alone() ? trial::parts : trial::joint_parts];
   if (pending.alone()) vote.kind = committed;
   if (part.landing) group_.hurry();  // It is in many people's way, in all of its shards.
   concurrency_.accept(std::move(pending), vote.window, env_.now());
