@@ -57,7 +57,9 @@ void Workers::submit(Loop& loop, Loop::Callback job, Loop::Callback done) {
 }
 
 void Workers::work() {
-  pthread_setname_np(pthread_self(), name_);
+  char parent[16] = {};
+  pthread_getname_np(pthread_self(), parent, sizeof parent);
+  pthread_setname_np(pthread_self(), name_ == std::string("log") ? (std::string("log") + (parent + 4)).c_str() : name_);
   set_priority(priority_);
   while (true) {
     std::unique_lock lock(mutex_);

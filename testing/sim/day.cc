@@ -1,4 +1,5 @@
 #include "sim/day.h"
+#include "base/knob.h"
 
 #include <numeric>
 
@@ -33,7 +34,7 @@ class Day {
         seconds_(options.seconds) {
     world_.thinning = options.thinning;
     const Settings settings{.shard_features = options.shard_features / options.thinning};
-    cluster_.emplace(world_, ClusterOptions{.nodes = options.nodes, .zones = 3, .settings = settings});
+    cluster_.emplace(world_, ClusterOptions{.nodes = options.nodes, .lanes = static_cast<uint8_t>(trial::knob(trial::lanes)), .zones = 3, .settings = settings});
   }
 
   Result<DayResult> play() {
@@ -46,7 +47,7 @@ class Day {
     for_each_env([&](SimEnv& env) {
       env.processor.speed = options_.speed * (1 + options_.spread * (2 * world_.random().unit() - 1));
     });
-    world_.costs.emplace();
+    world_.costs.emplace(CpuCosts{.packet = 60us, .request = 420us, .sync = 700us});
     world_.watch = [this](HostId from, HostId to, BytesView message) {
       peers_[node_of(from) - 1].insert(node_of(to));
       if (options_.messages) tally_.count(node_of(from), node_of(to), message);
@@ -63,7 +64,7 @@ class Day {
       measure(seconds_[second]);
       report(/*all=*/false);
     }
-    const double busy = std::reduce(busy_.begin(), busy_.end()) / (options_.seconds * 1.0s) / options_.nodes;
+    const double busy = std::reduce(busy_.begin(), busy_.end()) / (options_.seconds * 1.0s) / busy_.size();
     world_.run_until([&] { return under_way_ == 0; }, 2min);
     report(/*all=*/true);
     say_(
@@ -71,7 +72,7 @@ class Day {
                     "{:.0f}% busy; {:.0f} us of CPU an operation",
                     milliseconds(whole_.searches, 0.5), milliseconds(whole_.searches, 0.99),
                     milliseconds(whole_.fixes, 0.5), milliseconds(whole_.fixes, 0.99),
-                    whole_.failed + under_way_, 100 * busy, 1e6 * busy * options_.nodes / options_.rate));
+                    whole_.failed + under_way_, 100 * busy, 1e6 * busy * busy_.size() / options_.rate));
     if (options_.trouble != Trouble::none)
       say_(
           fmt::format("the slowest operation after the trouble began took {} ms", slowest_in_trouble_ / 1ms));
@@ -230,7 +231,7 @@ class Day {
   std::deque<RoutedClient> generators_;
   std::vector<std::string> tokens_;  // By tablet.
   std::vector<Second> seconds_;
-  std::vector<Duration> busy_{options_.nodes};
+  std::vector<Duration> busy_{options_.nodes * trial::knob(trial::lanes)};
   MessageTally tally_;
   Latencies whole_;
   Duration slowest_in_trouble_{};

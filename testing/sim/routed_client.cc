@@ -1,4 +1,5 @@
 #include "sim/routed_client.h"
+#include "base/knob.h"
 
 #include "base/finally.h"
 #include "base/numbers.h"
@@ -38,10 +39,12 @@ Task<std::optional<HttpResponse>> RoutedClient::send(HttpRequest request, std::o
   co_return std::nullopt;
 }
 
-RoutedClient::Line& RoutedClient::line_to(const Routes::Peer& peer, bool spill) {
-  if (const auto found = lines_.find({&peer, spill}); found != lines_.end()) return found->second;
+RoutedClient::Line& RoutedClient::line_to(const Routes::Place& place, bool spill) {
+  const auto& peer = *place.peer;
+  const int kind = spill + 2 * (trial::knob(trial::lines) ? place.thread.value_or(0) : 0);
+  if (const auto found = lines_.find({&peer, kind}); found != lines_.end()) return found->second;
   const size_t most = crowd_ > 0 ? crowd_ : ClientOptions().most_under_way;
-  return lines_.emplace(std::pair(&peer, spill), Line{{never_run_, crowd_ > 0 || spill ? most : 2, most}})
+  return lines_.emplace(std::pair(&peer, kind), Line{{never_run_, crowd_ > 0 || spill ? most : 2, most}})
       .first->second;
 }
 
@@ -58,7 +61,7 @@ Task<Result<HttpResponse>> RoutedClient::try_once(HttpRequest request, std::opti
   Line* line = nullptr;
   for (Line* woken_by = nullptr;; woken_by = line) {
     trip = routes_.plan(near, answerer, now());
-    line = &line_to(*trip.place.peer, trip.to_follower);
+    line = &line_to(trip.place, trip.to_follower);
     const bool room = line->allowance.has_room();
     if (room) line->allowance.take();
     if (woken_by != nullptr) wake_one(*woken_by);
@@ -83,7 +86,7 @@ Task<> RoutedClient::probe(Routes::Peer& peer) {
 
 Task<> RoutedClient::hedge(HttpRequest request, Routes::Hedge plan, Future<Result<HttpResponse>> first) {
   co_await sleep(cluster_.clients(), plan.after);
-  Allowance& allowance = line_to(*plan.trip.place.peer, plan.trip.to_follower).allowance;
+  Allowance& allowance = line_to(plan.trip.place, plan.trip.to_follower).allowance;
   if (!allowance.has_room()) co_return;
   allowance.take();
   Result<HttpResponse> reply = co_await exchange(std::move(request), plan.trip);
@@ -92,7 +95,8 @@ Task<> RoutedClient::hedge(HttpRequest request, Routes::Hedge plan, Future<Resul
 
 Task<Result<HttpResponse>> RoutedClient::exchange(HttpRequest request, Routes::Trip trip) {
   std::ranges::copy(routes_.begin(trip, now()), std::back_inserter(request.headers));
-  Line& line = line_to(*trip.place.peer, trip.to_follower);
+  if (trip.place.thread) request.headers.emplace_back("varde-thread", std::to_string(*trip.place.thread));
+  Line& line = line_to(trip.place, trip.to_follower);
   Scope scope;
   const auto under_way = line.under_way.insert(
       line.under_way.end(),
@@ -107,10 +111,10 @@ Task<Result<HttpResponse>> RoutedClient::exchange(HttpRequest request, Routes::T
     line.allowance.give_back();
     wake_one(line);
     if (lesson.replaced) {
-      for (const Future<bool>& turn : std::exchange(line_to(*trip.expected).waiting, {})) turn.set(true);
+      for (const Future<bool>& turn : std::exchange(line_to({trip.expected}).waiting, {})) turn.set(true);
     }
     if (lesson.deposed) {
-      for (const auto& each : line_to(*trip.expected).under_way)
+      for (const auto& each : line_to({trip.expected}).under_way)
         each.set(Error{Errc::outcome_unknown, "abandoned"});
     }
   });

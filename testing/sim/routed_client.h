@@ -30,7 +30,7 @@ class RoutedClient {
   Task<Result<HttpResponse>> exchange(HttpRequest request, Routes::Trip trip);
   Task<> probe(Routes::Peer& peer);
   static void wake_one(Line& line);
-  Line& line_to(const Routes::Peer& peer, bool spill = false);
+  Line& line_to(const Routes::Place& place, bool spill = false);
   [[nodiscard]] Instant now() const { return Instant(cluster_.now()); }
 
   Cluster& cluster_;
@@ -38,7 +38,7 @@ class RoutedClient {
   Random random_;
   Routes routes_;
   boost::asio::io_context never_run_;
-  std::map<std::pair<const Routes::Peer*, bool>, Line> lines_;
+  std::map<std::pair<const Routes::Peer*, int>, Line> lines_;
   Scope probes_;
 };
 

@@ -149,7 +149,8 @@ Task<> SimNode::retire(Lane& lane) {
 void SimNode::serve(HttpRequest request, Future<Result<HttpResponse>> reply) {
   if (!up_ || lanes_retiring_ || shunned)
     return reply.set(Error{Errc::unavailable, "the connection was refused"});
-  Lane& lane = lanes_[world_.random().below(lanes_.size())];
+  const std::string_view named = find_header(request.headers, "varde-thread");
+  Lane& lane = lanes_[named.empty() ? world_.random().below(lanes_.size()) : std::stoul(std::string(named))];
   unanswered_.emplace(++requests_, std::move(reply));
   lane.env.post([this, &lane, request = std::move(request), number = requests_]() mutable {
     lane.tasks->spawn(answer(lane, std::move(request), number));

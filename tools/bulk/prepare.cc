@@ -1,4 +1,5 @@
 #include "bulk/prepare.h"
+#include "base/knob.h"
 
 #include <fmt/format.h>
 #include <simdjson.h>
@@ -139,7 +140,7 @@ Async<Result<CollectionShape>> ensure_collection(Client& client, CollectionShape
 }
 
 std::vector<Key> plan_cuts(LoadEstimate estimate, size_t nodes) {
-  const uint64_t for_nodes = std::min(nodes * kShardsPerNode, estimate.features / kFewestFeaturesPerShard);
+  const uint64_t for_nodes = std::min(nodes * (trial::knob(trial::per_node) ? trial::knob(trial::per_node) : kShardsPerNode), estimate.features / kFewestFeaturesPerShard);
   const uint64_t wanted =
       std::max({estimate.features / kFeaturesPerShard, estimate.bytes / kBytesPerShard, for_nodes});
   const auto features = static_cast<double>(estimate.features);

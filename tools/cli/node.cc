@@ -1,4 +1,5 @@
 // `varde node`.
+#include "base/knob.h"
 #include "runtime/node.h"
 
 #include <spdlog/sinks/stdout_sinks.h>
@@ -82,6 +83,15 @@ std::vector<Figure> figures_of(const Host& host) {
   const ReplicaStats stats = host.stats();
   const FollowerStats followers = host.follower_stats();
   return {
+      {"trial_crossing", trial::counts[trial::crossing], "A trial."},
+      {"trial_remote", trial::counts[trial::remote], "A trial."},
+      {"trial_blocked", trial::counts[trial::blocked], "A trial."},
+      {"trial_blocked_us", trial::counts[trial::blocked_us], "A trial."},
+      {"trial_stepped", trial::counts[trial::stepped], "A trial."},
+      {"trial_packets", trial::counts[trial::packets], "A trial."},
+      {"trial_sleeps", trial::counts[trial::sleeps], "A trial."},
+      {"trial_parts", trial::counts[trial::parts], "A trial."},
+      {"trial_joint_parts", trial::counts[trial::joint_parts], "A trial."},
       {"varde_cache_lookups_total", thread_stats.cache_lookups, "Blocks that reads have used."},
       {"varde_cache_misses_total", thread_stats.cache_misses,
        "Blocks that were read from files into the cache."},

@@ -1,4 +1,5 @@
 #include "catalog/placement/grain.h"
+#include "base/knob.h"
 
 #include <cmath>
 #include <numeric>
@@ -108,7 +109,7 @@ class Chart {
 
 }  // namespace
 
-size_t breadth(size_t nodes) { return std::clamp<size_t>(nodes, 4, 3 + kBroadest) - 3; }
+size_t breadth(size_t nodes) { if (trial::knob(trial::fine)) return trial::knob(trial::fine); return std::clamp<size_t>(nodes, 4, 3 + kBroadest) - 3; }
 
 uint64_t finest(uint64_t features, size_t nodes) {
   return std::max<uint64_t>(kFinest,

@@ -1,4 +1,5 @@
 #include "catalog/placement/placement.h"
+#include "base/knob.h"
 
 #include <algorithm>
 #include <map>
@@ -65,6 +66,7 @@ class Planner {
       if (!host.leaving) nodes.insert(node_of(host.id));
     }
     span_ = std::clamp<size_t>(nodes.size(), 1, grain::breadth(nodes.size()) * 3 / 2);
+    if (trial::knob(trial::fine)) span_ = trial::knob(trial::fine) * 3 / 2;
     // A small cluster has every shard on nearly every node, and few searches cross the borders of few shards.
     const bool is_finely_cut = span_ > 1 && cluster.groups.size() > kFewShardsToANode * nodes.size();
     borders_ = is_finely_cut ? borders_of(cluster.groups) : std::vector<Borders>(cluster.groups.size());

@@ -1,4 +1,5 @@
 #include "catalog/placement/ring.h"
+#include "base/knob.h"
 
 #include <algorithm>
 #include <numeric>
@@ -99,6 +100,7 @@ Ring::Misfit Ring::misfit(const Seat& seat, const Team& team) const {
   for (const Seat* member : team) {
     const size_t apart = std::max(seat.place, member->place) - std::min(seat.place, member->place);
     misfit.same_node += node_of(member->id) == node_of(seat.id) ? 1 : 0;
+    misfit.strangers += trial::knob(trial::teams) && lane_of(member->id) != lane_of(seat.id);
     misfit.same_zone += member->zone == seat.zone ? 1 : 0;
     misfit.strangers += std::min(apart, ring_.size() - apart) > reach_ ? 1 : 0;
   }

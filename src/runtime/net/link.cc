@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/knob.h"
 #include "base/codec.h"
 #include "base/hash.h"
 
@@ -121,6 +122,7 @@ Task<> Link::write_queue() {
   writing_since_ = Loop::now();
   while (!queue_.empty()) {
     const std::vector<Bytes> batch = std::exchange(queue_, {});
+    ++trial::counts[trial::packets];
     const size_t size = unsent_bytes_;
     std::vector<BytesView> pieces(batch.begin(), batch.end());
     if (const Io status = co_await stream_->write(pieces, kPatience); status != Io::ok) co_return end(status);

@@ -1,6 +1,7 @@
 // Reads. Each one picks its time, leaves a lock, waits for the writes that may land beneath it, and checks
 // that the history is there. Whatever commits after that is above its time.
 #include "base/finally.h"
+#include "base/knob.h"
 #include "base/rules.h"
 #include "shard/leader/leader.h"
 #include "shard/overview/holdings.h"
@@ -165,11 +166,12 @@ Task<Result<SearchReply>> Leader::serve(const SearchRequest& request) {
     }
     at = CO_TRY(co_await choose_time(request.key, request.time, writes_map, request.witness));
     // A follower could have answered from as long ago. Waiting would take a round of the log.
-    if (request.replica != 0 && request.time.mode == ReadTime::Mode::current) {
+    if (!trial::knob(trial::wait) && request.replica != 0 && request.time.mode == ReadTime::Mode::current) {
       const Timestamp clear = beneath_pending(concurrency_, map, at);
       if (clear >= request.time.at && clear + stalest_answer(catalog_.view()) >= at) at = clear;
     }
     concurrency_.lock(map, at);
+    trial::counts[trial::blocked] += concurrency_.blocker(at, writes_map) != nullptr;
     CO_TRY(co_await admit(request.key, at, writes_map, kNothingToFold));
   }
 

@@ -1,6 +1,7 @@
 #include "shard/reshape/demand.h"
 
 #include <span>
+#include "base/knob.h"
 
 namespace varde {
 namespace {
@@ -94,7 +95,7 @@ size_t Demand::pieces(uint64_t rows) const {
   if (host_.swamped && age_ > kBacklogTime && load_ > std::max(host_.estimate / 3, kLeastSwampingEstimate)) {
     return load_ > host_.estimate * 2 / 3 ? 16 : 8;
   }
-  const double hot = rows < kSmallShard ? kHotLoadIfSmall : kHotLoad;
+  const double hot = trial::knob(trial::hot) ? trial::knob(trial::hot) / 100.0 : rows < kSmallShard ? kHotLoadIfSmall : kHotLoad;
   return load() > 2 * hot ? 4 : load() > hot ? 2 : 1;
 }
 
