@@ -114,7 +114,8 @@ def main() -> None:
     lines = []
     with varde(Setup.of(given)) as cluster:
         cluster.load()
-        cluster.give_each_node_a_core()
+        if given.server_cpus:
+            cluster.give_each_node_a_core()
         saturate = ("--clients", 3 * CLIENTS_PER_CORE * given.node_threads)
         cluster.bench(*saturate, "--fixes", 0, "--shift-seconds", 0.1, "--seconds", 3, "--warm-up", 0)
         for rate in given.rates:
