@@ -15,10 +15,12 @@ namespace varde::grain {
 // Features. Below this, most searches would cross shards.
 inline constexpr uint64_t kFinest = 2000;
 
-// How many hosts a cluster is cut for. A few large nodes need the cuts as many small ones do, but a node's
-// further threads count half: that takes most of the delay from a change of towns, for less of the cost
-// (journal/threads.md).
-constexpr size_t hosts_to_cut_for(size_t nodes, size_t threads) { return (nodes + threads) / 2; }
+// How many hosts a cluster is cut for. A few large nodes need the cuts as many small ones do. But up to four
+// threads a node, splitting a town once it is busy is quick enough, and costs less (journal/threads.md).
+constexpr size_t hosts_to_cut_for(size_t nodes, size_t threads) {
+  constexpr size_t kFewThreads = 4;
+  return nodes + (threads > kFewThreads * nodes ? threads - kFewThreads * nodes : 0);
+}
 
 // The same for the catalogue's nodes.
 size_t hosts_to_cut_for(const auto& nodes) {
