@@ -38,10 +38,10 @@ Simulated, with "Switches for a trial of several threads, real and simulated": a
 | As it was | 9,175; 11,928; 5,898 | 222 to 258 | 29 | 358 |
 | An allowance for each thread | 512; 10,224; 852 | 211 to 282 | 58 | 360 |
 | ... and cuts for every thread | 12; 10; 9 | 860 | 5 | 367 |
-| ... and further threads counting half. **Chosen** | 8; 9; 10 | 700 | 11 | 360 |
+| ... and further threads counting half | 8; 9; 10 | 700 | 11 | 360 |
 | ... and cuts for every thread, with fixed teams of the same lane on each node | | | 10 | 360 |
 
-At a real processor's speed and 54,000 a second, four threads had 12 and 1,311 without cuts, and 9 and 6 with the chosen ones. The simulated map is thinned, so its fixes conflict more than real ones.
+At a real processor's speed and 54,000 a second, four threads had 12 and 1,311 without cuts, and 9 and 6 with half. The simulated map is thinned, so its fixes conflict more than real ones.
 These runs begin at full load with no warm-up. Even with cuts, their first seconds had a p99 of 12 to 2,884 ms, and I did not find out why some are so slow. Fixed teams began worse in their one run: 69 against 12.
 
 Real and quiet, three nodes of four threads, 38 s with two changes, old and new in turn with one seed for each pair. "New" cuts for **every** thread, and has the other two changes. No checked answer was wrong.
@@ -56,7 +56,10 @@ Real and quiet, three nodes of four threads, 38 s with two changes, old and new 
 | | New | 5.0, 17.2 | 9 | 168 | 24 | 6.1 |
 
 All six passed the gates. **The cuts remove the bad seconds, but cost 5 to 9% more CPU, and a whole run's p99 is no better.** On four cores in all, the load took 18 s against 11, and a node then had 420 MB against 130.
-So a node's further threads count half, which makes 430 shards there instead of 640. That was not run on a quiet machine. With four threads it is insurance against the worst rankings, and may lower the gated rate a little.
+Counting a node's further threads half makes 430 shards there instead of 640, but a light load on a million features still cost 278, 271 and 284 microseconds against 219, 232 and 237, side by side on a busy machine.
+
+**So only threads beyond four a node count.** Three nodes of four are cut as before, and still have one to three slow seconds at a change. Three of eight get 12 shards to a town,
+between the 10 and 21 that were simulated. They pay what fine cuts cost; without them they fell seconds behind in every simulated run.
 
 Eight real threads could not be judged. They leave 8 of 32 processors to the generator, which was 2 s late at 46,000 a second with both builds, while the loops were 40% busy.
 
