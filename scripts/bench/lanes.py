@@ -1,8 +1,8 @@
 #!/usr/bin/python3
 """Offers the mix to nodes of several threads, and shows what each thread was doing in each second.
 
-A trial's line has its p99s, its costs and one mark for each second: `.` inside the gates, and otherwise `H` if
-a loop was saturated, `D` if the disk was slow, and `?` if neither.
+A trial's line has its p99s, its costs and one mark for each second: `.` inside the gates, and otherwise `H`
+if a loop was saturated, `D` if the disk was slow, and `?` if neither.
 """
 
 import argparse
@@ -78,10 +78,14 @@ def summary(report: Report, totals: list[Sample]) -> str:
         for i, one in enumerate(seconds)
     )
     operations = report["operations"]
-    others = {name: took for name, took in whole.running.items() if "lane" not in name}
+    others = (
+        f"{name} {1e6 * took / operations:.0f}"
+        for name, took in whole.running.items()
+        if "lane" not in name and took > 1
+    )
     return (
         f"{describe_trial(report)} did {report['rate']:.0f} at {1e6 / report['perCpuSecond']:.0f} us"
-        f" ({', '.join(f'{name} {1e6 * took / operations:.0f}' for name, took in others.items() if took > 1)});"
+        f" ({', '.join(others)});"
         f" loops {statistics.mean(whole.loops()) / len(seconds):.0%},"
         f" the busiest {statistics.median(max(one.loops()) for one in seconds):.0%};"
         f" {whole.metrics[SYNCS] / len(seconds):.0f} syncs/s, {whole.slow_syncs()} slow;"
