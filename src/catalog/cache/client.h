@@ -58,7 +58,11 @@ class CatalogClient final : public Catalog {
     return state().nodes.size() + view().barred.nodes.size() > 1;
   }
   [[nodiscard]] std::vector<HostId> hosts() const override;
-  [[nodiscard]] size_t breadth() const override { return grain::breadth(state().nodes.size()); }
+  [[nodiscard]] size_t breadth() const override {
+    const auto& nodes = state().nodes;
+    const bool only_nodes_count = format() < 4 || nodes.size() >= grain::kHostsOfTheBroadest;
+    return grain::breadth(only_nodes_count ? nodes.size() : grain::hosts_to_cut_for(nodes));
+  }
   void report_soon() override;
   void report(const HostReport& host) override;
   Task<Result<Collection>> create_collection(Collection collection, Errand errand) override;
