@@ -35,7 +35,7 @@ def test_every_change_refuses_what_it_does_not_know(live, roads):
     for method, path in changes:
         assert "dryRun" in live.call(method, path + "?dryRun=true", 400).text
         body = {"dryRun": True, **(point(2, 2, lanes=1) if "/items" in path else {})}
-        needs_tls = method == "PUT" and path.startswith("/accounts")
+        needs_tls = method == "PUT" and path.startswith(("/accounts", "/issuer"))
         detail = live.call(method, path, 422 if needs_tls else 400, json=body).json()["detail"]
         assert re.search("dryRun|no body|not in version|inside and beside|--tls", detail), (method, path)
 
