@@ -67,6 +67,57 @@ def test_odd_geometries_give_valid_shapes(live, roads):
         assert made[3] in Tile(live, roads, place).ids
 
 
+def stored_in(live, epsg, ring):
+    """A collection with one polygon, which is given in the collection's own coordinates."""
+    collection = live.collection(storageCrs=f"EPSG:{epsg}")
+    crs = {"Content-Crs": f"<http://www.opengis.net/def/crs/EPSG/0/{epsg}>"}
+    polygon = feature({"type": "Polygon", "coordinates": [list(ring)]})
+    live.call("POST", f"/collections/{collection}/items", 201, json=polygon, headers=crs)
+    return collection
+
+
+@pytest.mark.parametrize(
+    ("epsg", "edges"),
+    [
+        (3832, (3.0e6, -2.5e6, 3.7e6, -2.0e6)),  # Across the antimeridian.
+        (3413, (-2e6, -2e6, 2e6, 2e6)),  # Round the north pole.
+        (3857, (-20037508.3, -1e6, 20037508.3, 1e6)),  # Round the equator.
+        (25833, (-1e5, 6.5e6, 9e5, 7.5e6)),  # With edges that bend by kilometres.
+    ],
+)
+def test_a_projected_area_is_drawn_where_searches_find_it(live, epsg, edges):
+    collection, draw = stored_in(live, epsg, box(*edges).exterior.coords), random.Random(epsg)
+
+    def is_found(x, y):
+        return bool(live.features(collection, bbox=f"{x},{y},{x},{y}"))
+
+    def is_drawn(x, y, zoom):
+        tile = Tile(live, collection, place := place_of(x, y, zoom))
+        return any(one.shape.contains(Point(units(place, x, y))) for one in tile.drawn)
+
+    spots = [(x, y) for x in (-179.5, -100, 0.1, 15, 179.5) for y in (-20, 3, 63, 80)]
+    assert {is_found(*spot) for spot in spots} == {True, False}
+    for spot in spots:
+        assert {is_drawn(*spot, zoom) for zoom in (0, 3, 14)} == {is_found(*spot)}, spot
+    x, inside = draw.choice([spot for spot in spots if is_found(*spot)])
+    outside = -60
+    while inside - outside > 1e-5:
+        middle = (inside + outside) / 2
+        inside, outside = (middle, outside) if is_found(x, middle) else (inside, middle)
+    assert is_drawn(x, inside + 1e-4, 14) and not is_drawn(x, outside - 1e-4, 14)
+
+
+def test_a_session_gets_the_rules_that_it_has_set_at_any_node(cluster, roads):
+    client = Service(cluster.nodes[0].url, token=True)
+    client.add(roads, point(*HERE, a=1, b=2))
+    for field in "abab":
+        client.call("PATCH", f"/collections/{roads}", 200, json={"tiles": [{"fields": [field]}]})
+        token = {"Varde-Session": str(client.http.headers["Varde-Session"])}
+        for node in cluster.nodes:
+            [(_, properties)] = Tile(Service(node.url), roads, STREET, **token).drawn
+            assert set(properties) == {"@id", field}
+
+
 def test_values_keep_their_kinds(live):
     values = {"text": 'Å "b"\n', "low": -(2**63), "high": 2**64 - 1, "real": 2.0, "yes": True, "": "2.0"}
     wells = live.collection(ids="client")

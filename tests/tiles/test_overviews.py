@@ -157,6 +157,17 @@ def test_a_landing_arrives_and_a_workspace_is_not_shown_before(live):
     )
 
 
+def test_no_node_shows_a_collection_that_has_been_deleted(cluster, live):
+    nodes = [Service(node.url) for node in cluster.nodes]
+    for _ in range(3):
+        collection = live.collection()
+        live.add(collection, *(point(*TOWN, text="x" * 50_000) for _ in range(40)))
+        assert all(Tile(node, collection, REGION).is_overview for node in nodes)
+        live.call("DELETE", f"/collections/{collection}", 204)
+        for node in nodes:
+            node.call("GET", f"/collections/{collection}/tiles/WebMercatorQuad/0/0/0", 404)
+
+
 def test_a_tile_that_has_emptied_is_detailed_again(live):
     collection = town(live)
     assert Tile(live, collection, REGION).is_overview

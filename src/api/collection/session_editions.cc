@@ -28,9 +28,13 @@ std::string edition_for_token(const Call& call) {
   return format_hex(std::max(edition_of(call.catalog.view()), edition_of_client(call)));
 }
 
+bool client_knows_newer_collections(const Call& call) {
+  return edition_of_client(call) > edition_of(call.catalog.view());
+}
+
 bool shards_can_vouch_for_descriptions(const Call& call) {
   const CatalogView& view = call.catalog.view();
-  if (edition_of_client(call) > edition_of(view)) return false;
+  if (client_knows_newer_collections(call)) return false;
   // GIS clients keep no token, and need the list to open any layer.
   if (call.session.token || !call.profile->is_plain()) return true;
   const auto named = view.collections.find(call.collection);

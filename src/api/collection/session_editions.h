@@ -9,6 +9,8 @@ namespace varde::api {
 
 std::string edition_for_token(const Call& call);  // Empty while a node of 0.3.0 may get the token.
 
+bool client_knows_newer_collections(const Call& call);
+
 // Whether this host's copy may describe Call::collection, or else list them all, if a shard knows of no later
 // change. Shards are not told of new collections, nor always of the beginning and end of a check of rules.
 bool shards_can_vouch_for_descriptions(const Call& call);

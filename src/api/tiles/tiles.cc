@@ -1,5 +1,6 @@
 #include "api/tiles/tiles.h"
 
+#include "api/collection/session_editions.h"
 #include "api/http/compression.h"
 #include "api/http/preconditions.h"
 #include "api/tiles/zoom_rules.h"
@@ -10,6 +11,7 @@ namespace varde::api {
 namespace {
 
 constexpr size_t kWorthCompressing = 1024;
+constexpr Duration kCheckPatience = 500ms;
 
 Result<tile::TileId> parse_tile(std::string_view text) {
   std::string_view rest = text;
@@ -21,13 +23,32 @@ Result<tile::TileId> parse_tile(std::string_view text) {
               text, tile::kMaxZoom);
 }
 
+Task<Result<Look>> look_for(Call& call, uint32_t zoom) {
+  const Dataset dataset = CO_TRY(co_await dataset_of(call));
+  co_return look_at(CO_TRY(find_collection(call, dataset.id)), zoom);
+}
+
+// A shard refuses a search of a deleted collection. An overview asks none, so it has a shard confirm the
+// collection.
+Task<Result<Tile>> current_tile(Call& call, tile::TileId id) {
+  if (client_knows_newer_collections(call))
+    CO_TRY(co_await call.catalog.refresh(call.env.now() + kCatalogPatience));
+  Tiles& tiles = call.database.tiles();
+  const Look look = CO_TRY(co_await look_for(call, id.zoom));
+  Tile tile = CO_TRY(co_await tiles.get(call.session, call.workspace, look, id));
+  if (!tile.lag ||
+      co_await call.database.check_definitions_current(look.collection, call.env.now() + kCheckPatience))
+    co_return std::move(tile);
+  CO_TRY(co_await call.catalog.refresh(call.env.now() + kRefreshPatience));
+  const Look newer = CO_TRY(co_await look_for(call, id.zoom));
+  if (newer == look) co_return std::move(tile);
+  co_return co_await tiles.get(call.session, call.workspace, newer, id);
+}
+
 }  // namespace
 
 Reply get_tile(Call& call) {
-  const Dataset dataset = CO_TRY(co_await dataset_of(call));
-  const tile::TileId id = CO_TRY(parse_tile(call.id));
-  const Look look = look_at(CO_TRY(find_collection(call, dataset.id)), id.zoom);
-  Tile tile = CO_TRY(co_await call.database.tiles().get(call.session, call.workspace, look, id));
+  Tile tile = CO_TRY(co_await current_tile(call, CO_TRY(parse_tile(call.id))));
 
   // Each encoding has its own ETag. It has the form of a feature's, though it is no time.
   const bool gzip =

@@ -379,7 +379,7 @@ Task<> Overviews::tidy() {
       if (sheet.use_count() == 1) idle.push_back(sheet.get());
     }
     if (bytes <= memory_bytes_) continue;
-    std::ranges::stable_sort(idle, std::greater(), [&](const Sheet* sheet) {
+    std::ranges::sort(idle, std::greater(), [&](const Sheet* sheet) {
       return std::pair(now > sheet->shown + kOld, sheet->id.zoom);
     });
     for (const bool pictures_too : {false, true}) {

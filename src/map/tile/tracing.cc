@@ -3,8 +3,11 @@
 #include <cmath>
 #include <functional>
 #include <numbers>
+#include <numeric>
 
+#include "base/allowance.h"
 #include "base/effort.h"
+#include "map/geo/exact.h"
 
 namespace varde::tile {
 
@@ -35,28 +38,99 @@ Duration Tracing::cost(Feature feature) const {
   return 300ns + per_kilobyte(chart_.epsg() == kWgs84 ? 5us : 100us, feature.bytes().size());
 }
 
-// False if a vertex is shown nowhere.
-bool Tracing::to_units(Figure& figure) const {
-  for (Geometry& part : figure.parts) {
-    for (Path& path : part.paths) {
-      for (Vertex& vertex : path) {
-        const std::optional<Vertex> degrees = chart_.epsg() == kWgs84 ? vertex : chart_.show(vertex);
-        if (!degrees) return false;
-        vertex = {column_at(degrees->x) * world_ - corner_.x, south_of(degrees->y)};
-      }
+Vertex Tracing::units_of(const Vertex& degrees) const {
+  return {column_at(degrees.x) * world_ - corner_.x, south_of(degrees.y)};
+}
+
+// It is put on the turn of the earth that is nearest to `beside`.
+std::optional<Tracing::Point> Tracing::point_at(const Vertex& stored, double beside) const {
+  const std::optional<Vertex> degrees = chart_.show(stored);
+  if (!degrees) return std::nullopt;
+  return Point{stored, turned(units_of(*degrees), beside)};
+}
+
+Vertex Tracing::turned(Vertex units, double beside) const {
+  constexpr double kOverHalf = 0.501;
+  if (std::abs(units.x - beside) > kOverHalf * world_)
+    units.x += world_ * whole_units((beside - units.x) / world_);
+  return units;
+}
+
+// Appends the rest of an edge that is straight in stored coordinates, bent as far as the tile can show that.
+void Tracing::follow(const Point& from, Point to, int halvings_left, Path& path) const {
+  constexpr double kStraight = 1.0 / 40'000;  // Of the world.
+  const Vertex& start = from.units;
+  const double length =
+      std::max(std::abs(to.stored.x - from.stored.x), std::abs(to.stored.y - from.stored.y));
+  // The ends of an edge all the way round the world are shown at one place too.
+  const double longest = chart_.system().geographic ? 1 : 100'000;
+  const bool is_short = side_of(envelope(start, to.units)) < kStraight * world_ && length < longest;
+  const std::optional<Point> middle =
+      is_short || halvings_left == 0 ? std::nullopt : point_at(midpoint(from.stored, to.stored), start.x);
+  if (middle) {
+    spend(1us);
+    to.units = turned(to.units, middle->units.x);
+    const double bend = side_of(envelope(midpoint(start, to.units), middle->units));
+    const Box reach = envelope(start, to.units).grown(2 * bend);
+    if (bend > 1 && !turns_touching(reach).empty()) {
+      follow(from, *middle, halvings_left - 1, path);
+      return follow({middle->stored, path.back()}, to, halvings_left - 1, path);
     }
   }
-  return true;
+  path.push_back(to.units);
+}
+
+// How far east to move a box for it to touch the tile.
+boost::container::static_vector<double, 3> Tracing::turns_touching(const Box& box) const {
+  boost::container::static_vector<double, 3> turns;
+  if (box.max_y < units_.min_y || box.min_y > units_.max_y) return turns;
+  for (double turn = std::ceil((units_.min_x - box.max_x) / world_) * world_;
+       box.min_x + turn <= units_.max_x && turns.size() < 3; turn += world_)
+    turns.push_back(turn);
+  return turns;
+}
+
+// A projection may go on across the antimeridian, or round a pole. Empty if a vertex is shown nowhere.
+Figure Tracing::projected(const Figure& stored) const {
+  constexpr int kMostHalvings = 12;
+  Figure figure;
+  for (const Geometry& part : stored.parts) {
+    Geometry shown{part.type, {}, {}};
+    double beside = world_ / 2 - corner_.x;  // For holes, the middle of the shell.
+    for (const Path& vertices : part.paths) {
+      Path path;
+      for (size_t i = 0; i < vertices.size(); ++i) {
+        const std::optional<Point> next = point_at(vertices[i], i == 0 ? beside : path.back().x);
+        if (!next) return {};
+        i == 0 ? path.push_back(next->units)
+               : follow({vertices[i - 1], path.back()}, *next, kMostHalvings, path);
+      }
+      if (const Vertex first = path.front(), last = path.back(); part.type == GeometryType::polygon) {
+        const double pole = (first.y + corner_.y < world_ / 2 ? -world_ : 2 * world_) - corner_.y;
+        if (std::abs(last.x - first.x) > world_ / 2)
+          path.insert(path.end(), {{last.x, pole}, {first.x, pole}, first});
+        path.back() = first;
+      }
+      if (const Box box = bounds_of(path); shown.paths.empty()) beside = std::midpoint(box.min_x, box.max_x);
+      shown.paths.push_back(std::move(path));
+    }
+    for (const double turn : turns_touching(bounds_of(shown.paths.front())))
+      for_each_vertex(figure.parts.emplace_back(shown), [&](Vertex& vertex) { vertex.x += turn; });
+  }
+  return figure;
 }
 
 std::vector<Figure> Tracing::trace(Feature feature) const {
   std::vector<Figure> figures = figures_of(feature.geometry());
-  // An edge is straight in stored coordinates, so that is the better place to cut it. It also spares work.
-  const bool in_degrees = chart_.epsg() == kWgs84;
   for (Figure& figure : figures) {
-    if (in_degrees) clip(figure, degrees_);
-    if (!to_units(figure)) figure = {};
-    if (!in_degrees) clip(figure, units_);
+    if (chart_.epsg() == kWgs84) {
+      clip(figure, degrees_);  // Where its edges are straight. That also spares work.
+      for (Geometry& part : figure.parts)
+        for_each_vertex(part, [&](Vertex& vertex) { vertex = units_of(vertex); });
+    } else {
+      figure = projected(figure);
+      clip(figure, units_);
+    }
     simplify(figure, tolerance_);
     if (fits_) fit_to_units(figure);
   }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <array>
+#include <boost/container/static_vector.hpp>
 
 #include "map/feature/feature.h"
 #include "map/geo/chart.h"
@@ -23,7 +24,16 @@ class Tracing {
   [[nodiscard]] Duration cost(Feature feature) const;  // Beside what it spends.
 
  private:
-  [[nodiscard]] bool to_units(Figure& figure) const;
+  struct Point {
+    Vertex stored, units;
+  };
+
+  [[nodiscard]] Figure projected(const Figure& stored) const;
+  void follow(const Point& from, Point to, int halvings_left, Path& path) const;
+  [[nodiscard]] std::optional<Point> point_at(const Vertex& stored, double beside) const;
+  [[nodiscard]] Vertex turned(Vertex units, double beside) const;
+  [[nodiscard]] boost::container::static_vector<double, 3> turns_touching(const Box& box) const;
+  [[nodiscard]] Vertex units_of(const Vertex& degrees) const;
   [[nodiscard]] double south_of(double latitude) const;
 
   Chart chart_;
