@@ -1,5 +1,6 @@
 """Wide tiles of more features than can be drawn on request."""
 
+import math
 import random
 
 import pytest
@@ -186,6 +187,16 @@ def test_unique_values_and_a_full_tile_stay_within_the_limit(live):
     assert tile.is_overview and len(tile.reply.content) <= 500_000
     drawn = MultiPoint([part for one in tile.drawn for part in one.shape.geoms])
     assert all(drawn.distance(Point(at)) < 6 * CELL for at in places[::100])
+
+
+def test_a_polygon_with_a_saw_for_an_edge_keeps_its_outline(live, roads):
+    turns = [(n / 120_000 * 2 * math.pi, 1 + n % 2 / 100) for n in [*range(120_000), 0]]
+    ring = [(10 + reach * math.cos(turn), 60 + reach * math.sin(turn)) for turn, reach in turns]
+    live.add(roads, feature({"type": "Polygon", "coordinates": [ring]}))
+    for zoom in (5, 8):
+        [(drawn, _)] = (tile := Tile(live, roads, place_of(10.9, 60, zoom))).drawn
+        assert drawn.contains(Point(units(tile.place, 10.9, 60)))
+        assert not drawn.contains(Point(units(tile.place, 10.9, 60.5)))
 
 
 def test_a_heap_at_one_place_has_a_tile_at_every_zoom(live, roads):

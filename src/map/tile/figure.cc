@@ -17,12 +17,13 @@ namespace {
 
 using namespace geos;
 
-constexpr size_t kFewVertices = 12;      // Not worth simplifying.
-constexpr size_t kShortRing = 40;        // Quicker to check here than to hand to GEOS.
-constexpr size_t kMostCrossings = 5000;  // A worse tangle is drawn as its box.
-constexpr double kTiny = 4;              // So is a flawed polygon of this size.
-constexpr size_t kStretch = 1024;        // Simplifying can take the square of a path's length.
+constexpr size_t kFewVertices = 12;  // Not worth simplifying.
+constexpr size_t kShortRing = 40;    // Quicker to check here than to hand to GEOS.
+constexpr size_t kMostCrossings = 5000;
+constexpr double kTiny = 4;       // A flawed polygon of this size becomes its box.
+constexpr size_t kStretch = 128;  // Simplifying can take the square of a path's length.
 constexpr Duration kCall = 2us, kVertex = 100ns, kOverlay = 50us, kOverlaidVertex = 2us, kCrossing = 25us;
+constexpr Duration kLongestRepair = 20ms;
 
 size_t vertices_in(const Figure& figure) {
   size_t count = 0;
@@ -82,21 +83,17 @@ void become_box(Figure& polygons) {
 // The result may be empty, and have new vertices anywhere.
 bool make_valid(Figure& polygons) {
   const Geometry all{GeometryType::multi_polygon, {}, polygons.parts};
-  const size_t crossings = Edges(all).contacts(kMostCrossings).crossings;
-  if (crossings >= kMostCrossings) return false;
-  spend(kOverlay + kOverlaidVertex * vertices_in(polygons) + kCrossing * crossings);
+  const Duration overlay = kOverlay + kOverlaidVertex * vertices_in(polygons);
+  const auto is_bearable = spending_at_most(kLongestRepair + 2 * overlay, [&] {
+    spend(overlay + kCrossing * Edges(all).contacts(kMostCrossings).touches);
+    return true;
+  });
+  if (!is_bearable) return false;
   GEOSContextHandle_t geos = Geos::handle();
   const Owned<GEOSMakeValidParams> method(GEOSMakeValidParams_create_r(geos));
   GEOSMakeValidParams_setMethod_r(geos, method.get(), GEOS_MAKE_VALID_STRUCTURE);
   GEOSMakeValidParams_setKeepCollapsed_r(geos, method.get(), 0);
   return replace(polygons, GEOSMakeValidWithParams_r(geos, built(polygons).get(), method.get()));
-}
-
-void repair(Figure& polygons) {
-  if (side_of(polygons.bounds()) <= kTiny || !make_valid(polygons)) return become_box(polygons);
-  if (!polygons.empty() &&
-      !replace(polygons, GEOSGeom_setPrecision_r(Geos::handle(), built(polygons).get(), 1, 0)))
-    become_box(polygons);
 }
 
 void simplify_path(Path& path, double tolerance) {
@@ -127,6 +124,34 @@ void fit_path(Path& path) {
   path.erase(std::unique(path.begin(), path.end(),
                          [](const Vertex& a, const Vertex& b) { return a.x == b.x && a.y == b.y; }),
              path.end());
+}
+
+// It drops what collapses.
+void round_paths(Figure& figure) {
+  const Kind kind = figure.kind();
+  const size_t fewest = kind == Kind::area ? 4 : static_cast<size_t>(kind);
+  for (Geometry& part : figure.parts) {
+    for (Path& path : part.paths) fit_path(path);
+    const auto has_collapsed = [&](const Path& path) { return path.size() < fewest; };
+    if (has_collapsed(part.paths.front())) part.paths.clear();
+    std::erase_if(part.paths, has_collapsed);
+  }
+  std::erase_if(figure.parts, [](const Geometry& part) { return part.paths.empty(); });
+}
+
+// A tangle is simplified until it can be repaired quickly.
+void repair(Figure& polygons) {
+  constexpr double kCoarsest = 64;
+  if (side_of(polygons.bounds()) <= kTiny) return become_box(polygons);
+  for (double tolerance = 4; !make_valid(polygons); tolerance *= 4) {
+    if (tolerance > kCoarsest) return become_box(polygons);
+    simplify(polygons, tolerance);
+    round_paths(polygons);
+    if (polygons.empty()) return;
+  }
+  if (!polygons.empty() &&
+      !replace(polygons, GEOSGeom_setPrecision_r(Geos::handle(), built(polygons).get(), 1, 0)))
+    become_box(polygons);
 }
 
 Geometry smallest(Kind kind, const Vertex& at) {
@@ -194,14 +219,7 @@ void fit_to_units(Figure& figure) {
   if (figure.empty()) return;
   const Kind kind = figure.kind();
   const Box box = figure.bounds();
-  const size_t fewest = kind == Kind::area ? 4 : static_cast<size_t>(kind);
-  for (Geometry& part : figure.parts) {
-    for (Path& path : part.paths) fit_path(path);
-    const auto has_collapsed = [&](const Path& path) { return path.size() < fewest; };
-    if (has_collapsed(part.paths.front())) part.paths.clear();
-    std::erase_if(part.paths, has_collapsed);
-  }
-  std::erase_if(figure.parts, [](const Geometry& part) { return part.paths.empty(); });
+  round_paths(figure);
   if (kind == Kind::area && !figure.empty() && !is_valid(figure)) repair(figure);
   if (figure.empty())
     figure.parts = {smallest(kind, rounded(midpoint({box.min_x, box.min_y}, {box.max_x, box.max_y})))};
