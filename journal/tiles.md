@@ -54,3 +54,13 @@ The last gained nothing, and stayed since it is shorter. Properties are still tw
 - **That background threads keep out of the way.** On 3 million features at 15,000 operations a second, a round took 30% of the cores for four seconds, and search p99 was 2.9 s. A round now sweeps the map over up to 12 s.
 - **That GEOS should keep a picture's polygons valid at each level.** It was slow, and left gaps in narrow rivers, where it drops what has collapsed. A narrow area now marks cells, and the rest is repaired once, when a tile is written.
 - **That GDAL 3.6 needed only the members of the first standard for tile matrices.** With them it still failed to open a collection, without a message. The cause was not found, and they were taken out.
+- **That projecting the vertices is enough.** A tester (a model) found a Pacific polygon drawn the long way round the world, a polar one missing, and edges that jumped by 25 km between zooms. Edges are now followed as searches follow them.
+  The same tester got an overview of a deleted collection, since that path asked no shard, and waited 32 s for four polygons with saws for edges, which GEOS was given to repair whole.
+
+## What is not solved
+
+- A detailed tile costs about a quarter of `ST_AsMVT` at zoom 14, and half at zoom 18, where the request itself is most of it. The aim was a fifth.
+- Upkeep is 5.1 to 6.4% of the processor time under the mix, by one profile of 72 s. The higher figure counts every fetch by id, also the fixes' own. Two thirds is making and joining sketches, which goes with the changed area and not with the changes. The aim was 5%, with an index.
+- What the sweep does for search latency is not known. In its one run the machine was short of cores, a backlog began during a round, and p99 was 8.5 s. There was no run without overviews to compare.
+- The slowest wide tiles, at 50 to 78 ms in some runs, are among those that are drawn on request.
+- Nothing was measured on more than three nodes, or on the heavy map. Where canvases do not fit in memory, a changed quarter is drawn anew at several times the cost.

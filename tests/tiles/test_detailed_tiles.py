@@ -7,7 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 from mvt import EXTENT, Tile, degrees, place_of, units
 from service import Service, delete, feature, line, move, point, update
-from shapely.geometry import Point, box, shape
+from shapely.geometry import Point, Polygon, box, shape
 from shapely.ops import transform
 
 HERE = (10.75, 59.91)
@@ -77,16 +77,17 @@ def stored_in(live, epsg, ring):
 
 
 @pytest.mark.parametrize(
-    ("epsg", "edges"),
+    ("epsg", "outline"),
     [
-        (3832, (3.0e6, -2.5e6, 3.7e6, -2.0e6)),  # Across the antimeridian.
-        (3413, (-2e6, -2e6, 2e6, 2e6)),  # Round the north pole.
-        (3857, (-20037508.3, -1e6, 20037508.3, 1e6)),  # Round the equator.
-        (25833, (-1e5, 6.5e6, 9e5, 7.5e6)),  # With edges that bend by kilometres.
+        (3832, box(3.0e6, -2.5e6, 3.7e6, -2.0e6)),  # Across the antimeridian.
+        (3413, box(-2e6, -2e6, 2e6, 2e6)),  # Round the north pole.
+        (3857, box(-20037508.3, -1e6, 20037508.3, 1e6)),  # Round the equator.
+        (25833, box(-1e5, 6.5e6, 9e5, 7.5e6)),  # With edges that bend by kilometres.
+        (4326, Polygon([(84, -9), (84, 60), (-9, -9)])),  # Likewise. Latitudes come first.
     ],
 )
-def test_a_projected_area_is_drawn_where_searches_find_it(live, epsg, edges):
-    collection, draw = stored_in(live, epsg, box(*edges).exterior.coords), random.Random(epsg)
+def test_a_large_area_is_drawn_where_searches_find_it(live, epsg, outline):
+    collection, draw = stored_in(live, epsg, outline.exterior.coords), random.Random(epsg)
 
     def is_found(x, y):
         return bool(live.features(collection, bbox=f"{x},{y},{x},{y}"))
@@ -104,7 +105,8 @@ def test_a_projected_area_is_drawn_where_searches_find_it(live, epsg, edges):
     while inside - outside > 1e-5:
         middle = (inside + outside) / 2
         inside, outside = (middle, outside) if is_found(x, middle) else (inside, middle)
-    assert is_drawn(x, inside + 1e-4, 14) and not is_drawn(x, outside - 1e-4, 14)
+    for zoom, step in ((14, 1e-4), (2, 0.3)):
+        assert is_drawn(x, inside + step, zoom) and not is_drawn(x, outside - step, zoom)
 
 
 def test_a_session_gets_the_rules_that_it_has_set_at_any_node(cluster, roads):

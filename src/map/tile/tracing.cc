@@ -10,6 +10,21 @@
 #include "map/geo/exact.h"
 
 namespace varde::tile {
+namespace {
+
+// In degrees. Only such an edge bends visibly in Web Mercator.
+bool has_a_long_slope(const Figure& figure) {
+  constexpr double kLong = 0.005;
+  const auto is_one = [](const Vertex& a, const Vertex& b) {
+    return std::abs(a.y - b.y) > kLong && a.x != b.x;
+  };
+  return std::ranges::any_of(figure.parts, [&](const Geometry& part) {
+    return std::ranges::any_of(
+        part.paths, [&](const Path& path) { return std::ranges::adjacent_find(path, is_one) != path.end(); });
+  });
+}
+
+}  // namespace
 
 Tracing::Tracing(TileId tile, Chart chart, uint32_t extent, uint32_t margin, double tolerance)
     : chart_(chart),
@@ -123,8 +138,9 @@ Figure Tracing::projected(const Figure& stored) const {
 std::vector<Figure> Tracing::trace(Feature feature) const {
   std::vector<Figure> figures = figures_of(feature.geometry());
   for (Figure& figure : figures) {
-    if (chart_.epsg() == kWgs84) {
-      clip(figure, degrees_);  // Where its edges are straight. That also spares work.
+    const bool in_degrees = chart_.epsg() == kWgs84;
+    if (in_degrees) clip(figure, degrees_);  // Where its edges are straight. That also spares work.
+    if (in_degrees && !has_a_long_slope(figure)) {
       for (Geometry& part : figure.parts)
         for_each_vertex(part, [&](Vertex& vertex) { vertex = units_of(vertex); });
     } else {
