@@ -33,7 +33,8 @@ PREPARE = [
 ]
 TILE = "ST_TileEnvelope(%(z)s, %(x)s, %(y)s)"
 AROUND = "ST_TileEnvelope(%(z)s, %(x)s, %(y)s, margin => 64.0 / 4096)"
-AS_MVT = "SELECT ST_AsMVT(rows, 'nordkart') FROM (SELECT n, {}, ST_AsMVTGeom({}, {}) FROM {} WHERE geom && {}) rows"
+AS_MVT = """SELECT ST_AsMVT(rows, 'nordkart')
+FROM (SELECT n, {}, ST_AsMVTGeom({}, {}) FROM {} WHERE geom && {}) rows"""
 PREPARED = AS_MVT.format("properties", "geom", f"{TILE}, 4096, 64", "tiled", AROUND)
 # The table of the other benchmarks, which is in degrees as Varde's is.
 AS_STORED = AS_MVT.format(
@@ -119,7 +120,8 @@ def cost(
 
 def compare_detail(cluster: Varde, rival: Rival, count: int) -> None:
     print(
-        "CPU ms and KB of a tile\nzoom  features             Varde PostGIS as stored          prepared        ratios"
+        "CPU ms and KB of a tile\n"
+        "zoom  features             Varde PostGIS as stored          prepared        ratios"
     )
     tiles = Tiles(cluster)
     for zoom in (14, 16, 18) * 3:
