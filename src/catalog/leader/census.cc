@@ -12,6 +12,25 @@ constexpr Duration kFirstProbation = 10s, kLongestProbation = 5min;
 constexpr int kHostsToASlowOne = 30;
 constexpr double kLargestScale = 40;  // More than that is other work, such as a bulk load.
 
+// Weighing a shard takes about a hundredth of this, so figures that only drift cost that share of a core.
+constexpr Duration kRestForAShard = 1ms, kLongestRestOfPlacement = 20s;
+constexpr double kLeapOfAShard = 0.02, kLeapOfAHost = 0.1;  // In cores.
+
+bool is_placed_alike(const LedShard& a, const LedShard& b) {
+  const auto place = [](const LedShard& led) {
+    const ShardInfo& info = led.report.info;
+    return std::tie(info.epoch, info.members_version, info.term, info.leader, led.has_learners, led.standbys);
+  };
+  return place(a) == place(b);
+}
+
+// Whether the load is far from that of its last leap.
+bool leaps(double& noted, double load, double leap) {
+  if (std::abs(load - noted) < leap) return false;
+  noted = load;
+  return true;
+}
+
 }  // namespace
 
 void Census::Probation::extend(Instant now) {
@@ -57,7 +76,7 @@ void Census::sum_up() {
 
 bool Census::hear(HostId host, const Heartbeat& heartbeat, Instant now) {
   HostRecord& record = hosts_[host];
-  const bool changed = !record.up || record.trouble != heartbeat.trouble;
+  bool changed = !record.up || record.trouble != heartbeat.trouble;
   record = {.up = true,
             .trouble = heartbeat.trouble,
             .warning = heartbeat.warning,
@@ -65,7 +84,9 @@ bool Census::hear(HostId host, const Heartbeat& heartbeat, Instant now) {
             .free_bytes = heartbeat.free_bytes,
             .blank = heartbeat.edition == 0,
             .report = heartbeat.host,
-            .probation = record.probation};
+            .probation = record.probation,
+            .noted_load = record.noted_load};
+  changed |= leaps(record.noted_load, record.report.busy, kLeapOfAHost) && !heartbeat.shards.empty();
   if (lags(record.report) && (now < record.probation.ends || has_room_on_probation(now)))
     record.probation.extend(now);
   // Not a learner, whose promotion may be known here before its next heartbeat.
@@ -85,10 +106,13 @@ bool Census::hear(HostId host, const Heartbeat& heartbeat, Instant now) {
       shard.inherited_load = shard.load(now);
       shard.settled_at = now + kSettlingTime;
     }
+    changed |= leaps(shard.noted_load, led.report.load, kLeapOfAShard) || !is_placed_alike(shard.last, led);
     shard.last = led;
     if (!led.has_learners) shard.settled_in = heartbeat.edition;
   }
-  return changed || !heartbeat.shards.empty() || in_distress(host);
+  changed |= in_distress(host) || (!heartbeat.shards.empty() && now >= figures_due_);
+  if (changed) figures_due_ = now + std::min(kRestForAShard * std::ssize(shards_), kLongestRestOfPlacement);
+  return changed;
 }
 
 Duration Census::patience_for(const HostRecord& host) const {

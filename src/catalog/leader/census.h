@@ -30,6 +30,7 @@ class Census {
     bool blank = false;            // It had no catalogue, so it could not tell what it lacks.
     HostReport report;
     Probation probation;
+    double noted_load = 0;
   };
   struct ShardRecord {
     LedShard last;
@@ -37,13 +38,15 @@ class Census {
     // A new leader has measured nothing yet. Until `settled_at`, the load is at least its predecessor's.
     double inherited_load = 0;
     Instant settled_at;
+    double noted_load = 0;
 
     [[nodiscard]] double load(Instant now) const {
       return std::max(last.report.load, now < settled_at ? inherited_load : 0);
     }
   };
 
-  // Both return whether placement has reason to look again.
+  // Both return whether placement has reason to look again. Figures that have changed little are a reason
+  // only now and then, and less often the more shards there are to weigh.
   bool hear(HostId host, const Heartbeat& heartbeat, Instant now);
   bool pass_time(const CatalogState& state, Duration elapsed, HostId leader);
   void lose(HostId host);
@@ -74,6 +77,7 @@ class Census {
   [[nodiscard]] bool lags(const HostReport& host) const;
 
   ClusterLoad load_;
+  Instant figures_due_;
   Duration usual_lag_ = 1h;  // Nobody lags until that is known.
   std::map<HostId, HostRecord> hosts_;
   std::vector<HostId> relays_;  // The other first lanes that are up, sorted: a tree, laid out as a heap.
