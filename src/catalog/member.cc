@@ -65,7 +65,7 @@ Status Member::start(ShardKeeper shards) {
     const Group* group = replicas_->find(shard);
     return group ? group->trouble() : std::string();
   });
-  catalog_.start(shards_.reports, [this](GroupId shard) { return mover_.regrouping(shard); });
+  catalog_.start(shards_.led, [this](GroupId shard) { return mover_.regrouping(shard); });
   return Done{};
 }
 

@@ -10,7 +10,7 @@ namespace varde::catalog {
 struct ShardKeeper {
   std::function<Checkpoint(KeyRange)> first_checkpoint;
   std::function<Result<std::unique_ptr<Machine>>(Group&, const Checkpoint&)> open;
-  std::function<std::vector<ShardReport>()> reports;  // Of the shards led here.
+  LedShards led;
   ClusterAdmin::SplitAt split_at;
 };
 

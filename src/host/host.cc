@@ -60,7 +60,8 @@ struct Host::Parts {
     TRY(member.start({
         .first_checkpoint = Shards::first_checkpoint,
         .open = [this](Group& group, const Checkpoint& checkpoint) { return shards.open(group, checkpoint); },
-        .reports = [this] { return shards.reports(); },
+        .led = {.take_stirred = [this](bool all) { return shards.take_unreported(all); },
+                .report = [this](GroupId shard) { return shards.report(shard); }},
         .split_at = [this](Key key, Instant deadline) { return shards.split_at(key, deadline); },
     }));
     serve_remnants(env, member.router(), member.replicas());

@@ -2,9 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include <cmath>
-
-#include "base/hash.h"
 #include "base/rules.h"
 #include "catalog/cache/clock_terms.h"
 #include "catalog/state/resumption.h"
@@ -18,15 +15,6 @@ constexpr Duration kSavingDelay = 1min;
 constexpr size_t kMaxRefreshWaiters = 100'000;
 
 Error still_behind() { return {Errc::outcome_unknown, "this node is still catching up with the catalogue"}; }
-
-// Figures that change with every fix are sent for only so many shards in a round of all nodes' heartbeats.
-constexpr size_t kFiguresPerRound = 2000, kFewestFigures = 4;
-
-// Equal for reports whose loads differ by less than about a step, which is smaller for smaller loads.
-uint64_t digest_of(LedShard led, double steps) {
-  led.report.load = std::floor(std::sqrt(led.report.load) * steps);
-  return hash64(encode(led));
-}
 
 std::string warning_of(const Replicas& replicas) {
   const std::string own = replicas.warning(), recipes = trouble_with_recipes();
@@ -100,10 +88,8 @@ Status CatalogClient::load_cache() {
   return Done{};
 }
 
-void CatalogClient::start(std::function<std::vector<ShardReport>()> reports,
-                          std::function<bool(GroupId)> regrouping) {
-  reports_ = std::move(reports);
-  regrouping_ = std::move(regrouping);
+void CatalogClient::start(LedShards shards, Reporter::Regrouping regrouping) {
+  reporter_.emplace(rpc_, router_, replicas_, std::move(shards), std::move(regrouping));
   if (view().edition != 0) file_.save_within(0s);
   scope_.spawn(keep_beating());
 }
@@ -137,10 +123,11 @@ Task<bool> CatalogClient::accept_in_full(const CatalogUpdate& update, Instant de
 void CatalogClient::set_clock() {
   // A node that is not listed yet cannot tell what a majority is.
   if (!state().nodes.contains(node_.id)) return rpc_.clock().set_terms({.nodes = SIZE_MAX});
-  set_clock_by(state(), rpc_.clock(), /*at_start=*/!reports_);
+  set_clock_by(state(), rpc_.clock(), /*at_start=*/!reporter_);
 }
 
 void CatalogClient::act_on(const Editions::News& news) {
+  if (news.more_than_time) list_hosts();
   set_clock();
   rpc_.learn_format(view().format);
   for (const NodeInfo& node : news.nodes) {
@@ -150,7 +137,7 @@ void CatalogClient::act_on(const Editions::News& news) {
   for (const ShardInfo& shard : news.shards) router_.learn(shard);
   router_.set_cluster_size(state().nodes.size());
   // Ticks too, so that a restart sets this host's clock back by only a part of the recent window.
-  if (reports_ && news.any)
+  if (reporter_ && news.any)
     file_.save_within(news.more_than_time ? 0s : std::min(kSavingDelay, view().settings.recent_window / 5));
   updated_.notify();
 }
@@ -182,41 +169,6 @@ Task<> CatalogClient::keep_beating() {
     if (!hurry_) co_await hurried_.wait_until(next);
     if (env_.now() < earliest) co_await sleep(env_, earliest - env_.now());
   }
-}
-
-CatalogClient::Digests CatalogClient::add_reports(Heartbeat& heartbeat) {
-  Digests digests;
-  std::vector<ShardReport> reports = reports_();
-  size_t room = std::max(kFewestFigures, kFiguresPerRound / std::max<size_t>(state().nodes.size(), 1));
-  if (reports.size() > room)
-    std::ranges::rotate(reports,
-                        reports.begin() + static_cast<ptrdiff_t>(env_.random().below(reports.size())));
-  for (ShardReport& report : reports) {
-    const GroupId id = report.info.id;
-    const Group* group = replicas_.find(id);
-    if (!group) continue;
-    report.info.replicas = group->members().listed_by(rpc_.self());
-    if (format() >= kResumeFormat) report.overrides = group->overrides();
-    LedShard led{std::move(report), group->members().changing() || regrouping_(id),
-                 group->members().standbys};
-    Digest& digest = digests[id] = {
-        .urgent =
-            digest_of({{.info = led.report.info, .load = led.report.load, .overrides = led.report.overrides},
-                       led.has_learners},
-                      25),
-        .whole = digest_of(led, 100)};
-    if (const auto sent = reported_.find(id);
-        sent != reported_.end() && sent->second.urgent == digest.urgent) {
-      if (room == 0 || sent->second.whole == digest.whole) {
-        digest = sent->second;
-        continue;
-      }
-      --room;
-    }
-    router_.learn(led.report.info);
-    heartbeat.shards.push_back(std::move(led));
-  }
-  return digests;
 }
 
 // A replica appears on an empty disk only when its leader next sends to it, but is missed from the start.
@@ -268,7 +220,7 @@ Task<> CatalogClient::beat(bool urgent) {
                       .warning = format() >= kRollCallFormat ? warning_of(replicas_) : ""};
   const ClockReading clocks = rpc_.clock().reading();
   if (format() >= kMajorityTimeFormat) heartbeat.clocks = clocks;
-  Digests digests = add_reports(heartbeat);
+  heartbeat.shards = reporter_->take_news(state().nodes.size(), format());
   active_ = !heartbeat.shards.empty();
   const bool quiet = !active_ && heartbeat.trouble.empty() && heartbeat.waiting.empty() &&
                      host_.busy < kIdleHost && host_.lag < kNoticeableLag && clocks.agreed_lead &&
@@ -281,7 +233,7 @@ Task<> CatalogClient::beat(bool urgent) {
       co_await deputy_.send(std::move(heartbeat), urgent, env_.now() + kHeartbeatTime);
   if (!reply) {
     rest_until_ = {};
-    reported_.clear();  // Some of it may have arrived.
+    reporter_->start_over();  // Some of it may have arrived.
     if (std::exchange(trouble_, reply.error().detail) != trouble_)
       spdlog::warn("node {}: {}", node_.id, trouble_);
     co_return;
@@ -292,9 +244,8 @@ Task<> CatalogClient::beat(bool urgent) {
   rest_ = reply->rest;
   cluster_load_ = reply->load;
   courier_.set_relay(reply->relay);
-  reported_ = std::move(digests);
   if (std::exchange(roll_call_, reply->term) != reply->term) {
-    reported_.clear();
+    reporter_->start_over();
     hurry_ = true;
   }
   if (const auto* update = std::get_if<CatalogUpdate>(&reply->update)) {
@@ -306,12 +257,11 @@ Task<> CatalogClient::beat(bool urgent) {
   for (const HostId host : state().catalog_replicas) replicas_.note_company(host);
 }
 
-std::vector<HostId> CatalogClient::hosts() const {
-  std::vector<HostId> hosts;
+void CatalogClient::list_hosts() {
+  hosts_.clear();
   for (const auto& [id, node] : state().nodes) {
-    for (uint8_t lane = 0; lane < node.lanes; ++lane) hosts.push_back(host_id(id, lane));
+    for (uint8_t lane = 0; lane < node.lanes; ++lane) hosts_.push_back(host_id(id, lane));
   }
-  return hosts;
 }
 
 // A newer cache may name further nodes.

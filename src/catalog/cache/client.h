@@ -4,6 +4,7 @@
 
 #include "catalog/cache/catch_up.h"
 #include "catalog/cache/courier.h"
+#include "catalog/cache/reporter.h"
 #include "catalog/cache/view_file.h"
 #include "catalog/leader/deputy.h"
 #include "catalog/placement/grain.h"
@@ -24,8 +25,7 @@ class CatalogClient final : public Catalog {
   CatalogClient(Rpc& rpc, Router& router, Replicas& replicas, const CatalogServer& server, Config config);
   // The cached view was loaded when this was made. Fails if it could not be read.
   [[nodiscard]] const Status& loaded() const { return loaded_; }
-  // Begins the heartbeats. `reports` describes the shards that this host leads.
-  void start(std::function<std::vector<ShardReport>()> reports, std::function<bool(GroupId)> regrouping);
+  void start(LedShards shards, Reporter::Regrouping regrouping);  // Begins the heartbeats.
   // Asks for no more replicas or leaderships.
   void retire();
   // Waits until there is a view, which a new host lacks. False at the deadline.
@@ -57,7 +57,7 @@ class CatalogClient final : public Catalog {
   [[nodiscard]] bool has_grown() const override {
     return state().nodes.size() + view().barred.nodes.size() > 1;
   }
-  [[nodiscard]] std::vector<HostId> hosts() const override;
+  [[nodiscard]] std::vector<HostId> hosts() const override { return hosts_; }
   [[nodiscard]] size_t breadth() const override { return grain::breadth(state().nodes.size()); }
   void report_soon() override;
   void report(const HostReport& host) override;
@@ -82,14 +82,10 @@ class CatalogClient final : public Catalog {
   Task<Status> safekeep(command::Safekeep command, Errand errand) override;
 
  private:
-  struct Digest {
-    uint64_t urgent = 0, whole = 0;
-  };
-  using Digests = std::map<GroupId, Digest>;
-
   Status load_cache();
   void accept(const CatalogUpdate& update);
   void set_clock();
+  void list_hosts();
   void act_on(const Editions::News& news);
   Task<bool> accept_in_full(const CatalogUpdate& update, Instant deadline);  // False at the deadline.
   Task<bool> await_edition(uint64_t edition, Instant deadline);
@@ -100,8 +96,6 @@ class CatalogClient final : public Catalog {
   std::vector<GroupId> waiting();
   Task<Result<WhatWaits::Reply>> answer(WhatWaits request);
   Task<Status> answer(Announce announce);
-  // Adds the reports that the leader lacks, and returns the digests of all.
-  Digests add_reports(Heartbeat& heartbeat);
   Task<bool> take_cache_of(HostId host);  // False if it had a newer one that has not arrived.
   Task<> fetch_from(HostAddress relay);
   Task<Result<CatalogUpdate>> relay(HostId from, uint64_t edition);
@@ -115,6 +109,7 @@ class CatalogClient final : public Catalog {
   const CatalogServer& server_;
   NodeInfo node_;
   Editions editions_;
+  std::vector<HostId> hosts_;
   ViewFile file_;
   LeaderLink link_;
   Deputy deputy_;
@@ -123,10 +118,8 @@ class CatalogClient final : public Catalog {
   CatchUp catch_up_;
 
   Status loaded_ = Done{};
-  std::function<std::vector<ShardReport>()> reports_;
-  std::function<bool(GroupId)> regrouping_;  // As in Mover.
+  std::optional<Reporter> reporter_;  // From start() on.
   uint64_t roll_call_ = 0;
-  Digests reported_;  // In that roll call.
   Duration period_ = kShortestHeartbeatPeriod, rest_{};
   Instant rest_until_;   // Until then, a heartbeat that would say nothing is not sent.
   bool active_ = false;  // The last heartbeat had reports.

@@ -33,15 +33,16 @@ class TestNode {
             [this](Group& group, const Checkpoint& from) {
               return std::make_unique<EmptyShard>(*this, group, decode_trusted<Extent>(from.state));
             },
-        .reports =
-            [this, &load] {
-              std::vector<ShardReport> reports;
-              for (const auto& [id, shard] : shards_) {
-                if (shard->leading)
-                  reports.push_back({.info = shard->info(), .load = load(shard->extent.first)});
-              }
-              return reports;
-            },
+        .led = {.take_stirred =
+                    [this](bool /*all*/) {
+                      const auto ids = std::views::keys(shards_);
+                      return std::vector(ids.begin(), ids.end());
+                    },
+                .report = [this, &load](GroupId id) -> std::optional<ShardReport> {
+                  const EmptyShard* shard = shards_.contains(id) ? shards_.at(id) : nullptr;
+                  if (shard == nullptr || !shard->leading) return std::nullopt;
+                  return ShardReport{.info = shard->info(), .load = load(shard->extent.first)};
+                }},
         .split_at = [this](Key key, Instant deadline) { return member.router().call(Cut{key}, deadline); },
     }));
   }

@@ -153,12 +153,16 @@ void Budget::start_checkpoints(BatchNumber keep_from) {
       waiting.push_back(replica.get());
     }
   }
+  const auto is_due = [&](const Replica* replica) {
+    const bool too_large = staying > hub_.options.memory_bytes / 2 && replica->unflushed_bytes() > 0;
+    return too_large || replica->checkpoint_requested() || replica->oldest_batch() < keep_from;
+  };
+  std::erase_if(waiting, std::not_fn(is_due));
   std::ranges::sort(waiting, std::greater(),
                     [](const Replica* each) { return std::pair(each->unflushed_bytes(), each->id()); });
   unfinished_ = false;
   for (Replica* replica : waiting) {
-    const bool too_large = staying > hub_.options.memory_bytes / 2 && replica->unflushed_bytes() > 0;
-    if (!too_large && !replica->checkpoint_requested() && replica->oldest_batch() >= keep_from) continue;
+    if (!is_due(replica)) continue;
     if (running < kConcurrentCheckpoints) replica->start_checkpoint();
     if (replica->checkpointing()) {
       ++running;
