@@ -14,8 +14,9 @@ struct Description {
   std::string_view title, about;
   std::string_view properties;  // The `properties` object of a JSON Schema, or empty if none was declared.
   std::string_view keywords;  // An object of its other keywords that constrain. Empty if they were not kept.
+  std::string_view tiles;     // A JSON list, or empty. See api/tiles/zoom_rules.h.
   static constexpr std::string_view kNoKeywords = "{}";
-  static constexpr std::tuple kAdded{Added{2, &Description::keywords}};
+  static constexpr std::tuple kAdded{Added{2, &Description::keywords}, Added{4, &Description::tiles}};
 
   static bool readable(const Collection& collection);
   // These require that it is. A schema that is enforced takes the place of the one that was encoded.
@@ -62,9 +63,13 @@ struct Dataset {
   [[nodiscard]] Result<Box> cover(const Box& degrees) const;
 };
 
-// These read the cached catalogue: see look_up().
+Error no_such_collection(std::string_view name);
+
+// These read the cached catalogue: see look_up(). They do not find what the caller may not read.
 Result<Collection> find_collection(const Call& call, CollectionId id);
 Result<Collection> find_collection(const Call& call, std::string_view name);
+// Whether a list must leave it out. One that this host has yet to hear of is for find_collection() to report.
+bool is_hidden(const Call& call, CollectionId id);
 // Errc::deleted if the request names a time at which the name was another collection's.
 Result<Dataset> find_dataset(const Call& call, std::string_view name);
 
