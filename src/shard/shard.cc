@@ -88,6 +88,11 @@ void Shard::follow() {
   shards_.stop_serving(*this);
 }
 
+void Shard::caught_up() {
+  if (follower_) follower_->caught_up();
+  if (leader_) shards_.report_later(*this);  // Its members may have changed.
+}
+
 const std::shared_ptr<Follower>& Shard::follower() {
   if (!follower_)
     follower_ = std::make_shared<Follower>(context_.rpc, context_.router, context_.catalog, context_.compiler,

@@ -19,9 +19,7 @@ class Shard : public Machine {
   void lead() override;
   void follow() override;
   [[nodiscard]] bool reads_beneath_ceilings() const override { return true; }
-  void caught_up() override {
-    if (follower_) follower_->caught_up();
-  }
+  void caught_up() override;
   Task<> prepare_handover() override;
   Future<Result<Checkpoint>> checkpoint() override { return checkpoint_for(CheckpointPurpose::routine); }
   Future<Result<Checkpoint>> checkpoint_for(CheckpointPurpose purpose) override {
@@ -66,7 +64,7 @@ class Shard : public Machine {
   PatientRead patient_{context_.env, SIZE_MAX};
   Seat seat_;                    // While it leads.
   Timestamp cleaned_horizon_{};  // At the last tick.
-  bool damaged_ = false;
+  bool damaged_ = false, unreported_ = false;
   int ticks_awake_ = 0;  // Zero while it rests.
   Scope scope_, going_;
 };

@@ -111,20 +111,34 @@ Result<std::unique_ptr<Machine>> Shards::open(Group& group, const Checkpoint& ch
   return std::make_unique<Shard>(*this, group, TRY(ShardState::restore(stores_, checkpoint)));
 }
 
-std::vector<ShardReport> Shards::reports() const {
-  std::vector<ShardReport> reports;
-  reports.reserve(serving_.size());
-  for (const auto& [key, shard] : serving_) {
-    // It is not to be moved until it has settled which keys are its own. But nobody asks for lost areas until
-    // the catalogue knows of the override.
-    const auto has_a_loss_to_tell = [&](const Shard& heir) {
-      return heir.has_unreported_override() &&
-             std::ranges::count(context_.router.lost_areas().all(), heir.id(), &LostArea::heir) > 0;
-    };
-    if (!shard->leader()->superseded() || has_a_loss_to_tell(*shard))
-      reports.push_back(shard->leader()->report());
+void Shards::report_later(Shard& shard) {
+  if (!std::exchange(shard.unreported_, true)) unreported_.push_back(shard.id());
+}
+
+std::vector<GroupId> Shards::take_unreported(bool all) {
+  if (all) {
+    for (const auto& [key, shard] : serving_) report_later(*shard);
   }
-  return reports;
+  for (const GroupId id : unreported_) {
+    for (auto [each, last] = by_group_.equal_range(id); each != last; ++each)
+      each->second->unreported_ = false;
+  }
+  return std::exchange(unreported_, {});
+}
+
+std::optional<ShardReport> Shards::report(GroupId group) const {
+  const Shard* shard = replica_of(group);
+  if (shard == nullptr || !shard->leader()) return std::nullopt;
+  const auto serving = serving_.find(shard->ledger().keys.begin);
+  if (serving == serving_.end() || serving->second != shard) return std::nullopt;
+  // It is not to be moved until it has settled which keys are its own. But nobody asks for lost areas until
+  // the catalogue knows of the override.
+  const auto has_a_loss_to_tell = [&] {
+    return shard->has_unreported_override() &&
+           std::ranges::count(context_.router.lost_areas().all(), group, &LostArea::heir) > 0;
+  };
+  if (shard->leader()->superseded() && !has_a_loss_to_tell()) return std::nullopt;
+  return shard->leader()->report();
 }
 
 void Shards::add(Shard& shard) {
@@ -174,12 +188,14 @@ void Shards::changed(Shard& shard) {
   context_.router.learn(shard.info());
   if (!shard.leader()) return;
   if (shard.ledger().frozen) return stop_serving(shard);
+  report_later(shard);
   Shard*& serving = serving_[shard.ledger().keys.begin];
   if (!serving || serving->ledger().epoch <= shard.ledger().epoch) serving = &shard;
   context_.catalog.report_soon();
 }
 
 void Shards::stop_serving(Shard& shard) {
+  report_later(shard);
   const auto found = serving_.find(shard.ledger().keys.begin);
   if (found != serving_.end() && found->second == &shard) serving_.erase(found);
 }
@@ -278,6 +294,7 @@ void Shards::tick_shards() {
     if (meter.spent()) return rest_of_round_.start(1ms, [this] { tick_shards(); });
     Shard& shard = *awake_[next_to_tick_];
     shard.tick(long_ago_);
+    if (shard.leader()) report_later(shard);
     if (shard.ticks_awake_ > 1 || shard.may_rest()) --shard.ticks_awake_;
     if (shard.ticks_awake_ > 0) {
       ++next_to_tick_;

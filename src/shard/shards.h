@@ -20,7 +20,9 @@ class Shards {
   Result<std::unique_ptr<Machine>> open(Group& group, const Checkpoint& checkpoint);
   static Checkpoint first_checkpoint(KeyRange keys) { return ShardState::first_checkpoint(keys); }
 
-  [[nodiscard]] std::vector<ShardReport> reports() const;  // Of the shards led here.
+  // These two are as in catalog::LedShards.
+  std::vector<GroupId> take_unreported(bool all);
+  [[nodiscard]] std::optional<ShardReport> report(GroupId group) const;
   [[nodiscard]] const FollowerStats& follower_stats() const { return follower_stats_; }
   Task<Status> split_at(Key key, Instant deadline) {
     return context_.router.call(SplitRequest{key}, deadline);
@@ -44,6 +46,7 @@ class Shards {
   Task<Result<HoldingsRequest::Reply>> holdings(KeyRange keys);
   void changed(Shard& shard);
   void stop_serving(Shard& shard);
+  void report_later(Shard& shard);
   void fold_soon();
   Task<> fold();
 
@@ -72,7 +75,8 @@ class Shards {
   std::vector<KeyRange> extents_;
   std::multimap<GroupId, Shard*> by_group_;  // A group has two for a moment when its state is replaced.
   std::map<Key, Shard*> serving_;            // By first key.
-  std::deque<Timestamp> ticks_;              // Cluster time at the recent ticks.
+  std::vector<GroupId> unreported_;
+  std::deque<Timestamp> ticks_;  // Cluster time at the recent ticks.
   PinList pins_;
   Vitals& vitals_;
   LoadShares shares_;

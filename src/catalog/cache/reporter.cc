@@ -60,7 +60,8 @@ std::vector<LedShard> Reporter::take_news(size_t nodes, Format format) {
     const ShardReport& report = led->report;
     const Digest digest{
         .urgent = digest_of(
-            {{.info = report.info, .load = report.load, .overrides = report.overrides}, led->has_learners}, 25),
+            {{.info = report.info, .load = report.load, .overrides = report.overrides}, led->has_learners},
+            25),
         .whole = digest_of(*led, 100)};
     const auto [sent, is_first] = reported_.try_emplace(id);
     const bool can_wait = !is_first && sent->second.urgent == digest.urgent;

@@ -3,7 +3,9 @@
 #include <ranges>
 #include <sstream>
 
+#include "coordinator/search/canvass.h"
 #include "coordinator/search/cells.h"
+#include "coordinator/search/changed_shards.h"
 #include "shard/protocol/changes.h"
 #include "shard/protocol/overlay.h"
 
@@ -84,12 +86,15 @@ std::shared_ptr<const Signature> signature_of(const Context& context, const Plan
 
 Task<Result<Authors>> find_authors(const Context& context, std::vector<GridBox> areas,
                                    std::set<Timestamp> commits, Instant deadline,
-                                   std::span<const KeyRange> only) {
+                                   std::optional<std::vector<KeyRange>> only) {
   Authors authors;
   if (commits.empty()) co_return authors;
+  if (!only && std::ranges::any_of(areas, [&](const GridBox& area) { return is_wide(context, area); }))
+    only = co_await keys_with_commits(context, *commits.begin(), *commits.rbegin(), /*settles=*/false);
+  if (!only) only = nobody_canvassed().rest;
   const AuthorsRequest request{0, areas, std::move(commits)};
   for (const AuthorsRequest::Reply& reply :
-       CO_TRY(co_await sweep(context, std::move(areas), request, deadline, only))) {
+       CO_TRY(co_await sweep(context, std::move(areas), request, deadline, *only))) {
     for (const auto& [commit, names] : reply.authors) {
       add_note(authors[commit], names);
     }

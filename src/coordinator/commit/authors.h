@@ -24,7 +24,7 @@ std::shared_ptr<const Signature> signature_of(const Context& context, const Plan
 // Of those of the commits that changed something near the areas. None of them may be in the future.
 Task<Result<Authors>> find_authors(const Context& context, std::vector<GridBox> areas,
                                    std::set<Timestamp> commits, Instant deadline,
-                                   std::span<const KeyRange> only = kAllKeys);
+                                   std::optional<std::vector<KeyRange>> only = {});
 
 // Without accounts, only a workspace's commit can have a note. That reaches the homes of all its features.
 inline bool may_be_of_a_workspace(Timestamp commit) { return raw(commit) % 2 == residue_of(0, true) % 2; }

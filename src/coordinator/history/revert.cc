@@ -4,6 +4,7 @@
 
 #include "coordinator/commit/retries.h"
 #include "coordinator/rights.h"
+#include "coordinator/search/canvass.h"
 #include "coordinator/search/cells.h"
 #include "coordinator/search/searches.h"
 #include "shard/protocol/overlay.h"
@@ -263,9 +264,10 @@ Task<Result<Traces>> trace_commits(const Context& context, Timestamp at, Instant
     }
     co_return Done{};
   };
-  const std::vector<KeyRange> everywhere{KeyRange{}};
-  CO_TRY(co_await ask_homes(context, everywhere, {.at = at, .batch = batch}, kShardsAskedAtOnce,
-                            traces.deadline, take));
+  const std::vector<KeyRange> homes =
+      co_await keys_with_commits(context, batch == 0 ? at : kNever, at, /*settles=*/true);
+  CO_TRY(co_await ask_homes(context, homes, {.at = at, .batch = batch}, kShardsAskedAtOnce, traces.deadline,
+                            take));
   traces.bare_landings =
       std::erase_if(traces.commits, [](const auto& commit) { return commit.second.changes == 0; });
   co_return traces;

@@ -63,6 +63,15 @@ Task<Result<std::vector<ChangesRequest::Reply>>> sweep_changes(const Context& co
   co_return co_await sweep(context, std::move(areas), std::move(request), deadline, changed.rest);
 }
 
+Task<std::vector<KeyRange>> keys_with_commits(const Context& context, Timestamp first, Timestamp last,
+                                              bool settles) {
+  const Question question{.topic = Question::Topic::commits,
+                          .at = last,
+                          .settles = settles,
+                          .since = std::max(first, kNever + 1ns) - 1ns};
+  co_return (co_await canvass(context, question)).rest;
+}
+
 std::optional<Key> next_key_in(const GridBox& area, std::span<const KeyRange> ranges, Key from) {
   for (std::optional<Key> key = next_key_in(area, from); key;) {
     const auto range = std::ranges::upper_bound(ranges, *key, {}, &KeyRange::end);

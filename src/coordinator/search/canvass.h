@@ -20,6 +20,10 @@ Task<Result<std::vector<ChangesRequest::Reply>>> sweep_changes(const Context& co
                                                                std::vector<GridBox> areas,
                                                                ChangesRequest request, Instant deadline);
 
+// The keys whose shards may have a commit from `first` to `last`. If it `settles`, the others will get none.
+Task<std::vector<KeyRange>> keys_with_commits(const Context& context, Timestamp first, Timestamp last,
+                                              bool settles);
+
 std::vector<KeyRange> joined(std::vector<KeyRange> ranges);  // The same keys, sorted and disjoint.
 
 // The first key of the area, from `from` on, that is in one of the sorted ranges.

@@ -21,6 +21,7 @@ void Holdings::set(GroupId shard, KeyRange keys, const Layers& layers) {
   withdraw(shard, entry, layers);
   entry = {keys, {}, ++editions_};
   for (const auto& [layer, info] : layers) {
+    if (layer.space == kLiveMap) entry.newest_commit = std::max(entry.newest_commit, info.newest);
     if (layer.kind != Layer::Kind::features && layer.kind != Layer::Kind::edits) continue;
     entry.layers.push_back(layer);
     Holders& holders = layers_[layer];
@@ -29,6 +30,7 @@ void Holdings::set(GroupId shard, KeyRange keys, const Layers& layers) {
     holders.totals.merge(totals_of(keys, info));
     holders.unsurveyed.insert(shard);
   }
+  by_newest_commit_.emplace(entry.newest_commit, shard);
   charge(kEntry * (1 + entry.layers.size()) + kGlance * layers.size());
 }
 
@@ -40,6 +42,7 @@ void Holdings::remove(GroupId shard) {
 }
 
 void Holdings::withdraw(GroupId shard, const Entry& entry, const Layers& successors) {
+  by_newest_commit_.erase({entry.newest_commit, shard});
   for (const Layer& layer : entry.layers) {
     Holders& holders = layers_.at(layer);
     const Holding held = std::move(holders.shards.extract({entry.keys.end, shard}).mapped());
@@ -84,6 +87,15 @@ void Holdings::for_each(Layer layer, Key from,
 
 Timestamp Holdings::newest(Layer layer) const {
   return layers_.contains(layer) ? layers_.at(layer).newest : kNever;
+}
+
+std::vector<GroupId> Holdings::committed_after(Timestamp since) const {
+  std::vector<GroupId> shards;
+  for (auto next = by_newest_commit_.upper_bound({since, UINT64_MAX}); next != by_newest_commit_.end();
+       ++next)
+    shards.push_back(next->second);
+  charge(kGlance * shards.size());
+  return shards;
 }
 
 Totals Holdings::totals(Layer layer) {

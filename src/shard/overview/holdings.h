@@ -27,6 +27,8 @@ class Holdings {
                 FunctionRef<bool(GroupId, KeyRange, const Store::LayerInfo&)> visit) const;
   [[nodiscard]] Timestamp newest(Layer layer) const;  // No shard's version began or ended later.
   Totals totals(Layer layer);
+  // The shards in which a version of the live map, or a note of its commits, began or ended after that.
+  [[nodiscard]] std::vector<GroupId> committed_after(Timestamp since) const;
 
   // The shards whose traits have not been given since they were last set.
   [[nodiscard]] std::set<GroupId> unsurveyed(Layer layer) const;
@@ -54,12 +56,14 @@ class Holdings {
     KeyRange keys;
     std::vector<Layer> layers;
     uint64_t edition = 0;
+    Timestamp newest_commit{};
   };
 
   void withdraw(GroupId shard, const Entry& entry, const Layers& successors);
 
   std::map<GroupId, Entry> shards_;
   std::map<Layer, Holders> layers_;
+  std::set<std::pair<Timestamp, GroupId>> by_newest_commit_;
   Coverage coverage_;
   uint64_t editions_ = 0;
 };

@@ -113,6 +113,7 @@ Canvassed Overview::compose(const Question& question, const Quorums::Names& pled
   if (question.at && enforced("canvass-ceiling")) name(quorums_.beyond_ceiling(*question.at));
   if (enforced("canvass-pending")) name_pending(question, named);
   if (question.fence) name_unfenced(*question.fence, named);
+  if (question.topic == Topic::commits) name_committers(question, named);
   RegionLocks& locks = commons_.locks;
   if (question.at && question.settles) locks.raise_floor(*question.at);
   for (const CollectionId collection : question.collections) {
@@ -149,6 +150,16 @@ void Overview::name_unfenced(const Question::Fence& fence, Named& named) const {
     if (!std::ranges::all_of(members.voters, was_told) || !std::ranges::all_of(members.learners, was_told))
       named.insert(id);
   }
+}
+
+void Overview::name_committers(const Question& question, Named& named) const {
+  const auto may_be_in_time = [&](const Pending& pending) { return pending.window.earliest <= *question.at; };
+  for (const GroupId id : with_pending_parts_) {
+    if (std::ranges::any_of(leaders_.at(id)->leader()->concurrency().pending(), may_be_in_time) &&
+        enforced("canvass-pending"))
+      named.insert(id);
+  }
+  for (const GroupId id : holdings_.committed_after(*question.since)) named.insert(id);
 }
 
 void Overview::name_pending(const Question& question, Named& named) const {

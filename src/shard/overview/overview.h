@@ -27,6 +27,7 @@ class Overview {
   void look_at(GroupId id);
   [[nodiscard]] bool can_answer(const Question& question) const;
   void name_unfenced(const Question::Fence& fence, Named& named) const;
+  void name_committers(const Question& question, Named& named) const;
   void name_pending(const Question& question, Named& named) const;
   Key name_holders(const Question& question, Layer layer, Named& named) const;  // Returns how far it looked.
 

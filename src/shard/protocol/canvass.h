@@ -48,7 +48,8 @@ struct Question {
   enum class Topic : uint8_t {
     shards,  // Which may have rows of the collections in the area. With `since`, only changes count.
     totals,
-    traits,  // Of one collection, after every commit up to `at`.
+    traits,   // Of one collection, after every commit up to `at`.
+    commits,  // Which may have one after `since` and up to `at`, whatever it changed.
   };
 
   Topic topic{};

@@ -4,6 +4,7 @@
 
 #include "shard/protocol/changes.h"
 #include "shard/protocol/messages.h"
+#include "shard/protocol/past.h"
 #include "sim/leaps.h"
 #include "sim/narrow.h"
 
@@ -75,6 +76,25 @@ TEST_F(NarrowCanvass, NoRequestWithoutABoxVisitsEveryShard) {
     EXPECT_NE(reply.body.find(expected), std::string::npos) << target << ": " << reply.body;
     EXPECT_LT(std::exchange(visits, 0), 8) << target;
   }
+}
+
+TEST_F(NarrowCanvass, TracesACommitOnlyInTheShardsThatHaveChangedSince) {
+  cut_finely();
+  const Bytes houses = check::transaction_body({}, {house_in(town(1)), house_in(kLastTown)});
+  const Timestamp at = stage_.ask(1, check::post("/transactions", houses)).document.commit.value();
+  const std::string commit = fmt::format("/commits/{:016x}", raw(at));
+  size_t visits = 0;
+  world_.watch = [&](HostId, HostId, BytesView message) {
+    visits += std::set{AuthorsRequest::kVerb, CommitRequest::kVerb}.count(Decoder(message).read<Verb>());
+  };
+  EXPECT_EQ(stage_.ask(2, check::get(commit)).status, 200);
+  EXPECT_LT(std::exchange(visits, 0), 8);
+  const Answered reverted = stage_.ask(2, check::post(commit + "/revert", "{}"));
+  ASSERT_EQ(reverted.status, 201) << reverted.body;
+  EXPECT_LT(visits, 8);
+  world_.watch = {};
+  ASSERT_EQ(stage_.ask(2, check::post("/workspaces/" + reverted.document.id + "/commit")).status, 200);
+  EXPECT_TRUE(search(3, kWide).read.answer.empty());
 }
 
 // The change in the suburb makes the last commit look for a place in the past.
