@@ -129,7 +129,12 @@ def measure(cluster: Varde, repeats: int) -> dict[str, Cost]:
         "Its conflicts", lambda i: desk.get(f"{spaces[i]}/conflicts"), lambda got: not got["conflicts"]
     )
     row("Rebase it", lambda i: desk.call("POST", f"{spaces[i]}/rebase", {"upTo": listed[i]["upTo"]}))
-    row("Commit it", lambda i: desk.call("POST", f"{spaces[i]}/commit"))
+    commits = [
+        f"/commits/{one['commit']}"
+        for one in row("Commit it", lambda i: desk.call("POST", f"{spaces[i]}/commit", {"message": "Signs"}))
+    ]
+    row("Who made the last", lambda _: desk.get(commits[-1]), lambda got: got["message"] == "Signs")
+    row("Open its revert", lambda _: desk.call("POST", f"{commits[-1]}/revert", {}))
     feed = f"/changes?collections=nordkart,empty&since={since}&limit=1000"
     reading("The feed of those commits", feed, lambda got: len(got["commits"]) == repeats)
     row("Change a title", lambda i: desk.call("PATCH", MAP, {"title": f"Edition {i}"}))

@@ -82,18 +82,19 @@ TEST_F(NarrowCanvass, TracesACommitOnlyInTheShardsThatHaveChangedSince) {
   cut_finely();
   const Bytes houses = check::transaction_body({}, {house_in(town(1)), house_in(kLastTown)});
   const Timestamp at = stage_.ask(1, check::post("/transactions", houses)).document.commit.value();
-  const std::string commit = fmt::format("/commits/{:016x}", raw(at));
+  const auto path_of = [](Timestamp commit) { return fmt::format("/commits/{:016x}", raw(commit)); };
   size_t visits = 0;
   world_.watch = [&](HostId, HostId, BytesView message) {
     visits += std::set{AuthorsRequest::kVerb, CommitRequest::kVerb}.count(Decoder(message).read<Verb>());
   };
-  EXPECT_EQ(stage_.ask(2, check::get(commit)).status, 200);
-  EXPECT_LT(std::exchange(visits, 0), 8);
-  const Answered reverted = stage_.ask(2, check::post(commit + "/revert", "{}"));
+  const Answered reverted = stage_.ask(2, check::post(path_of(at) + "/revert", "{}"));
   ASSERT_EQ(reverted.status, 201) << reverted.body;
-  EXPECT_LT(visits, 8);
+  const Answered landed =
+      stage_.ask(2, check::post("/workspaces/" + reverted.document.id + "/commit", R"({"message":"Undo"})"));
+  const Answered told = stage_.ask(3, check::get(path_of(landed.document.commit.value())));
+  EXPECT_THAT(told.body, testing::HasSubstr("Undo"));
+  EXPECT_LT(visits, 12);
   world_.watch = {};
-  ASSERT_EQ(stage_.ask(2, check::post("/workspaces/" + reverted.document.id + "/commit")).status, 200);
   EXPECT_TRUE(search(3, kWide).read.answer.empty());
 }
 

@@ -1,0 +1,51 @@
+// When the catalogue's leader has reason to plan again.
+#include "catalog/leader/census.h"
+
+#include <gtest/gtest.h>
+
+namespace varde::catalog {
+namespace {
+
+class CensusOfManyShards : public testing::Test {
+ protected:
+  CensusOfManyShards() {
+    Heartbeat all;
+    for (GroupId id = 1; id <= 5000; ++id)
+      all.shards.push_back({{.info = {.id = id, .epoch = 1, .leader = kHost}}});
+    census_.hear(kHost, all, now_);
+    shard_ = all.shards.front();
+  }
+  bool asks_for_a_plan() { return census_.hear(kHost, {.host = host_, .shards = {shard_}}, now_ += 500ms); }
+
+  static constexpr HostId kHost = host_id(1, 0);
+  Census census_;
+  Instant now_;
+  HostReport host_;
+  LedShard shard_;
+};
+
+TEST_F(CensusOfManyShards, AsksForAPlanOnlyNowAndThenWhileFiguresDrift) {
+  int plans = 0;
+  for (int beat = 0; beat < 40; ++beat) {
+    shard_.report.bytes += 100;
+    plans += asks_for_a_plan() ? 1 : 0;
+  }
+  EXPECT_EQ(plans, 4);
+}
+
+TEST_F(CensusOfManyShards, AsksAtOnceWhenALoadLeapsOrAShardMoves) {
+  shard_.report.load = 0.015;
+  EXPECT_FALSE(asks_for_a_plan());
+  shard_.report.load = 0.03;
+  EXPECT_TRUE(asks_for_a_plan());
+  host_.busy = 0.3;
+  EXPECT_TRUE(asks_for_a_plan());
+  shard_.has_learners = true;
+  EXPECT_TRUE(asks_for_a_plan());
+  ++shard_.report.info.term;
+  EXPECT_TRUE(asks_for_a_plan());
+  EXPECT_FALSE(asks_for_a_plan());
+}
+
+}  // namespace
+}  // namespace varde::catalog
