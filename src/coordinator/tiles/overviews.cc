@@ -18,41 +18,40 @@ using State = SheetRequest::Reply::State;
 // From the start of one round to that of the next. It is this many times what the last one took, within
 // bounds.
 constexpr int kRestPerWork = 50;
-constexpr Duration kShortestPeriod = 4s, kLongestPeriod = 35s, kPoll = 2s;
+constexpr Duration kShortestPeriod = 4s, kLongestPeriod = 38s, kPoll = 2s;
+// A round sweeps the map at this pace for each host, since all at once it would hold up the searches.
+constexpr double kWeightPerSecond = 30e6;
+constexpr Duration kLongestSweep = 12s;
 // A sheet that no round has reached renews itself, and a client waits for that once it is old.
-constexpr Duration kOverdue = 45s, kOld = 1min;
-constexpr Duration kPatience = 1s;  // Then the asker comes again.
+constexpr Duration kOverdue = 50s, kOld = 1min;
+constexpr Duration kPatience = 1s;     // Then the asker comes again.
+constexpr Duration kSilence = 2500ms;  // Then it asks another host.
 constexpr Duration kKeptUp = 24h, kUnused = 10min, kTidying = 1s;
 constexpr Duration kRedrawnAfter = 6h;  // Features that an override has lost leave no trace in the feed.
 constexpr Duration kJoining = 10ms;
 constexpr size_t kMostSheets = 100'000;
+constexpr uint64_t kMostChanges = 8192;
 
-// Any key will do, but this one is near the features.
-Key keeper_of(const Look& look, TileId id) {
-  const Box corner = id.quarter(0).degrees();
-  const Result<Chart> chart = Chart::of(look.storage);
-  const Vertex middle =
-      (chart ? chart->place({corner.max_x, corner.min_y}) : std::nullopt).value_or(Vertex{});
-  return key_of({to_grid(middle.x), to_grid(middle.y)});
-}
-
-SheetRequest::News within(SheetRequest::News news, const GridBox& area) {
-  charge(100ns * news.changed.size());
-  std::erase_if(news.changed, [&](KeyRange keys) { return !touches(area, keys); });
-  return news;
-}
-
-// Only a shard that cannot answer is an error. One that lacks the history may have changed.
-Task<Result<bool>> has_changed(const Context& context, const Query& query, Timestamp since,
-                               const SheetRequest::News& news) {
-  if (since >= news.until || (since >= news.since && news.changed.empty())) co_return false;
+// Nothing if they are more than `most`, or the history is gone.
+Task<Result<std::optional<std::vector<FeatureId>>>> changed_features(const Context& context,
+                                                                     const Query& query, Timestamp since,
+                                                                     const SheetRequest::News& news,
+                                                                     uint32_t most) {
+  std::vector<FeatureId> changed;
+  if (since >= news.until || (since >= news.since && news.changed.empty())) co_return changed;
   const ChangesRequest request{
-      .queries = {query}, .since = since, .until = news.until, .net = true, .limit = 1};
+      .queries = {query}, .since = since, .until = news.until, .net = true, .limit = most + 1};
   const auto replies =
       co_await sweep_changes(context, {Predicate::area_of(query)}, request, context.deadline());
-  if (replies.is(Errc::history_gone)) co_return true;
-  co_return std::ranges::any_of(CO_TRY(replies),
-                                [](const ChangesRequest::Reply& reply) { return !reply.marks.empty(); });
+  if (replies.is(Errc::history_gone)) co_return std::nullopt;
+  if (!replies) co_return replies.error();
+  for (const ChangesRequest::Reply& reply : *replies) {
+    for (const auto& [mark, client_id] : reply.marks) changed.push_back(mark.id);
+  }
+  if (changed.size() > most) co_return std::nullopt;
+  std::ranges::sort(changed);
+  changed.erase(std::unique(changed.begin(), changed.end()), changed.end());
+  co_return changed;
 }
 
 }  // namespace
@@ -65,7 +64,12 @@ struct Overviews::Quarter {
   Instant drawn;
   Weight weight = 0;
   uint64_t digest = 0;
-  std::optional<Bytes> sketch;  // It is dropped when memory is short.
+  // These are dropped when memory is short.
+  std::optional<Bytes> sketch;
+  std::shared_ptr<Canvas> canvas;
+  // How many more changes may be drawn into it, in a round and in all. Then it is quicker to draw it anew, or
+  // time to weigh it again.
+  uint32_t most_at_once = 0, most_in_all = 0;
 
   void take(Bytes bytes) {
     digest = hash64(bytes);
@@ -105,10 +109,31 @@ struct Overviews::Sheet {
   [[nodiscard]] bool has_tile() const { return tile && tile->first == digest(); }
   [[nodiscard]] size_t bytes() const {
     size_t bytes = tile ? tile->second.size() : 0;
-    for (const Quarter& quarter : quarters) bytes += quarter.sketch ? quarter.sketch->size() : 0;
+    for (const Quarter& quarter : quarters)
+      bytes += (quarter.sketch ? quarter.sketch->size() : 0) + (quarter.canvas ? quarter.canvas->bytes() : 0);
     return bytes;
   }
+  size_t shed(bool pictures_too) {  // Returns the bytes that it frees.
+    const size_t before = bytes();
+    if (pictures_too) tile.reset();
+    for (Quarter& quarter : quarters) {
+      quarter.canvas = nullptr;
+      if (pictures_too) quarter.sketch.reset();
+    }
+    return before - bytes();
+  }
 };
+
+// One at a time, which bounds the memory that they take, and their share of the loop.
+template <class T>
+Task<T> Overviews::in_turn(Task<T> work) {
+  const Future<Done> turn = turns_.emplace_back(context_.env);
+  if (turns_.size() > 1) co_await turn;
+  T result = co_await work;
+  turns_.pop_front();
+  if (!turns_.empty()) turns_.front().set(Done{});
+  co_return std::move(result);
+}
 
 Overviews::Overviews(const Context& context, Draughtsman& draughtsman, size_t memory_bytes)
     : context_(context), draughtsman_(draughtsman), memory_bytes_(memory_bytes) {
@@ -124,24 +149,60 @@ Task<Result<std::optional<Drawing>>> Overviews::tile(const Look& look, TileId id
 }
 
 void Overviews::keep_up(const Look& look) {
-  if (wanted_.insert_or_assign(look, context_.env.now()).second) chores_.spawn(drive(look));
+  const Collection* collection = context_.catalog.view().collection_with(look.collection);
+  if (collection != nullptr &&
+      wanted_.insert_or_assign(look, Wanted{context_.env.now(), collection->description}).second)
+    chores_.spawn(drive(look));
 }
 
 Task<> Overviews::drive(Look look) {
-  while (context_.env.now() < wanted_.at(look) + kKeptUp &&
-         context_.catalog.view().collection_with(look.collection) != nullptr) {
+  const auto is_wanted = [&] {
+    const Collection* collection = context_.catalog.view().collection_with(look.collection);
+    const auto& [when, description] = wanted_.at(look);
+    // With another description, the look may be one that nobody can ask for any more.
+    return collection != nullptr &&
+           context_.env.now() < when + (collection->description == description ? kKeptUp : kUnused);
+  };
+  while (is_wanted()) {
     std::ignore = co_await ask({.purpose = Purpose::upkeep, .look = look}, context_.deadline());
     co_await sleep(context_.env, kPoll);
   }
   wanted_.erase(look);
 }
 
+// Each host draws a lot for the tile, and the highest wins. So few sheets move when a host comes or goes.
+HostId Overviews::keeper_of(const Look& look, TileId id) const {
+  const uint64_t tile = hash64(encode(id), look.collection);
+  const std::vector<HostId> hosts = context_.catalog.hosts();
+  if (hosts.empty()) return kNoHost;
+  return std::ranges::max(hosts, {}, [&](HostId host) {
+    return std::pair(!silent_.contains(host),
+                     hash64({reinterpret_cast<const char*>(&host), sizeof host}, tile));
+  });
+}
+
+Task<> Overviews::await_return(HostId host) {
+  do {
+    co_await sleep(context_.env, kPoll);
+  } while (std::ranges::count(context_.catalog.hosts(), host) > 0 &&
+           !co_await context_.router.call_at(host, SheetRequest{}, context_.env.now() + kSilence));
+  silent_.erase(host);
+}
+
 Task<Result<SheetRequest::Reply>> Overviews::ask(SheetRequest request, Instant deadline) {
-  request.key = keeper_of(request.look, request.id);
   while (context_.env.now() + kPatience < deadline) {
-    SheetRequest::Reply reply =
-        CO_TRY(harmless(co_await context_.router.call(request, std::min(deadline, context_.deadline()))));
-    if (reply.state != State::being_drawn) co_return std::move(reply);
+    const HostId keeper = keeper_of(request.look, request.id);
+    Result<SheetRequest::Reply> reply =
+        co_await context_.router.call_at(keeper, request, context_.env.now() + kSilence);
+    if (reply.is(Errc::outcome_unknown)) {
+      if (!silent_.insert(keeper).second) {
+        co_await sleep(context_.env, kPatience / 10);
+      } else {
+        chores_.spawn(await_return(keeper));
+      }
+    } else if (!reply || reply->state != State::being_drawn) {
+      co_return std::move(reply);
+    }
   }
   co_return Error{Errc::unavailable, "the overview of this tile is still being drawn; ask again"};
 }
@@ -187,7 +248,7 @@ Task<Result<SheetRequest::Reply>> Overviews::serve(const SheetRequest& request) 
     const bool has_enough =
         sheet->is_whole() || (for_a_client ? sheet->has_tile() : request.known == sheet->digest());
     if (is_drawn && is_current && has_enough) co_return co_await reply_to(request, sheet);
-    if (has_waited && !sheet->is_renewing) CO_TRY(sheet->outcome);
+    if (has_waited && !sheet->is_renewing) CO_TRY(harmless(sheet->outcome));
     if (env.now() >= deadline) co_return SheetRequest::Reply{State::being_drawn};
     begin(for_a_client || is_current || !request.known);
     if (sheet->is_renewing) co_await sheet->renewed.wait_until(deadline);
@@ -221,35 +282,51 @@ Task<> Overviews::renew(std::shared_ptr<Sheet> sheet, std::optional<News> news, 
     news = News{sheet->until, context_.clock.now(), {KeyRange{}}};
     if (const Result<Query> query = query_of(sheet->look, sheet->id); query && sheet->until != kNever)
       news->changed = co_await keys_changed_under(context_, *query, news->since, news->until);
+    const double seconds =
+        double(sheet->weight()) / kWeightPerSecond / std::max<double>(context_.catalog.hosts().size(), 1);
+    if (!fills) news->sweep = std::min(kLongestSweep, std::chrono::duration_cast<Duration>(1s * seconds));
   }
   std::vector<Task<Status>> renewals;
-  for (uint32_t i = 0; i < sheet->quarters.size(); ++i)
-    renewals.push_back(renew_quarter(sheet->look, sheet->id.quarter(i), sheet->quarters[i], *news, fills));
+  Duration delay{};
+  for (uint32_t i = 0; i < sheet->quarters.size(); ++i) {
+    Quarter& quarter = sheet->quarters[i];
+    News own = *news;
+    own.sweep = std::chrono::duration_cast<Duration>(news->sweep *
+                                                     (double(quarter.weight) / double(sheet->weight() + 1)));
+    renewals.push_back(renew_quarter(sheet->look, sheet->id.quarter(i), quarter, own,
+                                     std::exchange(delay, delay + own.sweep), fills));
+  }
   const std::vector<Status> outcomes = co_await all(context_.env, std::move(renewals));
   const auto failed = std::ranges::find_if(outcomes, std::logical_not());
   sheet->outcome = failed == outcomes.end() ? Done{} : *failed;
+  if (sheet->until != kNever)
+    sheet->took = context_.env.now() - began;  // The first says nothing of later ones.
   sheet->until = std::max(sheet->until, news->until);
   sheet->began = began;
-  sheet->took = context_.env.now() - began;
   sheet->is_renewing = false;
   sheet->renewed.notify();
 }
 
-Task<Status> Overviews::renew_quarter(const Look& look, TileId id, Quarter& quarter, const News& all_news,
-                                      bool fills) {
+Task<Status> Overviews::renew_quarter(const Look& look, TileId id, Quarter& quarter, News news,
+                                      Duration delay, bool fills) {
   if (!quarter.query) quarter.query = CO_TRY(query_of(look, id));
-  const News news = within(all_news, Predicate::area_of(*quarter.query));
+  charge(100ns * news.changed.size());
+  const GridBox area = Predicate::area_of(*quarter.query);
+  std::erase_if(news.changed, [&](KeyRange keys) { return !touches(area, keys); });
+  if (delay > 0s) co_await sleep(context_.env, delay);
   const bool is_lacking = quarter.as_of == kNever || (fills && !quarter.sketch);
   if (!quarter.is_divided) {
     if (!is_lacking && context_.env.now() < quarter.drawn + kRedrawnAfter &&
-        !CO_TRY(co_await has_changed(context_, *quarter.query, quarter.as_of, news))) {
-      quarter.as_of = std::max(quarter.as_of, news.until);
+        CO_TRY(co_await amend(look, id, quarter, news)))
       co_return Done{};
-    }
-    if (std::optional<Drawing> drawing = CO_TRY(co_await draw_in_turn(look, id, news.until))) {
+    if (std::optional<Drawing> drawing =
+            CO_TRY(co_await in_turn(draughtsman_.sketch(look, id, news.until)))) {
       quarter.take(std::move(drawing->bytes));
       quarter.as_of = drawing->at;
       quarter.weight = drawing->weight;
+      quarter.canvas = std::move(drawing->canvas);
+      quarter.most_at_once = std::min(drawing->features / 2, kMostChanges);
+      quarter.most_in_all = 2 * std::min(drawing->features, 4 * kMostChanges);
       quarter.drawn = context_.env.now() - context_.env.random().between(0s, kRedrawnAfter / 2);
       co_return Done{};
     }
@@ -258,6 +335,7 @@ Task<Status> Overviews::renew_quarter(const Look& look, TileId id, Quarter& quar
   if (quarter.is_divided && !is_lacking) request.known = quarter.source;
   SheetRequest::Reply reply = CO_TRY(co_await ask(request, Instant::max()));
   if (request.known != reply.digest) quarter.take(std::move(reply.bytes));
+  quarter.canvas = nullptr;
   quarter.is_divided = reply.weight > kLightTile / 2;
   quarter.source = reply.digest;
   quarter.as_of = reply.as_of;
@@ -265,19 +343,28 @@ Task<Status> Overviews::renew_quarter(const Look& look, TileId id, Quarter& quar
   co_return Done{};
 }
 
-// One at a time, which bounds the memory that they take, and their share of the loop.
-Task<Result<std::optional<Drawing>>> Overviews::draw_in_turn(const Look& look, TileId id,
-                                                             Timestamp at_least) {
-  const Future<Done> turn = turns_.emplace_back(context_.env);
-  if (turns_.size() > 1) co_await turn;
-  Result<std::optional<Drawing>> drawing = co_await draughtsman_.sketch(look, id, at_least);
-  turns_.pop_front();
-  if (!turns_.empty()) turns_.front().set(Done{});
-  co_return std::move(drawing);
+// False if it has to be drawn anew.
+Task<Result<bool>> Overviews::amend(const Look& look, TileId id, Quarter& quarter, const News& news) {
+  const bool can_amend = quarter.canvas && quarter.canvas->can_erase();
+  const uint32_t most = can_amend ? std::min(quarter.most_at_once, quarter.most_in_all) : 0;
+  const auto changed = CO_TRY(co_await changed_features(context_, *quarter.query, quarter.as_of, news, most));
+  if (!changed) co_return false;
+  if (!changed->empty()) {
+    std::shared_ptr<Canvas> canvas = std::exchange(quarter.canvas, nullptr);
+    Result<Bytes> sketch =
+        co_await in_turn(draughtsman_.amend(look, id, *quarter.query, canvas, *changed, news.until));
+    if (!sketch) co_return false;
+    quarter.take(*std::move(sketch));
+    quarter.canvas = std::move(canvas);
+    quarter.most_in_all -= changed->size();
+  }
+  quarter.as_of = std::max(quarter.as_of, news.until);
+  co_return true;
 }
 
-// Where memory is short, sheets lose their pictures: the deepest first, which are quickest to draw again, but
-// last those that clients are looking at. They still know whether they have changed.
+// Where memory is short, sheets lose their canvases and then their pictures: the deepest first, which are
+// quickest to draw again, but last those that clients are looking at. They still know whether they have
+// changed.
 Task<> Overviews::tidy() {
   for (Env& env = context_.env; !sheets_.empty();) {
     co_await sleep(env, kTidying);
@@ -295,11 +382,9 @@ Task<> Overviews::tidy() {
     std::ranges::stable_sort(idle, std::greater(), [&](const Sheet* sheet) {
       return std::pair(now > sheet->shown + kOld, sheet->id.zoom);
     });
-    for (Sheet* sheet : idle) {
-      if (bytes <= memory_bytes_) break;
-      bytes -= sheet->bytes();
-      sheet->tile.reset();
-      for (Quarter& quarter : sheet->quarters) quarter.sketch.reset();
+    for (const bool pictures_too : {false, true}) {
+      for (auto sheet = idle.begin(); sheet != idle.end() && bytes > memory_bytes_; ++sheet)
+        bytes -= (*sheet)->shed(pictures_too);
     }
   }
   is_tidying_ = false;
