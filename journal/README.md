@@ -53,6 +53,7 @@ One file for each key decision: the problem, the options with their figures, and
 ## Shards and scale
 
 - [Sharding](sharding.md)
+- [The day through its failures, on separate machines](the-day.md)
 - [The catalogue: one small log that everybody copies](catalogue.md)
 - [A catalogue change costs what it changes](large-catalogue.md)
 - [Placement: a stateless planner on a ring](placement.md). `scatter.md` replaced its passes with one cost.
@@ -86,6 +87,9 @@ One file for each key decision: the problem, the options with their figures, and
 
 ## Features and clients
 
+- [Attribute indexes and unique keys](indexes.md)
+- [Overviews for wide tiles](tiles.md)
+- [Rights and sign-on](rights.md)
 - [Areas in another CRS: a cover, then an exact test at the shard](areas.md)
 - [One recipe for each CRS](fixed-conversions.md)
 - [A schema that is true of every feature](schema.md)
