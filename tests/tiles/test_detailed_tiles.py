@@ -7,7 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 from mvt import EXTENT, Tile, degrees, place_of, units
 from service import Service, delete, feature, line, move, point, update
-from shapely.geometry import Point, box, shape
+from shapely.geometry import Point, Polygon, box, shape
 from shapely.ops import transform
 
 HERE = (10.75, 59.91)
@@ -65,6 +65,59 @@ def test_odd_geometries_give_valid_shapes(live, roads):
     assert drawn[made[0]].area == 900 * 900 / 2 and drawn[made[3]].equals(BUFFERED)
     for place in ((0, 0, 0), (24, 0, 0), (24, 2**24 - 1, 2**24 - 1)):
         assert made[3] in Tile(live, roads, place).ids
+
+
+def stored_in(live, epsg, ring):
+    """A collection with one polygon, which is given in the collection's own coordinates."""
+    collection = live.collection(storageCrs=f"EPSG:{epsg}")
+    crs = {"Content-Crs": f"<http://www.opengis.net/def/crs/EPSG/0/{epsg}>"}
+    polygon = feature({"type": "Polygon", "coordinates": [list(ring)]})
+    live.call("POST", f"/collections/{collection}/items", 201, json=polygon, headers=crs)
+    return collection
+
+
+@pytest.mark.parametrize(
+    ("epsg", "outline"),
+    [
+        (3832, box(3.0e6, -2.5e6, 3.7e6, -2.0e6)),  # Across the antimeridian.
+        (3413, box(-2e6, -2e6, 2e6, 2e6)),  # Round the north pole.
+        (3857, box(-20037508.3, -1e6, 20037508.3, 1e6)),  # Round the equator.
+        (25833, box(-1e5, 6.5e6, 9e5, 7.5e6)),  # With edges that bend by kilometres.
+        (4326, Polygon([(84, -9), (84, 60), (-9, -9)])),  # Likewise. Latitudes come first.
+    ],
+)
+def test_a_large_area_is_drawn_where_searches_find_it(live, epsg, outline):
+    collection, draw = stored_in(live, epsg, outline.exterior.coords), random.Random(epsg)
+
+    def is_found(x, y):
+        return bool(live.features(collection, bbox=f"{x},{y},{x},{y}"))
+
+    def is_drawn(x, y, zoom):
+        tile = Tile(live, collection, place := place_of(x, y, zoom))
+        return any(one.shape.contains(Point(units(place, x, y))) for one in tile.drawn)
+
+    spots = [(x, y) for x in (-179.5, -100, 0.1, 15, 179.5) for y in (-20, 3, 63, 80)]
+    assert {is_found(*spot) for spot in spots} == {True, False}
+    for spot in spots:
+        assert {is_drawn(*spot, zoom) for zoom in (0, 3, 14)} == {is_found(*spot)}, spot
+    x, inside = draw.choice([spot for spot in spots if is_found(*spot)])
+    outside = -60
+    while inside - outside > 1e-5:
+        middle = (inside + outside) / 2
+        inside, outside = (middle, outside) if is_found(x, middle) else (inside, middle)
+    for zoom, step in ((14, 1e-4), (2, 0.3)):
+        assert is_drawn(x, inside + step, zoom) and not is_drawn(x, outside - step, zoom)
+
+
+def test_a_session_gets_the_rules_that_it_has_set_at_any_node(cluster, roads):
+    client = Service(cluster.nodes[0].url, token=True)
+    client.add(roads, point(*HERE, a=1, b=2))
+    for field in "abab":
+        client.call("PATCH", f"/collections/{roads}", 200, json={"tiles": [{"fields": [field]}]})
+        token = {"Varde-Session": str(client.http.headers["Varde-Session"])}
+        for node in cluster.nodes:
+            [(_, properties)] = Tile(Service(node.url), roads, STREET, **token).drawn
+            assert set(properties) == {"@id", field}
 
 
 def test_values_keep_their_kinds(live):
