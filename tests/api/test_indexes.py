@@ -314,6 +314,15 @@ def test_the_command_line_and_python_set_them(cluster: Cluster, live: Service, r
     assert [index["fields"] for index in client.indexes(roads)] == [["code"], ["street"]]
 
 
+def test_two_commands_at_once_both_take_effect(cluster: Cluster, live: Service, roads: str) -> None:
+    def add(field: str) -> None:
+        varde("collection", "indexes", roads, "--url", cluster.url, "--add-unique", field)
+
+    with ThreadPoolExecutor(2) as pool:
+        list(pool.map(add, "ab"))
+    assert sorted(index["fields"] for index in await_built(live, roads)) == [["a"], ["b"]]
+
+
 def test_only_an_admin_ends_a_unique_key(make_cluster: Make) -> None:
     staff = Staff(make_cluster(nodes=1, tls=True))
     editor = staff.kari

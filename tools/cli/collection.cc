@@ -230,28 +230,31 @@ std::vector<simdjson::dom::element> indexes_in(simdjson::simdjson_result<simdjso
 }
 
 Result<Bytes> indexes_body(const Options& options, const Json& collection) {
-  std::vector<Bytes> wanted;
-  std::set<std::string> to_drop(options.drop.begin(), options.drop.end());
+  std::set<std::string> known;
   for (const simdjson::dom::element index : indexes_in(simdjson::dom::element(collection.root()))) {
-    const std::string fields = fields_of(index);
-    if (to_drop.erase(fields) == 0 && std::ranges::count(options.add, fields) == 0 &&
-        std::ranges::count(options.add_unique, fields) == 0) {
-      wanted.push_back(simdjson::minify(index));
-    } else if (index["unique"].get_bool().value() && std::ranges::count(options.add, fields) > 0 &&
-               std::ranges::count(options.drop, fields) == 0) {
+    const std::string fields = *known.insert(fields_of(index)).first;
+    if (index["unique"].get_bool().value() && std::ranges::count(options.add, fields) > 0 &&
+        std::ranges::count(options.drop, fields) == 0)
       return fail(Errc::invalid, "the index of {0} is unique: to end that, also pass --drop {0}", fields);
-    }
   }
-  if (!to_drop.empty())
-    return fail(Errc::not_found, "'{}' has no index of {}", options.name, *to_drop.begin());
-  for (const bool unique : {false, true}) {
-    for (std::string_view rest : unique ? options.add_unique : options.add) {
+  for (const simdjson::dom::element index : indexes_in(collection["proposedRules"]))
+    known.insert(fields_of(index));
+  for (const std::string& fields : options.drop) {
+    if (!known.contains(fields))
+      return fail(Errc::not_found, "'{}' has no index of {}", options.name, fields);
+  }
+  std::vector<Bytes> added, dropped;
+  for (const auto& [given, unique, list] : {std::tuple{&options.add, false, &added},
+                                            {&options.add_unique, true, &added},
+                                            {&options.drop, false, &dropped}}) {
+    for (std::string_view rest : *given) {
       std::vector<Bytes> names;
       while (!rest.empty()) names.push_back(json::quote(api::take_until(rest, ',')));
-      wanted.push_back(fmt::format(R"({{"fields":[{}],"unique":{}}})", fmt::join(names, ","), unique));
+      list->push_back(fmt::format(R"({{"fields":[{}],"unique":{}}})", fmt::join(names, ","), unique));
     }
   }
-  return fmt::format(R"({{"indexes":[{}]}})", fmt::join(wanted, ","));
+  return fmt::format(R"({{"addIndexes":[{}],"dropIndexes":[{}]}})", fmt::join(added, ","),
+                     fmt::join(dropped, ","));
 }
 
 Status indexes(const Options& options) {

@@ -312,10 +312,10 @@ Reply get_collection(Call& call) {
 Reply patch_collection(Call& call) {
   const Instant deadline = call.deadline();
   JsonParser parser;
-  const Result<JsonObject> body =
-      JsonObject::parse(parser, call.request.body,
-                        {"title", "description", "schema", "enforce", "noOverlap", "notCrossedBy",
-                         "historySeconds", "requireApproval", "tiles", "indexes"});
+  const Result<JsonObject> body = JsonObject::parse(
+      parser, call.request.body,
+      {"title", "description", "schema", "enforce", "noOverlap", "notCrossedBy", "historySeconds",
+       "requireApproval", "tiles", "indexes", "addIndexes", "dropIndexes"});
   std::optional<CollectionId> id;
   if (call.earlier) id = static_cast<CollectionId>(parse_hex(call.earlier->note).value_or(0));
   for (;;) {

@@ -11,6 +11,22 @@ std::vector<JsonText::Member> members_of(const Index& index) {
   return {{"fields", index.fields}, {"unique", index.unique}};
 }
 
+Result<std::optional<std::vector<Index>>> indexes_in(const JsonObject& body, std::string_view member) {
+  const std::optional<JsonArray> list = TRY(body.find<JsonArray>(member));
+  if (!list) return std::nullopt;
+  std::vector<Index> indexes;
+  for (const JsonElement element : *list) {
+    // What a description adds is ignored, so that a client can send back the list that it was given.
+    const JsonObject index =
+        TRY(JsonObject::of(element, "an index", {"fields", "unique", "state", "progress", "bytes"}));
+    indexes.push_back({TRY(index.require<std::vector<std::string>>("fields")),
+                       TRY(index.find<bool>("unique")).value_or(false)});
+    if (indexes.size() > kMostIndexes) break;
+  }
+  TRY(check_indexes(indexes));
+  return std::optional(std::move(indexes));
+}
+
 }  // namespace
 
 Status check_indexes(const std::vector<Index>& indexes) {
@@ -31,20 +47,25 @@ Status check_indexes(const std::vector<Index>& indexes) {
   return Done{};
 }
 
-Result<std::optional<std::vector<Index>>> indexes_in(const JsonObject& body) {
-  const std::optional<JsonArray> list = TRY(body.find<JsonArray>("indexes"));
-  if (!list) return std::nullopt;
-  std::vector<Index> indexes;
-  for (const JsonElement element : *list) {
-    // What a description adds is ignored, so that a client can send back the list that it was given.
-    const JsonObject index =
-        TRY(JsonObject::of(element, "an index", {"fields", "unique", "state", "progress", "bytes"}));
-    indexes.push_back({TRY(index.require<std::vector<std::string>>("fields")),
-                       TRY(index.find<bool>("unique")).value_or(false)});
-    if (indexes.size() > kMostIndexes) break;
+bool concerns_indexes(const JsonObject& body) {
+  return std::ranges::any_of(std::array{"indexes", "addIndexes", "dropIndexes"},
+                             [&](const char* member) { return body.find<JsonElement>(member)->has_value(); });
+}
+
+Result<std::vector<Index>> amended_indexes(const JsonObject& body, std::vector<Index> indexes) {
+  indexes = TRY(indexes_in(body, "indexes")).value_or(indexes);
+  for (const Index& dropped : TRY(indexes_in(body, "dropIndexes")).value_or(std::vector<Index>()))
+    std::erase_if(indexes, [&](const Index& index) { return index.fields == dropped.fields; });
+  for (const Index& added : TRY(indexes_in(body, "addIndexes")).value_or(std::vector<Index>())) {
+    const auto known = std::ranges::find(indexes, added.fields, &Index::fields);
+    if (known == indexes.end()) {
+      indexes.push_back(added);
+    } else {
+      known->unique |= added.unique;
+    }
   }
   TRY(check_indexes(indexes));
-  return std::optional(std::move(indexes));
+  return indexes;
 }
 
 JsonText describe_indexes(const std::vector<Index>& indexes) {

@@ -7,7 +7,8 @@
 
 namespace varde::api {
 
-Result<std::optional<std::vector<Index>>> indexes_in(const JsonObject& body);
+bool concerns_indexes(const JsonObject& body);
+Result<std::vector<Index>> amended_indexes(const JsonObject& body, std::vector<Index> indexes);
 Status check_indexes(const std::vector<Index>& indexes);
 
 JsonText describe_indexes(const std::vector<Index>& indexes);  // Absent if there are none.

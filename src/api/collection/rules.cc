@@ -84,7 +84,7 @@ Result<std::set<CollectionId>> find_crossers(const Call& call, const std::vector
 Task<Result<std::optional<Rules>>> wanted_rules(Call& call, const JsonObject& body,
                                                 const Collection& collection, Description description) {
   std::optional<Rules> latest = latest_rules(collection);
-  const std::vector<Index> indexes = CO_TRY(indexes_in(body)).value_or(latest.value_or(Rules{}).indexes);
+  const std::vector<Index> indexes = CO_TRY(amended_indexes(body, latest.value_or(Rules{}).indexes));
   if (!indexes.empty()) CO_TRY(co_await call.database.await_format(kIndexesFormat, call.deadline()));
   if (latest && latest->only_indexes) latest.reset();
   const auto no_overlap = CO_TRY(body.find<bool>("noOverlap"));
@@ -183,7 +183,7 @@ Task<Result<Asked>> change_rules(Call& call, const JsonObject& body, Collection&
                                  Description description, Instant deadline) {
   const bool is_asked = CO_TRY(body.find<bool>("enforce")) || CO_TRY(body.find<bool>("noOverlap")) ||
                         CO_TRY(body.find<JsonElement>("notCrossedBy")) ||
-                        CO_TRY(body.find<JsonElement>("schema")) || CO_TRY(body.find<JsonElement>("indexes"));
+                        CO_TRY(body.find<JsonElement>("schema")) || concerns_indexes(body);
   if (!is_asked) co_return Asked{};
   const std::optional<Rules> rules = CO_TRY(co_await wanted_rules(call, body, collection, description));
   if (is_being_checked(collection) && rules == collection.proposal->rules)

@@ -229,8 +229,7 @@ Task<Result<Answer>> Reader::gather(const Predicate& read, View view, Position f
         continue;
       }
     }
-    // A wave lasts as long as its busiest host, so a filter that has found little soon gets wide ones.
-    wave = std::min((read.filter() != nullptr && answer.count == 0 ? 5 : 2) * wave, kWidestWave);
+    wave = std::min(2 * wave, kWidestWave);
     for (size_t i = 0; i < replies.size(); ++i) {
       if (!replies[i]) co_return harmless(replies[i].error());
       SearchReply& reply = *replies[i];

@@ -1,11 +1,14 @@
 #include "shard/read/stride.h"
 
 #include "map/feature/filter.h"
+#include "store/index/hits.h"
 
 namespace varde {
 namespace {
 
 constexpr size_t kSampled = 16, kLargestSifted = 4096;
+
+Duration effort_on_rows() { return effort.total - storage::effort_of_probes; }
 
 }  // namespace
 
@@ -29,7 +32,7 @@ bool Stride::may_match(const Filter& filter, const Version& row) {
 // Rows that are sifted are taken only at the end, so a stretch that turns out too long can be cut short.
 bool Stride::pass(const Env& env, const Predicate& read, KeyRange& keys, Scan scan, Offer take) {
   const Key begin = keys.begin;
-  const Duration began = effort.total, until = began + (sifts(read) ? 3 : 2) * env.slice();
+  const Duration began = effort_on_rows(), until = began + (sifts(read) ? 3 : 2) * env.slice();
   const Filter* filter = sifts(read) ? read.filter() : nullptr;
   if (filter != nullptr && !screen_) screen_.emplace(*filter);
   std::vector<Key> sample;
@@ -39,7 +42,7 @@ bool Stride::pass(const Env& env, const Predicate& read, KeyRange& keys, Scan sc
   last_rows_ = 0;
   // A scan favours low keys, so it has met most of the rows below those of its sample.
   const auto cut_short = [&] {
-    cut_at = effort.total + env.slice() / 2;
+    cut_at = effort_on_rows() + env.slice() / 2;
     std::erase_if(sample, [&](Key key) { return key >= keys.end; });
     std::ranges::sort(sample);
     if (sample.size() < kSampled) return;
@@ -49,9 +52,9 @@ bool Stride::pass(const Env& env, const Predicate& read, KeyRange& keys, Scan sc
     length_ = last_length_ = keys.end - sample.front();
   };
   scan(keys, [&](const Version& row, size_t tag) {
-    if (effort.total > until) keys.end = 0;
+    if (effort_on_rows() > until) keys.end = 0;
     if (keys.end == 0) return;
-    if (effort.total > cut_at) cut_short();
+    if (effort_on_rows() > cut_at) cut_short();
     const bool is_sampled = last_rows_++ % kSampled == 0;
     const bool is_wanted = filter == nullptr || may_match(*filter, row);
     if (!is_sampled && !is_wanted) return;
@@ -67,10 +70,10 @@ bool Stride::pass(const Env& env, const Predicate& read, KeyRange& keys, Scan sc
     cut_at -= read.cost();
   });
   for (const auto& [row, tag, key] : sifted) {
-    if (effort.total > until + env.slice()) keys.end = 0;
+    if (effort_on_rows() > until + env.slice()) keys.end = 0;
     if (keys.contains(key)) take(row, tag);
   }
-  took_ = effort.total - began;
+  took_ = effort_on_rows() - began;
   met += last_rows_;
   if (keys.end != 0) return true;
   std::ranges::sort(sample);

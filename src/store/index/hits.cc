@@ -15,6 +15,7 @@ RunIndex* index_of(const Part& part, CollectionId collection, const IndexFields&
 std::optional<std::vector<RowNumber>> hits_in(const Part& part, CollectionId collection, const Sought& sought,
                                               size_t most) {
   constexpr Duration kToCatchUp = 100us;
+  const Duration before = effort.total;
   std::optional<std::vector<RowNumber>> fewest;
   for (const Probe& probe : sought) {
     RunIndex* index = index_of(part, collection, probe.fields);
@@ -28,8 +29,9 @@ std::optional<std::vector<RowNumber>> hits_in(const Part& part, CollectionId col
       return ++seen <= most;
     });
     if (has_all && (!fewest || hits.size() < fewest->size())) fewest = std::move(hits);
-    if (fewest && fewest->empty()) break;
+    if (fewest && fewest->size() < probe.prefixes.size()) break;  // Another would cost more than it saves.
   }
+  effort_of_probes += effort.total - before;
   return fewest;
 }
 
