@@ -47,3 +47,7 @@ Single runs on a machine with a load average of 20 to 50, so only the counts are
 | Cut a stretch short when it runs over, instead of repeating it | Rows examined for each that is there fell from 3.0 to 2.0. We had not suspected the repeats: towns are dense, and between them a stretch grows |
 
 Leaving the cost of loading leaves out of a stretch's time made stretches too long for a small cache, and a count ran out of time. Counting only that was also wrong: with very short slices an empty stretch never grew.
+Counting an index's probes shortened stretches to one row each, and a check of 150,000 keys under two indexes had not ended after 130 s. It now takes 6 s.
+
+Asking five times as many shards in the second wave gained nothing for a rare value (1,295 and 1,274 ms at 8 million), and made a common one five times slower. It is at `cb0f4d25`.
+At 8 million a page still takes twice the processor time of a count, and so loses to PostGIS, which a count matches. We have not found why.

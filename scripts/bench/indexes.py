@@ -55,8 +55,14 @@ class Trial:
         print(f"| {name} | {cells[0]} | {used / len(inputs):,.2f} |", flush=True)
 
     def find(self, text: str, limit: int = 10_000) -> list[int]:
-        page = self.desk.get(f"{MAP}/items?limit={limit}&filter={quote(text)}")
-        return [one["properties"]["n"] for one in page["features"]]
+        """A page may end early, for want of time."""
+        found: list[int] = []
+        targets = [f"{MAP}/items?limit={limit}&filter={quote(text)}"]
+        while targets and len(found) < limit:
+            page = self.desk.get(targets[0][targets[0].index(MAP) :])
+            found += [one["properties"]["n"] for one in page["features"]]
+            targets = [link["href"] for link in page["links"] if link["rel"] == "next"]
+        return found[:limit]
 
     def by_number(self, feature: Any) -> None:
         number = feature["properties"]["n"]
