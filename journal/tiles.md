@@ -62,5 +62,14 @@ The last gained nothing, and stayed since it is shorter. Properties are still tw
 - A detailed tile costs about a quarter of `ST_AsMVT` at zoom 14, and half at zoom 18, where the request itself is most of it. The aim was a fifth.
 - Upkeep is 5.1 to 6.4% of the processor time under the mix, by one profile of 72 s. The higher figure counts every fetch by id, also the fixes' own. Two thirds is making and joining sketches, which goes with the changed area and not with the changes. The aim was 5%, with an index.
 - What the sweep does for search latency is not known. In its one run the machine was short of cores, a backlog began during a round, and p99 was 8.5 s. There was no run without overviews to compare.
+  `tiles.py --mix 9000 --seconds 60` then ran on 3 million features, on cores that compilers shared. The noise hides the cost in processor time, but **latency was worse with overviews in each pair**, and the cause was not found.
+  The second run's slow fixes beside quick searches look like a stalled disk, which was not checked.
+
+  | Overviews | Operations a CPU-second | Search p99, ms | Fix p99 | Most lag, s | Slowest tile, ms |
+  | --- | --: | --: | --: | --: | --: |
+  | Without, with | 6,027; 5,750 | 6.7; 56 | 24; 7,733 | 46 | 111 |
+  | Without, with | 5,465; 6,035 | 24; 705 | 88; 680 | 47 | 707 |
+  | Without, with | 6,113; 6,242 | 1,770; 6,029 | 1,638; 5,767 | 46 | 600 |
+
 - The slowest wide tiles, at 50 to 78 ms in some runs, are among those that are drawn on request.
 - Nothing was measured on more than three nodes, or on the heavy map. Where canvases do not fit in memory, a changed quarter is drawn anew at several times the cost.
