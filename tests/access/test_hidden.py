@@ -1,5 +1,6 @@
 """A collection that one may not read shows nowhere. test_every_route.py covers plain replies."""
 
+import itertools
 import json
 import uuid
 
@@ -190,3 +191,15 @@ def test_a_colleague_neither_drops_hidden_reads_nor_gets_cursors_into_them(staff
     assert [read["collection"] for read in edit.get("/dependencies")["dependencies"]] == [secret.name]
     secret.root.add(secret.name, *(point(x, 1) | {"id": f"bunker-{x}"} for x in range(3)))
     assert theirs.get("/conflicts", limit=1)["links"] == []
+
+
+def test_pages_of_a_workspaces_changes_pass_over_hidden_ones(secret):
+    edit = secret.root.workspace(reviewers=["*"])
+    edit.add(secret.name, *(point(x / 100, 1) | {"id": f"bunker-{x}"} for x in range(3000)))
+    edit.add(secret.roads, *(point(x, 1) | {"id": f"r{x}"} for x in (-5, 15, 29)))
+    pages = secret.outsider.visit(edit).pages("/changes", limit=1)
+    assert [[change["id"] for change in page["changes"]] for page in itertools.islice(pages, 4)] == [
+        ["r-5"],
+        ["r15"],
+        ["r29"],
+    ]

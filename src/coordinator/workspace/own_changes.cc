@@ -106,7 +106,7 @@ class Lister {
     const View view{ReadTime::exactly(cursor_.at), OverlayView{cursor_.shown.workspace, cursor_.base}};
     for (uint32_t wanted = limit;; wanted = std::max(limit, kMarksAfterUnchanged)) {
       // One more than is looked up, to tell where the rest begins.
-      const std::vector<EditMark> marks = CO_TRY(co_await find_marks(wanted + 1));
+      const std::vector<EditMark> marks = CO_TRY(co_await find_readable_marks(wanted + 1));
       size_t seen = 0;
       bool full = false;
       const auto take = [&](size_t first, size_t count) -> Task<Result<bool>> {
@@ -136,6 +136,20 @@ class Lister {
     }
     page.next = sign(context_, cursor_);
     co_return page;
+  }
+
+  // A cursor tells where its feature lies, so it must not come to rest on a hidden one.
+  Task<Result<std::vector<EditMark>>> find_readable_marks(uint32_t count) {
+    std::vector<EditMark> readable;
+    for (uint32_t wanted = count;; wanted = std::max(count, kMarksAfterUnchanged)) {
+      const std::vector<EditMark> marks = CO_TRY(co_await find_marks(wanted));
+      for (const EditMark& mark : marks) {
+        if (readable.size() < count && session_.may_read(context_.catalog.view(), mark.collection))
+          readable.push_back(mark);
+      }
+      if (readable.size() == count || marks.size() < wanted) co_return readable;
+      cursor_.from = following(marks.back());
+    }
   }
 
   // The first from the cursor on. It asks the shards in order, and more at once while they have few.
