@@ -35,6 +35,22 @@ The second run shared its cores with a compiler, and its nodes used more while "
 With 2,229 shards on 9 nodes, 2,000 operations a second and `--office 3`, the office's slowest request took 82 ms. Search p99 was 11.7 ms with it, 6.4 without, and 16.3 with `--own-connections`,
 which also cost the servers 24% more. Each is one run of 12 s.
 
+## Commits and their authors
+
+`GET /commits/{timestamp}`, a revert, and the feed's authors on a cluster with accounts asked every shard. Now each host keeps its shards in order of their newest change, and names those from the commit on.
+An old commit on a busy map still visits every shard that has changed since. An index by time would end that, at a cost to every write.
+
+Nine nodes on four cores of a busy machine, with 16,437 shards, of which about ten were moving. Before is one run of 8 requests, and after is two of 200. Median ms, and ms of processor time:
+
+| The newest commit | Before | After |
+| --- | --- | --- |
+| Who made it | 376; 490 | 1.6; 2.9 and 2.0; 3.1 |
+| Open its revert | 235; 276 | 5.9; 6.9 and 14; 13 |
+
+In those two runs the longest of 200 passed 100 ms for the first page (137, 153), the feed (226, 182) and once for a revert (409). It was under 71 ms for the other 15 requests.
+The first schema took 0.7 to 1.4 s and 2.8 to 4 s of processor time, with and without the cheaper [heartbeats](upkeep-by-the-host.md#where-the-processor-time-goes). Reading the 500,000 features of files that are too small to store witnesses is the largest part.
+Storing them there too was not tried, since every small flush would pay for it. The 28,500 shards were not run again.
+
 ## What is not solved
 
 - **The first schema is slower than before:** 5 to 7 s against 1.9. These shards have 40 features, too few for stored witnesses, and each is surveyed once. On a cluster that was still moving shards it took 18 s:

@@ -18,7 +18,8 @@ I first used it above 16 hosts ("Take pins and refreshes to the catalogue throug
 | p99, ms | 45, 217, 1,580 | 1,904, 1,548, 3,189 |
 
 All opened. The later build has other changes too, among them that an opening lists its overlaps, and the cores were nearly full. But two errands over two levels can wait 200 ms by design.
-So it is now used only above 128 hosts, where heartbeats have deputies too. **It has not been measured there on real nodes,** nor beside the day's load.
+So it is now used only above 128 hosts, where heartbeats have deputies too. On 140 real nodes all 10,000 opened in each of three runs, and cost the leader 1.5, 1.8 and 1.0 processor seconds.
+The nodes and the client filled their four shared cores, and p99 was 10.4, 10.6 and 0.8 s. **It has not been measured with cores to spare,** nor beside the day's load.
 
 ## Counting nodes
 

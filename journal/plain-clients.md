@@ -122,3 +122,23 @@ The losers are in the commit "Try shared confirmations, redirects and gateways f
 
 On 21 nodes at 100 a second each, the way by a follower gave 5.87 against 6.78, in one run each of builds a quarter of an hour apart.
 No `varde gateway` was written. A drained node does its work, and moves the cost without lowering it.
+
+### Again, on a quiet machine
+
+The same patch on a later 0.4.0: 21 nodes at 285 a second each, 6 million features, three clusters at a time with eight cores each, three runs of 15 s. All passed the gates, and no checked answer was wrong.
+
+| Design | Packets | µs of CPU | Median search, ms |
+| --- | --- | --- | --- |
+| A round of confirmation for each read | 5.28, 5.41, 5.24 | 735, 691, 686 | 0.9 |
+| **By way of a follower** | 4.38, 4.44, 4.47 | 673, 629, 616 | 0.8 |
+| One confirmation for a host's reads, every 4 ms | 4.93, 4.98, 4.80 | 721, 697, 676 | 2.4 to 2.6 |
+| Redirects, with the way by a follower | 3.36, 3.37, 3.27 | 602, 640, 601 | 0.9 to 1.0 |
+| Redirects and shared confirmations | 2.93, 3.06, 3.13 | 593, 620, 619 | 2.7 to 2.8 |
+| Four drained nodes as gateways, with the way by a follower | 4.65, 4.67, 4.64 | 591, 579, 582 | 0.8 |
+
+No design reaches 2.5. Redirects only move two packets to the client's link, which this count leaves out, and cannot pass a proxy. The gateways used 1.5 cores, or 255 µs, so the nodes with data
+did about half their former work. The sum was 5 to 12% lower too, which the saturated trial had hidden. So [proxies.md](../docs/proxies.md) now advises drained nodes, and there is still no `varde gateway`: it would be the same code.
+
+**Why three packets are the least for a read.** It must reach a replica and come back, and a majority must speak after it began. Without a clock that takes two of the three replicas, and the shortest way through both has three hops.
+Sharing helps only if reads wait for each other. A host has about 165 reads a second for each follower that it needs, so a round of two packets beats the one extra hop only with a wait of over 6 ms.
+The asked node could be the witness if every election had to hear from all other nodes, but then any second dead node would stop a failover.

@@ -39,6 +39,37 @@ A leader with over two followers pings twice a tick only while it is busy. On 18
 Only shards that were changed or asked are ticked, and the others every 8 s. With all these changes, an idle node of 60 with 300 replicas used 0.54% of a core, against 0.80% (`elastic.py idle`, one run each).
 The catalogue's leader used 2.2% against 1.8%. With 600 replicas, on 120 nodes, the mean was 0.76%. A thousand nodes were not run.
 
+## Where the processor time goes
+
+A profile of 12 nodes with 200 leaders each, at 450 operations a second each and 350 µs an operation, on four cores of a busy machine:
+
+| Share | Work |
+| --: | --- |
+| 10.7% | The planner, on the catalogue's leader: a fifth of a core |
+| About 5% | Heartbeats, ticks, pings and standing grants |
+| 6.7% | The log's thread |
+| 7% | Applying entries, and Raft's own flushes |
+| 13% | Sending, receiving and `epoll` |
+| The rest | The requests themselves. No function stands out: parsing one's HTTP head takes 7 µs, which we put down to cold caches |
+
+So upkeep by the shard was a sixth, and removing all of it could not have given 0.7 of 0.3.0.
+
+**The planner** ran whenever a heartbeat carried any figure, five times a second, and weighed every shard to find nothing. Now only a leap of load, a changed shard or a host in distress does that at once.
+Drifting figures wait a millisecond for each shard. Once the shards had come to rest, its thread went from 36 µs an operation (one run of 56 s) to 3 to 20, mostly under 10 (spans of 10 s in one run). While shards move it runs as before.
+Half of a plan is finding the borders again, which is not mended.
+
+**Heartbeats** described and hashed every shard that a host leads, and each move hurries one. On 9 nodes with 16,400 shards, no clients and about ten moves under way, that was a third of all processor time.
+Now only shards that have stirred are looked at, and it is 2%. With both changes those nodes used 0.39 to 0.59 of a core in five runs, against 0.67 to 0.73 in three. What is left is the planner, `Hub::survey`, `Replicas::waiting` and `Budget::review`, which still visit every replica.
+Sixty nodes with 300 replicas each used 0.45, 0.39 and 0.39% of a core each, against 0.60, 0.59 and 0.32% side by side. Empty shards were still merging in most of those runs, so that shows no gain.
+
+[scale.md](../docs/scale.md#the-cost-of-an-operation) has the result on 21 nodes, with other work of that day: 0.83 to 0.86 of 0.3.0's time, where the aim is 0.7, and as many packets as before.
+
+| Considered | Why not |
+| --- | --- |
+| `TCP_QUICKACK` off after each send, against bare acknowledgements between nodes (0.27 an operation) | No gain showed at 150 a second (0.75 against 0.77), in one run each while shards were moving |
+| Rounds every 40 ms on a saturated host | On 120 saturated machines a host proposed 120 entries a second, in rounds 11 ms apart. By calculation it saves 3% of the machine |
+| Clients send a crossing search to the leader that follows the other shard | Not built. Routes would need every shard's replicas |
+
 ## A lost zone
 
 Hosts under a fifth busy counted as idle, and each rebuilt 256 shards at once. That may explain the slow seconds [at the end of the grace](cost-of-0.4.0.md). Repair is now paced as soon as there are clients.

@@ -25,3 +25,8 @@ Nine nodes on three shared cores, data in memory, 300,000 features, most shards 
 
 A pin's processor time is 5.6 times that on few shards, and the slowest took 157 ms. At 25,081 shards with 1,044 moves under way, medians were 4 to 23 ms, but the slowest requests took 0.7 to 6.9 s.
 `varde check` beside the mix held every promise, but the mix alone had filled the cores, so that run says nothing of its cost.
+
+## Holds by the host
+
+Not built. A host could keep a hold for all its leaders, as it keeps a canvass's lock. But a hold lets through the writes that do not clash, and each of those in a further shard fails the voucher.
+So the holder of a filtered read on a busy map could still lose, which notes prevent. It would serve only reads without a filter that track every field, and would have to share one order with the holds in the shards' logs.
