@@ -10,8 +10,6 @@ namespace {
 
 constexpr size_t kLargestCommitBytes = 4 << 20;
 constexpr size_t kBatchesPerCommit = 8;  // So a batch takes a shard under a millisecond.
-constexpr size_t kBatchesBesideClients = 2;
-constexpr double kServingCluster = 0.15;  // The mean share of a core.
 
 }  // namespace
 
@@ -24,9 +22,6 @@ Staging::Staging(const Context& context, Committer& committer, WorkspaceId into,
     : context_(context),
       committer_(committer),
       deadline_(deadline),
-      gentle_until_(context.catalog.cluster_load().mean > kServingCluster
-                        ? context.env.now() + (deadline - context.env.now()) / 3
-                        : Instant::min()),
       staged_{(context.env.random().next() | 1) << 2, into, context.clock.now()},
       newest_(staged_.since) {}
 
@@ -73,11 +68,10 @@ void Staging::put(Layer layer, FeatureId id, std::optional<Bytes> row) {
 
 Task<Status> Staging::send() {
   if (batch_.empty()) co_return Done{};
-  // As much as one commit may hold is under way at a time, or less while that would hold up other clients.
-  const size_t at_once = context_.env.now() < gentle_until_ ? kBatchesBesideClients : kBatchesPerCommit;
+  // As much as one commit may hold is under way at a time.
   const size_t weight = std::clamp<size_t>(
-      std::exchange(batch_bytes_, 0) * kBatchesPerCommit / kLargestCommitBytes, 1, at_once);
-  CO_TRY(co_await await_all_but(at_once / weight - 1));
+      std::exchange(batch_bytes_, 0) * kBatchesPerCommit / kLargestCommitBytes, 1, kBatchesPerCommit);
+  CO_TRY(co_await await_all_but(kBatchesPerCommit / weight - 1));
   Plan plan{.after = newest_, .changes = std::exchange(batch_, {})};
   if (revising_) {
     std::vector<FetchRequest::Wanted> wanted;

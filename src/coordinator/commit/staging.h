@@ -40,7 +40,7 @@ class Staging {
 
   const Context& context_;
   Committer& committer_;
-  Instant deadline_, gentle_until_;
+  Instant deadline_;
   Staged staged_;
   Timestamp newest_;  // Of its commits.
   std::vector<GridBox> extent_;
