@@ -42,7 +42,7 @@ class Lane final : public Env {
   PeerNetwork network_;
   Workers& background_;
   Workers spare_{"spare", 2, Priority::spare};
-  Workers costly_{"costly", 2, Priority::costly};
+  Workers costly_{"costly", 2, Priority::background};
   Workers log_{"log", 1, Priority::first};
   Workers readers_{"read", 16, Priority::usual};
 };

@@ -32,8 +32,6 @@ void set_priority(Priority priority) {
       return schedule_thread(SCHED_OTHER, 0, 300us);
     case Priority::background:
       return schedule_thread(SCHED_BATCH, 5, 400us);
-    case Priority::costly:
-      return schedule_thread(SCHED_BATCH, 10, 400us);
     case Priority::spare:
       return schedule_thread(SCHED_BATCH, 15, 400us);
   }

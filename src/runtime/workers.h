@@ -13,7 +13,6 @@ enum class Priority : uint8_t {
   first,       // Runs as soon as it wakes.
   usual,       // Like the loop.
   background,  // Takes a quarter of a processor that the loop could fill.
-  costly,      // Takes a tenth, as slices do.
   spare,       // Takes a thirtieth.
 };
 
