@@ -66,6 +66,22 @@ It opens 6,250 connections a second, on cores whose latency sets a hot feature's
 The mix (`ops_per_cpu.py`, a million features, 10 s, in turn) gave 12,263, 11,751 and 12,268 a CPU-second, against 0.3.0's 10,571, 9,961 and 10,832. Much else changed between them,
 so this shows only that no cost was seen.
 
+## Beside a peak that lasts
+
+To test that guess, the script now also holds the best small crowd for the same 20 s, on a cluster of its own. One run, on a slower machine whose disk was busy:
+
+| A second | Peak of 3 s | Peak of 20 s | With the crowd | Share of each |
+| --- | --: | --: | --: | --- |
+| Searches | 9,376 | 10,997 | 9,276 | 99%, 84% |
+| One-shard writes | 25,332 | 30,256 | 22,342 | 88%, 74% |
+| Cross-shard writes | 10,707 | 12,939 | 9,252 | 86%, 72% |
+| Client ids | 13,436 | 10,594 | 10,893 | 81%, 103% |
+| Hot | 2,861 | 1,876 | 2,459 | 86%, 131% |
+| Hot, impatient | 5,493 | 3,978 | 3,525 | 64%, 89% |
+
+It does not bear the guess out, and it settles nothing: the two hot loads have the same peak by construction, and measured 2,861 and 5,493. After the impatient crowd, the gates did not hold for three seconds in a row within 13 s.
+Nothing in admission had changed, so the higher shares are no gain.
+
 ## What remains
 
 - Windows and lines are for each host. A hundred hosts that all want one shard meet its bound of 4,096 and get 429; on one feature, they make a queue of 1,600. Neither was measured.

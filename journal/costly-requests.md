@@ -89,16 +89,17 @@ every shard had to compile them within its 3 s.
 
 ## What the cases have in common
 
-We sampled the loops only during turns of over 3 ms, and looked for causes that several cases share. Three nodes on three cores, beside 7,000 operations a second, on a machine whose disk and other cores were busy.
+We sampled the loops only during turns of over 3 ms, and looked for causes that several cases share. Each change was switched off and on in turn, with three nodes on two cores, disks in memory and 4,000 operations a second,
+on a busy machine. The last row had three cores, a real disk and 7,000 a second.
 
-| Cause | Change |
-| --- | --- |
-| Slices fill idle time, so one bulky request made its hosts look saturated. They then batched every write for 12 ms, and split and moved shards | Up to four waiting slices count as idle |
-| Two costly threads could take 40% of a loop's core | Each takes a tenth |
-| A review that outlasted its request went on beside each repeat. In two runs that gave bystanders a p99 of 0.3 to 0.5 s | It is cancelled |
-| A huge commit had eight batches under way | Two, in a cluster that has clients, for the first third of its time |
-| A reply of many megabytes is sent in one turn | Slices (`21c67897`) gained nothing in `full-pages`: search p99 18 and 18 ms against 15 and 13. Taken out |
+| Cause | Change | Without it | With it | |
+| --- | --- | --- | --- | --- |
+| A review that outlasted its request went on, beside each repeat of it | It is cancelled | 5.0, 5.0 and 5.0 CPU-seconds in the 5 s after the 503, with no other load | 0.07, 0.06, 0.04 | Kept |
+| Slices fill idle time, so one bulky request makes its hosts look saturated, and they batch every write for longest | Up to four waiting slices count as idle | Fix p99 beside `filter-of-alternatives`: 17, 15, 51, 19, 20, 21 ms | 11, 15, 8, 16, 23, 16 | Kept, though the ranges overlap |
+| Two costly threads can take 40% of a loop's core | Each takes a tenth (`a90ec985`) | Beside `filter-on-a-long-text`: 21, 6, 18 | 7, 52, 12 | Taken out |
+| A huge commit has eight batches under way | Two beside other clients (`d7f40a95`) | Beside `commit-of-most-updates`: 27, 40, 37 | 47, 33, 26 | Taken out |
+| A reply of many megabytes is sent in one turn | Slices (`21c67897`) | Search p99 beside `full-pages`: 15, 13 | 18, 18 | Taken out |
 
-Two runs of each variant differed more than the variants did, so no change's own gain is known.
+The noise was larger than any gain that the last three could have had. The whole list of cases has not been run again.
 
 The rest are single steps of 20 to 90 ms, each of its own kind: copying a feature of 16 MB between buffers six times, merging maps of 49,000 names, encoding and decoding 10,000 premises, and passing over a pile.

@@ -84,4 +84,4 @@ One node at 6,700 a second, rebuilt after 5 s and back after 25, with seeds 21, 
 | Frozen | 2 | 2 | 8 |
 | Cut off | 3 | 1 | 10 |
 
-Seed 23 was nearer to its own gated rate: its fix p99 was 17 to 30 ms before the fault.
+Restarting eight nodes in turn cost 8, 6 and 11 such seconds. Seed 23 was nearer to its own gated rate: its fix p99 was 17 to 30 ms before the fault.
