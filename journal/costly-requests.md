@@ -100,6 +100,6 @@ on a busy machine. The last row had three cores, a real disk and 7,000 a second.
 | A huge commit has eight batches under way | Two beside other clients (`d7f40a95`) | Beside `commit-of-most-updates`: 27, 40, 37 | 47, 33, 26 | Taken out |
 | A reply of many megabytes is sent in one turn | Slices (`21c67897`) | Search p99 beside `full-pages`: 15, 13 | 18, 18 | Taken out |
 
-The noise was larger than any gain that the last three could have had. The whole list of cases has not been run again.
+The noise may hide a gain of the last three. The whole list of cases has not been run again.
 
 The rest are single steps of 20 to 90 ms, each of its own kind: copying a feature of 16 MB between buffers six times, merging maps of 49,000 names, encoding and decoding 10,000 premises, and passing over a pile.
