@@ -15,20 +15,38 @@ namespace varde::grain {
 // Features. Below this, most searches would cross shards.
 inline constexpr uint64_t kFinest = 2000;
 
-// Over how many shards, on different hosts, each place is spread. One, where every node has nearly all of
+// How many hosts a cluster is cut for. A few large nodes need the cuts as many small ones do. But up to four
+// threads a node, splitting a town once it is busy is quick enough, and costs less (journal/threads.md).
+constexpr size_t hosts_to_cut_for(size_t nodes, size_t threads) {
+  constexpr size_t kFewThreads = 4;
+  return nodes + (threads > kFewThreads * nodes ? threads - kFewThreads * nodes : 0);
+}
+
+// The same for the catalogue's nodes.
+size_t hosts_to_cut_for(const auto& nodes) {
+  size_t count = 0, threads = 0;
+  for (const auto& [id, node] : nodes) {
+    ++count;
+    threads += node.lanes;
+  }
+  return hosts_to_cut_for(count, threads);
+}
+
+// Over how many shards, on different hosts, each place is spread. One, where every host has nearly all of
 // the map anyway.
-size_t breadth(size_t nodes);
+size_t breadth(size_t hosts);
+inline constexpr size_t kBroadest = 32, kHostsOfTheBroadest = kBroadest + 3;
 
 // In features: kFinest, unless that could make too many shards.
-uint64_t finest(uint64_t features, size_t nodes);
+uint64_t finest(uint64_t features, size_t hosts);
 
 // Where to cut for a load, in order, given an even sample of its keys, in order. No shard gets much more than
 // `largest` features.
-std::vector<Key> cuts_for(std::span<const Key> sample, double features, double largest, size_t nodes);
+std::vector<Key> cuts_for(std::span<const Key> sample, double features, double largest, size_t hosts);
 
 // The same for these shards of a map that exists. One that a load might have made is left alone.
 std::vector<Key> further_cuts(std::span<const Key> sample, double features, std::span<const KeyRange> shards,
-                              size_t nodes);
+                              size_t hosts);
 
 // The cuts in rounds, each of which multiplies the shards. If these spread after each round, no host has to
 // make, and send away, more than a few.
