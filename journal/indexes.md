@@ -19,6 +19,7 @@ Old snapshots work because history is runs too. For a file the hits become a bit
 
 The canvass already vouches for shards without asking them, with the lock and the ceiling. It now also leaves out those whose indexes have nothing, which serves pages, counts, searches by distance,
 receipts and a workspace's review alike. A host still probes each of its shards' runs in memory. One sorted list for the host would end that, at twice the memory, and was not built.
+That is the likely reason why a look-up among 28,473 shards on 15 nodes takes 62 ms, against a target of 20. It was not profiled.
 
 ## Keys
 
