@@ -1,5 +1,27 @@
 # The day through its failures, on separate machines
 
+[scale.md](../docs/scale.md) has the rows and their figures. All runs are of the plain release build, and single unless it says otherwise.
+
+## First on one machine
+
+`fleet.py` on 24 nodes that shared ten cores of a busy machine, with data in memory: 4 million features in 1,000 shards, 11,000 empty shards beside them, and 6,000 operations a second with the office.
+No answer was wrong, no operation failed, and `varde check` found every promise kept.
+
+| Load | Search p99, fix p99 (ms) | Microseconds an operation | After the change below |
+| --- | --- | --: | --- |
+| The day, 30 s; after the change 125 s | 6.0, 8.6. The slowest of 24 schemas took 459 | 426 | 3.9, 6.2; 407; every gate passed |
+| ... and `varde check`, 30 s | 6.1, 10.9 | 740 | 4.9, 8.5; 598 |
+| ... the hot city and a pin instead, 30 s | 5.6, 7.5 | 418 | |
+| All three failures, two kills and a freeze, 65 s | 9.2, 15.5. Locks were free within 2.2 s. The office waited up to 3.7 s | 682 | |
+| Half the day from plain clients, 20 s | | | 6.7, 10.1; 890 |
+
+Finding the next key of a box took 6% of all processor time, and 17% beside `varde check`: the planner bounds every shard, and a wide request counts its shards.
+Both nearly always ask from inside the box, which now takes two comparisons. Random cuts made the planner's share larger than a real map's. The office and the pin did not stand out in any profile.
+
+**The 2.5 cores on nine nodes with 14,081 shards** are the moves. At 2,000 operations a second the cluster took 1.0 to 1.1 cores in four runs without moves, and 3.0 and 3.1 in two with about 300 copies to a node in 20 s.
+Each move makes its hosts walk all their 4,700 replicas: for the log's budget (12%), for reports (7%), and for teams, preferred followers and waiting replicas (9%).
+Both of those runs were of the build before the change, and three of the four after it. We do not know whether that is why their shards were still moving.
+
 ## The question for 120 machines
 
 0.3.0 collapsed on 120 one-core machines under the day, the hot city, a pin and `varde check`, from the first second and before any fault.
@@ -8,6 +30,31 @@ where a packet costs what it does on those machines, and a canvass of 120 hosts 
 
 **With 200 million features on 120 machines, is the day with the office inside the gates with the median machine under half busy? Does it hold through the three failures
 and the loss of a zone? If not, what do the busiest machines spend their time on?** 120 is the brief's own size, so no smaller cluster answers it.
+
+**No.** Nothing was wrong, but the machines are too small for the load. The visit cost 109 core-hours.
+
+| Share of a machine under the day, % | Two ordinary ones | The catalogue's leader |
+| --- | --: | --: |
+| The network's tunnel | 28, 26 | 24 |
+| The loop, in Varde and its libraries | 20, 18 | 27 |
+| The loop, in the kernel | 8, 6 | 8 |
+| The log and the virtual disk | 5, 4 | 3 |
+| The planner | | 12 |
+| Idle | 29, 40 | 17 |
+
+The floor alone takes 32%. Varde's own profile is flat: no function has over 0.6% of a machine. As packets rise, so does the time that the machines' hosts take: 5% under the day, 20% under the three failures and 27% under plain clients.
+
+- **The tail is the change of towns.** The day's median second had a search p99 of 40 to 55 ms, and 106 and 129 ms in the ten seconds after each change. The first eight seconds, after a cold warm-up of 20 s, had up to 4 s.
+- **The three failures collapsed before any fault,** as in 0.3.0. We had blamed `varde check` and wide requests, and those are cheap now. But half the day and half the hot city already take 67%, as the whole day does. So a commit of the hot city costs about 2.7 operations of the mix.
+- **A zone.** At half the day a sound generator saw a p99 of 7 to 17 ms, then 1.3 to 2.9 s for 5 s after the cut, up to 1.1 s again from 15 to 23 s, and 70 to 300 ms during the rebuilding. A change of towns in the midst of that cost 0.7 to 5 s for 20 s.
+  Only 100 to 130 copies a second took the machines from 50 to 82% busy, while their loops reported 60%. So repair overrates what is spare.
+
+### What went wrong in the harness
+
+- A city-wide edit kept its generator running past the end again, in both runs of the failures. We had bounded its landing, but it was still reading the capital's roads, page by page. Without its record **no answer of the mix in those two runs could be checked.**
+- The office took a conflict listing's `upTo` for a snapshot, so it failed at every real clash. No earlier run had been large enough to have one.
+- One generator of 14 lost so much time to its host that the first floor had a p99 of 12 s. We gave it back. Another then starved, and spoilt two later floors (124 ms and 4.3 s). It also raised the p99 of the last three runs:
+  the other twelve saw 67 to 73 ms under half the failures, where all thirteen saw 115. A floor with late generators now sets no gates, and starved ones are named.
 
 ## The question for 21 machines
 
