@@ -4,6 +4,7 @@
 
 #include "shard/protocol/changes.h"
 #include "shard/protocol/messages.h"
+#include "shard/protocol/past.h"
 #include "sim/leaps.h"
 #include "sim/narrow.h"
 
@@ -75,6 +76,26 @@ TEST_F(NarrowCanvass, NoRequestWithoutABoxVisitsEveryShard) {
     EXPECT_NE(reply.body.find(expected), std::string::npos) << target << ": " << reply.body;
     EXPECT_LT(std::exchange(visits, 0), 8) << target;
   }
+}
+
+TEST_F(NarrowCanvass, TracesACommitOnlyInTheShardsThatHaveChangedSince) {
+  cut_finely();
+  const Bytes houses = check::transaction_body({}, {house_in(town(1)), house_in(kLastTown)});
+  const Timestamp at = stage_.ask(1, check::post("/transactions", houses)).document.commit.value();
+  const auto path_of = [](Timestamp commit) { return fmt::format("/commits/{:016x}", raw(commit)); };
+  size_t visits = 0;
+  world_.watch = [&](HostId, HostId, BytesView message) {
+    visits += std::set{AuthorsRequest::kVerb, CommitRequest::kVerb}.count(Decoder(message).read<Verb>());
+  };
+  const Answered reverted = stage_.ask(2, check::post(path_of(at) + "/revert", "{}"));
+  ASSERT_EQ(reverted.status, 201) << reverted.body;
+  const Answered landed =
+      stage_.ask(2, check::post("/workspaces/" + reverted.document.id + "/commit", R"({"message":"Undo"})"));
+  const Answered told = stage_.ask(3, check::get(path_of(landed.document.commit.value())));
+  EXPECT_THAT(told.body, testing::HasSubstr("Undo"));
+  EXPECT_LT(visits, 12);
+  world_.watch = {};
+  EXPECT_TRUE(search(3, kWide).read.answer.empty());
 }
 
 // The change in the suburb makes the last commit look for a place in the past.
