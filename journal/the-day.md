@@ -61,3 +61,17 @@ The floor alone takes 32%. Varde's own profile is flat: no function has over 0.6
 On 120 machines the day took two thirds of each, and only a third of that was Varde's own code. The rest is paid by the packet and by the sync, which loopback does not show.
 **At the same load a machine, do longer gaps between rounds of replication, or between turns of the loop, free enough of it to carry the hot city?** 21 is the fewest that places shards as 120 do.
 Then 120 again for one run, since the mix's answers under the three failures went unchecked there.
+
+`TRIAL` lets settings take turns every 10 s within one run. 35 million features on 21 machines of a faster kind, with four fifths of their share of the day and the hot city, and fixed towns. Three turns each, without their first 2 s. The p99 is the median second's.
+
+| Least gap | Machines busy, % | Writes of a log a second | Search p50; p99 (ms) | Fix p50; p99 |
+| --- | --- | --: | --- | --- |
+| Today's, about 2 ms at this load | 62.7, 62.3, 58.9 | 346 | 2.0 to 2.5; 14, 23, 12 | 8 to 9; 33, 40, 28 |
+| 40 ms between rounds (23 once four commits wait) | 52.1, 54.6, 53.1 | 155 | 1.8 to 2.3; 11, 12, 14 | 13 to 14; 41, 40, 45 |
+| 2 ms between turns | 56.7, 58.0, 58.4 | 258 | 3.4 to 4.0; 15, 17, 17 | 14 to 16; 36, 37, 37 |
+| Both | 55.0, 52.7, 53.5 | 145 | 3.5 to 3.7; 15, 15, 15 | 20; 47, 47, 49 |
+
+**Longer rounds free 13% of what the machines use,** and cost a fix 8 ms at p99. Gaps between turns lost again. Neither is in the product: a fixed 40 ms would break the gate of 25 ms wherever that can be met.
+The pacer goes by the loop's share, which read 0.4 on machines that were 61% busy. The next thing to try is a gap that grows with `Vitals::lag` as well, so that only a machine that is short of time pays.
+
+These machines carried more of the load than the 120 did, at less cost. That may be their processors, their number, or the changes since. So the second run on 120 asks again, with checked answers: **do the day and the three failures still miss?**
