@@ -1,4 +1,4 @@
-# Each target installs the Debian packages that it is missing. See docs/commands.md.
+# Each target installs the Debian packages that it is missing. See docs/reference/commands.md.
 
 # A compiler needs up to about 1 GB.
 JOBS ?= $(shell awk -v cores="$$(nproc)" '/MemTotal/ { gb = int($$2 / 1e6) + 1; print gb < cores ? gb : cores }' /proc/meminfo)

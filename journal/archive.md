@@ -18,7 +18,7 @@
 
 ## Measured
 
-`docs/sizing.md` has the runs. The machine was overloaded throughout, so the 5% limit on the mix's loss and the gates are not shown.
+`docs/operating/sizing.md` has the runs. The machine was overloaded throughout, so the 5% limit on the mix's loss and the gates are not shown.
 
 - Pacing, by itself, on 1 GB of cold heavy features. Without it a base ran at 66 MB/s a node with a search p99 of 34 ms, in one run. With it, 21 to 26 MB/s and 13 to 17 ms, in three.
 - An idle map of 2,167 shards on three nodes used 541 and 594 ms of CPU in 10 s, and 756 and 696 with a link every second: about 7 µs a shard and link, and no part. The hosts still visit each shard that they lead; a canvass could spare that.

@@ -27,7 +27,7 @@ become stubs, so a split between proposing and applying does no harm.
   entry carries the catalogue's edition, and a replica that is behind it removes nothing and answers no read. This is
   from reasoning; no test provokes it.
 
-**Measured:** see `docs/backup.md`. Verifying takes as long as copying, because it re-encodes every feature.
+**Measured:** see `docs/operating/backup.md`. Verifying takes as long as copying, because it re-encodes every feature.
 
 ## A stub in a backup
 

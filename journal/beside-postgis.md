@@ -1,6 +1,6 @@
 # Beside PostGIS, by version
 
-[The manual](../docs/performance.md) has the figures of 0.4.0.
+[The manual](../docs/reference/performance.md) has the figures of 0.4.0.
 
 ## 0.3.0, in the same runs as 0.4.0
 

@@ -35,7 +35,7 @@ Searches spill from 1 ms. On separate machines, twice the quickest reply is usua
 
 ## The result
 
-With all of 0.4.0's changes, data on disk and a plain build, 19,000 a second passed and 21,200 failed. That is [5.6 times PostGIS](../docs/performance.md), and the target of 10 is missed.
+With all of 0.4.0's changes, data on disk and a plain build, 19,000 a second passed and 21,200 failed. That is [5.6 times PostGIS](../docs/reference/performance.md), and the target of 10 is missed.
 Both passing trials had the old warm-up of 15 s. The towns changed at seconds 45 and 105, and of the 16 seconds outside the gates in those two trials, only one was within 8 s of a change.
 The failed trial was already behind in its first 35 s, before any change; its generator was 2.1 ms late, and I do not know the cause.
 

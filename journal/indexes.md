@@ -3,7 +3,7 @@
 ## The problem
 
 Finding one feature by its number among 8 million took 7.9 s, and eight times as long as counting it. An index must give the scan's answer at any snapshot and in workspaces,
-through splits, merges, moves, loads, backups and restores, and must not ask each of 25,000 shards. [The manual](../docs/indexes.md) has the figures.
+through splits, merges, moves, loads, backups and restores, and must not ask each of 25,000 shards. [The manual](../docs/guides/indexes.md) has the figures.
 
 ## Where the entries are
 

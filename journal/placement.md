@@ -118,7 +118,7 @@ Three nodes to six, one run each on the shared machine, search p99 in ms of the 
 
 That does not separate the three, since other people's compilers moved the first column as much as any change did. Pinning
 to processors and `nice` do not keep them out: a process in a session of its own gets its own share. On a quiet machine the three
-together gave 1.1 to 1.2 ms both before and while growing ([scale.md](../docs/scale.md)). The pacing costs five times the
+together gave 1.1 to 1.2 ms both before and while growing ([scale.md](../docs/reference/scale.md)). The pacing costs five times the
 duration, and its own worth is not shown. The benchmark had also been unfair, by starting new nodes on the old ones' cores.
 
 ## An idle catalogue

@@ -101,7 +101,7 @@ Now a geometry stays packed until it is asked for, and NumPy turns a whole answe
 | 100 | 2.6, 1.3 | 9.8, 5.1 | 4.2, 6.6 |
 | 10,000 | 224, 112 | 537, 163 | 347, 503 |
 
-The last column is the price: Python reads varints more slowly than C reads JSON. Frames are now [level with PostGIS](../docs/performance.md#from-python). To pass it, the server would have to send Arrow.
+The last column is the price: Python reads varints more slowly than C reads JSON. Frames are now [level with PostGIS](../docs/reference/performance.md#from-python). To pass it, the server would have to send Arrow.
 
 ## Packets in a large cluster
 
@@ -137,7 +137,7 @@ The same patch on a later 0.4.0: 21 nodes at 285 a second each, 6 million featur
 | Four drained nodes as gateways, with the way by a follower | 4.65, 4.67, 4.64 | 591, 579, 582 | 0.8 |
 
 No design reaches 2.5. Redirects only move two packets to the client's link, which this count leaves out, and cannot pass a proxy. The gateways used 1.5 cores, or 255 µs, so the nodes with data
-did about half their former work. The sum was 5 to 12% lower too, which the saturated trial had hidden. So [proxies.md](../docs/proxies.md) now advises drained nodes, and there is still no `varde gateway`: it would be the same code.
+did about half their former work. The sum was 5 to 12% lower too, which the saturated trial had hidden. So [proxies.md](../docs/operating/proxies.md) now advises drained nodes, and there is still no `varde gateway`: it would be the same code.
 
 **Why three packets are the least for a read.** It must reach a replica and come back, and a majority must speak after it began. Without a clock that takes two of the three replicas, and the shortest way through both has three hops.
 Sharing helps only if reads wait for each other. A host has about 165 reads a second for each follower that it needs, so a round of two packets beats the one extra hop only with a wait of over 6 ms.

@@ -1,7 +1,7 @@
 # The last known losses and wrong answers
 
 **Problem.** After the round's redesigns, the README still listed losses and wrong answers, most with an argument that nothing could be done. A model that had written none
-of that code tried each again, for a fix or a refusal that breaks no other promise. What has neither is in [fault-model.md](../docs/fault-model.md) and [clients.md](../docs/clients.md).
+of that code tried each again, for a fix or a refusal that breaks no other promise. What has neither is in [fault-model.md](../docs/reference/fault-model.md) and [clients.md](../docs/guides/clients.md).
 
 ## Built
 

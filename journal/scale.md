@@ -2,7 +2,7 @@
 
 The goal was 200 million features on 120 and on 1,000 one-core machines. One cluster of 12 servers started early on.
 The next nine requests, for 150 machines down to 4, were refused for lack of capacity over three hours. The tenth
-worked, with about an hour left to use it. [scale.md](../docs/scale.md) has the figures.
+worked, with about an hour left to use it. [scale.md](../docs/reference/scale.md) has the figures.
 
 ## From loopback to 12 machines
 
@@ -145,7 +145,7 @@ needlessly, and none needed over two rebases. Each run but the second had 20 or 
 - **The failures.** The hot city, 5,000 fixes and 20,000 inserts a second under a city-wide workspace, took 15 s to spread. Then five machines lost
   power in turn, one was destroyed, five were cut off, and two were cut off one way. Among them were the catalogue's leader, and
   all six coordinators of `varde check`, which worked across 19 shards. Its history of 82,000 requests kept every promise.
-  A snapshot pinned before the day read the same afterwards, under 11 million old versions; [history.md](../docs/history.md) has a run with 500 million.
+  A snapshot pinned before the day read the same afterwards, under 11 million old versions; [history.md](../docs/internals/history.md) has a run with 500 million.
   The slowest insert took 16 s, and some long edits hung on the destroyed machine until a minute after the run. The C++ client now leaves such a connection after 3 s.
 - **Three times the day** is the target, and is missed. The least affected generator saw a search p99 of 26 ms, and one that was itself saturated 3 s.
 
@@ -169,7 +169,7 @@ The [likely cause](client-routes.md#going-round-a-leader) is fixed, but **the ru
 
 ## 300 and 981 machines, cut in advance
 
-[The figures](../docs/scale.md) are in the manual. These are the lessons.
+[The figures](../docs/reference/scale.md) are in the manual. These are the lessons.
 
 **Cutting was the slow half of the load.** On 300 machines 62 of 124 s passed before the first feature. Each request carried 512 cuts from all over the map to one random node, which
 had to dial most of the others, and requests went one at a time. Now a request cuts one shard and goes to its leader, with one under way for every four nodes, and a plan may hold 5,000 moves

@@ -96,7 +96,7 @@ A place is now a run of touching cells, each sized to hold about eight keys of t
 | **Cells of 8** | 24,183 | 0.3 s | 0.95, 1.1, 2.2, 2.6 |
 | Cells of 8, and halving from 1.3 shares instead of 1.5 | 27,456 | 0.4 s | 0.83, 1.0, 1.9, 2.4 |
 
-It has been tried only on generated towns. [The manual](../docs/scale.md) has the last runs. With it, moves on, and 3,000 long edits, 125 s with two changes of towns had a search p99 of 67 ms and a fix p99 of 135 ms. Minutes later the floor's was 17 ms, and 64 ms at twice the rate, with machines 49% busy where
+It has been tried only on generated towns. [The manual](../docs/reference/scale.md) has the last runs. With it, moves on, and 3,000 long edits, 125 s with two changes of towns had a search p99 of 67 ms and a fix p99 of 135 ms. Minutes later the floor's was 17 ms, and 64 ms at twice the rate, with machines 49% busy where
 Varde kept them at 65%. So most of what is left is the machines' own tail at that load, and only less CPU or fewer packets will shorten it. A run of 40 s with fixed towns, in that slow spell and with only 12 s for its workspaces to open, had 639 ms.
 
 ## What is not solved

@@ -50,7 +50,7 @@ always searched before they wrote, which waits for the outcome. Now they sometim
 
 ## Where the checker was wrong
 
-Each of these raised false alarms, and each is now a stated limit in `docs/guarantees.md` or a plain correction.
+Each of these raised false alarms, and each is now a stated limit in `docs/reference/guarantees.md` or a plain correction.
 
 - 429 without a fault. With 128 KiB of memory it is right.
 - Exact conflict lists for receipts older than the window, and a `base` outside a workspace's `bbox`. The history is gone.

@@ -1,6 +1,6 @@
 # The day through its failures, on separate machines
 
-[scale.md](../docs/scale.md) has the rows and their figures. All runs are of the plain release build, and single unless it says otherwise.
+[scale.md](../docs/reference/scale.md) has the rows and their figures. All runs are of the plain release build, and single unless it says otherwise.
 
 ## First on one machine
 

@@ -34,7 +34,7 @@ Debian has neither vtzero nor wagyu. GEOS, which was there already, clips and re
 ## Measured
 
 All of this is from a busy machine, with three nodes on two cores and a million features unless it says otherwise. Each figure is one run, so only large differences mean anything.
-[tiles.md](../docs/tiles.md) has the present figures.
+[tiles.md](../docs/guides/tiles.md) has the present figures.
 
 | Step | A detailed tile, µs a feature | Drawing the pyramid, CPU-seconds | Slowest first request, zooms 8 to 13 |
 | --- | --: | --: | --: |

@@ -62,7 +62,7 @@ Half of a plan is finding the borders again, which is not mended.
 Now only shards that have stirred are looked at, and it is 2%. With both changes those nodes used 0.39 to 0.59 of a core in five runs, against 0.67 to 0.73 in three. What is left is the planner, `Hub::survey`, `Replicas::waiting` and `Budget::review`, which still visit every replica.
 Sixty nodes with 300 replicas each used 0.45, 0.39 and 0.39% of a core each, against 0.60, 0.59 and 0.32% side by side. Empty shards were still merging in most of those runs, so that shows no gain.
 
-[scale.md](../docs/scale.md#the-cost-of-an-operation) has the result on 21 nodes, with other work of that day: 0.83 to 0.86 of 0.3.0's time, where the aim is 0.7, and as many packets as before.
+[scale.md](../docs/reference/scale.md#the-cost-of-an-operation) has the result on 21 nodes, with other work of that day: 0.83 to 0.86 of 0.3.0's time, where the aim is 0.7, and as many packets as before.
 
 | Considered | Why not |
 | --- | --- |

@@ -24,7 +24,7 @@ search that reads something new costs a commit on two or more shards.
 
 We built only the last. A landed workspace is part of the map at once. Whoever is about to look at some live rows
 folds those first, and a background task does the rest. Folding changes nothing that can be observed, so replicas do
-it at their own pace, outside the log. [performance.md](../docs/performance.md) has the commit times.
+it at their own pace, outside the log. [performance.md](../docs/reference/performance.md) has the commit times.
 Searches later came to read through instead: see [bulky-work.md](bulky-work.md).
 
 ## Merging fields

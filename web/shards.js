@@ -9,7 +9,7 @@ const SHADES = ["14", "2c", "44"];
 const END_OF_MAP = 1n << 62n;
 export const colourOf = (node) => (node ? COLOURS[(node - 1) % COLOURS.length] : "#c0262d");
 
-// The inverse of the curve in docs/encoding.md, where the grid is in degrees. Axis 0 is x.
+// The inverse of the curve in docs/reference/encoding.md, where the grid is in degrees. Axis 0 is x.
 function gridStep(key, axis) {
   let step = 0;
   for (let bit = 31; bit >= 0; bit--) step = 2 * step + Number((key >> BigInt(2 * bit + axis)) & 1n);

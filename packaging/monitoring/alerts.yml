@@ -1,4 +1,4 @@
-# Prometheus rules for Varde. They take each job for one cluster. docs/monitoring.md has the scrape configuration.
+# Prometheus rules for Varde. They take each job for one cluster. docs/operating/monitoring.md has the scrape configuration.
 groups:
   - name: varde-cluster
     rules:

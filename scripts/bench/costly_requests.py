@@ -1,4 +1,4 @@
-"""The costliest requests that docs/limits.md allows.
+"""The costliest requests that docs/reference/limits.md allows.
 
 A case prepares a cluster that has the mix's map and an empty collection `c`, and returns the job to measure.
 """

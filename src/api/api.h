@@ -1,4 +1,4 @@
-// The public HTTP interface (docs/api.md): OGC API - Features, with transactions and workspaces.
+// The public HTTP interface (docs/reference/api.md): OGC API - Features, with transactions and workspaces.
 #pragma once
 
 #include <array>

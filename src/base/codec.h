@@ -12,8 +12,8 @@
 // While the added fields have their defaults they are left out, and the bytes are those of the older format.
 // Otherwise the struct starts with a stamp that names the oldest format that holds it. So any bytes say their
 // own format wherever they are copied, old bytes decode with the defaults, and a struct without kAdded pays
-// nothing. A variant or an enum gains alternatives at its end. docs/upgrades.md says when a node may use
-// them.
+// nothing. A variant or an enum gains alternatives at its end. docs/operating/upgrades.md says when a node
+// may use them.
 #pragma once
 
 #include <cstring>

@@ -1,4 +1,4 @@
-// One number counts the changes to everything that Varde stores or sends. See docs/upgrades.md.
+// One number counts the changes to everything that Varde stores or sends. See docs/operating/upgrades.md.
 #pragma once
 
 #include <cstdint>

@@ -1,4 +1,4 @@
-// Decides whether a history keeps the promises of docs/guarantees.md.
+// Decides whether a history keeps the promises of docs/reference/guarantees.md.
 //
 // The server's timestamps serve only as a proposed serial order. The checker runs the commits in that order
 // on a plain model, and demands that the model give every answer that any client got. If it does, the history

@@ -135,7 +135,7 @@ struct Undo {
 };
 
 struct Violation {
-  std::string promise;  // A short name, as in docs/guarantees.md.
+  std::string promise;  // A short name, as in docs/reference/guarantees.md.
   std::string detail;
 };
 

@@ -83,8 +83,9 @@ void Nemesis::destroy_a_node() {
   requests_.spawn(trust_the_survivors());
 }
 
-// A node whose machine has just rebooted needs every other replica, or an operator (docs/replication.md). No
-// disk has lost anything, so trusting it must do no harm. Any other node must do without.
+// A node whose machine has just rebooted needs every other replica, or an operator
+// (docs/internals/replication.md). No disk has lost anything, so trusting it must do no harm. Any other node
+// must do without.
 Task<> Nemesis::trust_the_survivors() {
   for (int round = 0; round < 3; ++round) {
     co_await cluster_.sleep(2s);

@@ -202,7 +202,7 @@ def sized(data):
 
 
 class Reader:
-    """The binary encoding, read as docs/api.md describes it."""
+    """The binary encoding, read as docs/reference/api.md describes it."""
 
     def __init__(self, body):
         assert body[0] == 1

@@ -1,4 +1,4 @@
-"""Version 2 of binary pages, read as docs/encoding.md describes it, holds what version 1 does."""
+"""Version 2 of binary pages, read as docs/reference/encoding.md describes it, holds what version 1 does."""
 
 import random
 import struct

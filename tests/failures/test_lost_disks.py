@@ -150,7 +150,7 @@ def test_a_node_that_went_on_alone_stops_and_its_writes_can_be_exported(machines
     again = varde("node", "--data", tmp_path / "0", "--listen=127.0.0.1:0", check=False, timeout=30)
     assert "has diverged" in again.stderr
 
-    # The steps of docs/operations.md.
+    # The steps of docs/operating/operations.md.
     for mark in tmp_path.glob("0/lane-*/diverged"):
         mark.unlink()
     machines.start(0, at=3)

@@ -1,4 +1,4 @@
-"""What follows from a majority of wrong clocks. See docs/fault-model.md."""
+"""What follows from a majority of wrong clocks. See docs/reference/fault-model.md."""
 
 import time
 from datetime import datetime

@@ -1,4 +1,4 @@
-"""An app that knows only docs/sync-protocol.md."""
+"""An app that knows only docs/reference/sync-protocol.md."""
 
 import gzip
 import hashlib

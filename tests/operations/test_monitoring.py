@@ -13,7 +13,7 @@ from service import Service, insert, point, update
 
 ALERTS = ROOT / "packaging/monitoring/alerts.yml"
 DASHBOARD = ROOT / "packaging/monitoring/dashboard.json"
-MANUAL = ROOT / "docs/monitoring.md"
+MANUAL = ROOT / "docs/operating/monitoring.md"
 
 
 def promtool(*arguments, **options):

@@ -1,4 +1,4 @@
-"""Runs the configurations of docs/proxies.md, and nginx as it comes."""
+"""Runs the configurations of docs/operating/proxies.md, and nginx as it comes."""
 
 import os
 import re
@@ -20,7 +20,7 @@ from service import Service, point
 sys.path.insert(0, str(ROOT / "clients/python"))
 import varde
 
-RECIPES = dict(re.findall(r"```(\w+)\n(.*?)```", (ROOT / "docs/proxies.md").read_text(), re.DOTALL))
+RECIPES = dict(re.findall(r"```(\w+)\n(.*?)```", (ROOT / "docs/operating/proxies.md").read_text(), re.DOTALL))
 # What a site may have around the recipe.
 EAGER = """gzip on; gzip_types *; gzip_min_length 1;
 proxy_cache_path cache keys_zone=z:1m; proxy_cache z; proxy_cache_valid any 1m;"""

@@ -199,7 +199,7 @@ def test_the_expiry_metric_counts_the_authority(tmp_path):
     own = certs / "127.0.0.1"
 
     def sign_authority(folder, days):
-        """As docs/access.md says. Returns when it then ends."""
+        """As docs/operating/access.md says. Returns when it then ends."""
         run(f"openssl x509 -in {folder}/ca.crt -signkey {folder}/ca.key -days {days} -out {folder}/ca.crt")
         end = subprocess.check_output(["openssl", "x509", "-in", folder / "ca.crt", "-noout", "-enddate"])
         return ssl.cert_time_to_seconds(end.decode().strip().removeprefix("notAfter="))

@@ -1,4 +1,4 @@
-"""The messages of a sync, as docs/sync-protocol.md describes them."""
+"""The messages of a sync, as docs/reference/sync-protocol.md describes them."""
 
 import json
 import struct

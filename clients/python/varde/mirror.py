@@ -1,4 +1,4 @@
-"""A copy of an area that follows the change feed, as docs/api.md describes it."""
+"""A copy of an area that follows the change feed, as docs/reference/api.md describes it."""
 
 from __future__ import annotations
 

@@ -1,4 +1,4 @@
-"""Checkouts, and the steps of a sync. docs/offline.md says what they promise.
+"""Checkouts, and the steps of a sync. docs/guides/offline.md says what they promise.
 
 Edits travel as a batch, which is in the file with its key before it is sent, and leaves only when the cluster
 has said that it landed or that it never will. So a sync may end anywhere.

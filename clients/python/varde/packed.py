@@ -1,4 +1,4 @@
-"""Geometries as docs/encoding.md packs them, and the ways out of that form."""
+"""Geometries as docs/reference/encoding.md packs them, and the ways out of that form."""
 
 from __future__ import annotations
 

@@ -1,4 +1,4 @@
-"""Version 2 of binary pages, as docs/api.md and docs/encoding.md describe it."""
+"""Version 2 of binary pages, as docs/reference/api.md and docs/reference/encoding.md describe it."""
 
 import base64
 import json

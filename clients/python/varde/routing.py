@@ -27,7 +27,7 @@ def _spread(coordinate: float) -> int:
 
 
 def key_of(x: float, y: float) -> int:
-    """A place's key on the curve that shards divide, as docs/encoding.md defines it."""
+    """A place's key on the curve that shards divide, as docs/reference/encoding.md defines it."""
     return _spread(x) | _spread(y) << 1
 
 

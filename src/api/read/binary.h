@@ -1,5 +1,5 @@
-// The binary encoding of pages and transactions (docs/api.md). A message is the version byte and one of
-// these structs in the encoding of base/codec.h. Views point into the message. Errors are always JSON.
+// The binary encoding of pages and transactions (docs/reference/api.md). A message is the version byte and
+// one of these structs in the encoding of base/codec.h. Views point into the message. Errors are always JSON.
 #pragma once
 
 #include "map/feature/compact_rows.h"

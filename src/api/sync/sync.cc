@@ -1,4 +1,5 @@
-// Edits up and changes down in one request, for copies that work offline. docs/sync-protocol.md describes it.
+// Edits up and changes down in one request, for copies that work offline. docs/reference/sync-protocol.md
+// describes it.
 #include "api/http/compression.h"
 #include "api/read/query.h"
 #include "api/read/resume_token.h"

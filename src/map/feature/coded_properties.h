@@ -1,4 +1,5 @@
-// Reading the properties of a coded feature. Private to this folder; docs/encoding.md describes the bytes.
+// Reading the properties of a coded feature. Private to this folder; docs/reference/encoding.md describes the
+// bytes.
 #pragma once
 
 #include "map/feature/dictionary.h"

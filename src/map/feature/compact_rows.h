@@ -1,6 +1,6 @@
-// The rows of a page in version 2 of the binary encoding (docs/encoding.md): coded features without what a
-// client can work out, each after the dictionary entries that it is the first to need. Two series of such
-// rows, one after the other, are a series too.
+// The rows of a page in version 2 of the binary encoding (docs/reference/encoding.md): coded features without
+// what a client can work out, each after the dictionary entries that it is the first to need. Two series of
+// such rows, one after the other, are a series too.
 #pragma once
 
 #include <memory>

@@ -1,4 +1,4 @@
-// Properties with what they repeat replaced by codes of one byte. docs/encoding.md has the layout.
+// Properties with what they repeat replaced by codes of one byte. docs/reference/encoding.md has the layout.
 //
 // A *coded* feature is a Feature whose properties are in that form. Its id, box, cover and geometry are as
 // ever, so it can be placed and tested as it is. Its properties, its hash and its equality to another mean

@@ -1,6 +1,6 @@
 // The encoding of a feature in logs, commits and version 1 of binary replies. It does not depend on what
 // surrounds it. Leaves hold it with coded properties: see dictionary.h.
-// Equal features have equal bytes. docs/encoding.md has the layout.
+// Equal features have equal bytes. docs/reference/encoding.md has the layout.
 #pragma once
 
 #include <span>

@@ -1,4 +1,4 @@
-// A condition on one feature, in CQL2 text (OGC 21-065). docs/filters.md lists what is understood.
+// A condition on one feature, in CQL2 text (OGC 21-065). docs/reference/filters.md lists what is understood.
 #pragma once
 
 #include <memory>

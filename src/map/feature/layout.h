@@ -1,4 +1,4 @@
-// The sections of an encoded feature. Private to this folder; docs/encoding.md describes the bytes.
+// The sections of an encoded feature. Private to this folder; docs/reference/encoding.md describes the bytes.
 #pragma once
 
 #include "map/feature/feature.h"

@@ -1,4 +1,4 @@
-// A geometry's bytes within a feature. Private to this folder; docs/encoding.md describes them.
+// A geometry's bytes within a feature. Private to this folder; docs/reference/encoding.md describes them.
 #pragma once
 
 #include <array>

@@ -18,7 +18,7 @@ struct Fault {
 class Schema {
  public:
   // Takes the schema's "properties", and its other keywords as an object. Either may be empty.
-  // Refuses every keyword that it could not enforce. docs/rules.md lists those that it can.
+  // Refuses every keyword that it could not enforce. docs/guides/rules.md lists those that it can.
   static Result<Schema> compile(BytesView properties, BytesView keywords);
 
   [[nodiscard]] std::optional<Fault> check(Feature feature) const;  // The first one.

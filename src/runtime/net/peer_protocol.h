@@ -9,7 +9,7 @@
 namespace varde {
 
 // Covers only the hello and the framing. Nodes of different protocols cannot talk, so raising it costs a full
-// stop. Messages change by the cluster's format instead: see docs/upgrades.md.
+// stop. Messages change by the cluster's format instead: see docs/operating/upgrades.md.
 inline constexpr uint32_t kPeerProtocol = 5;
 
 struct Hello {

@@ -1,4 +1,5 @@
-// Coming back from the loss of a majority of disks, as docs/operations.md describes it, and from lost touch.
+// Coming back from the loss of a majority of disks, as docs/operating/operations.md describes it, and from
+// lost touch.
 #include <gmock/gmock.h>
 #include <gtest/gtest-spi.h>
 #include <simdjson.h>

@@ -1,5 +1,5 @@
-// Taking, checking and restoring backups, and the latter two for archives (docs/backup.md). Each prints what
-// the backup holds.
+// Taking, checking and restoring backups, and the latter two for archives (docs/operating/backup.md). Each
+// prints what the backup holds.
 #pragma once
 
 #include "base/env/objects.h"
