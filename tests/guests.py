@@ -77,7 +77,7 @@ class Guest:
         self.machine.send_signal(SIGCONT)
 
     def configure(self, founder: bool = False) -> None:
-        """Gives it an address, and deploys its node as docs/operating/operations.md says. Both survive a power cut."""
+        """Gives it an address and a node that survive a power cut, by docs/operating/operations.md."""
         network = f"[Match]\nType=ether\n[Network]\nAddress={self.address}/24"
         self.run(f"""echo '{network}' > /etc/systemd/network/guest.network &&
             systemctl restart systemd-networkd && /lib/systemd/systemd-networkd-wait-online --any""")

@@ -1,4 +1,4 @@
-"""A copy that follows the feed by the recipe of docs/reference/api.md equals the map, whatever comes between."""
+"""A copy that follows the feed as docs/reference/api.md says equals the map, whatever comes between."""
 
 import pytest
 from backup.test_restore_chains import backed_up, lead_of
