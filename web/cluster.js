@@ -43,7 +43,7 @@ export function showCluster(map) {
   const paint = () =>
     overlay(byId("shards").checked ? shards.flatMap((shard, index) => shapesOf(map, shard, index)) : []);
   byId("shards").onchange = paint;
-  map.settlers.push(paint);
+  map.moveListeners.push(paint);
 
   const show = (problems, nodes) => {
     byId("health").replaceChildren(...problems.map((text) => element("div", {}, text)));

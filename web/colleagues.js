@@ -44,6 +44,6 @@ export function showColleagues(map, workspaces) {
     byId("colleagues").replaceChildren(...others.map(row));
     byId("colleague-panel").hidden = others.length === 0;
   });
-  map.settlers.push(refresh);
+  map.moveListeners.push(refresh);
   return refresh;
 }

@@ -96,7 +96,7 @@ clashes.onRebase = () => {
   if (!editor.isUnsaved) editor.askToClose(); // It shows the old base.
   return refreshReview();
 };
-map.settlers.push(() => {
+map.moveListeners.push(() => {
   remember();
   layers.load();
 });

@@ -26,7 +26,7 @@ export function labelOf(text, colour, placing) {
 
 export class MapView {
   // Called when the view has come to rest.
-  settlers = [];
+  moveListeners = [];
 
   #map;
   #view;
@@ -44,7 +44,7 @@ export class MapView {
       interactions: ol.defaultInteractions({ doubleClickZoom: false, onFocusOnly: false }),
       moveTolerance: 3,
     });
-    this.#map.on("moveend", () => this.settlers.forEach((settle) => settle()));
+    this.#map.on("moveend", () => this.moveListeners.forEach((listener) => listener()));
   }
 
   get bbox() {

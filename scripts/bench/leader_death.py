@@ -74,10 +74,10 @@ def seconds_to_write(url: str, points: list[list[float]], strike: Callable[[], N
 
 def slowest_writes(cluster: Varde, victim: dict[str, Any], fault: signal.Signals) -> dict[bool, float]:
     """Signals the victim, and gives the slowest write among the shards that it led (True) and the others."""
-    witness = next(node["url"] for node in cluster.listing() if node["id"] != victim["id"])
-    shards = requests.get(f"{witness}/cluster/routes", timeout=15).json()["shards"]
+    observer = next(node["url"] for node in cluster.listing() if node["id"] != victim["id"])
+    shards = requests.get(f"{observer}/cluster/routes", timeout=15).json()["shards"]
     probes = [(s["leader"] == victim["id"], point) for s in shards if s["bbox"] and (point := point_in(s))]
-    waits = seconds_to_write(witness, [point for _, point in probes], lambda: os.kill(victim["pid"], fault))
+    waits = seconds_to_write(observer, [point for _, point in probes], lambda: os.kill(victim["pid"], fault))
     slowest: dict[bool, float] = {}
     for (led, _), wait in zip(probes, waits, strict=True):
         slowest[led] = max(slowest.get(led, 0), wait)

@@ -52,11 +52,11 @@ struct Heartbeat {
     bool calm_hosts = true;  // Format 1 read this.
     // A large update is fetched from another host, so that it spreads down a tree.
     std::variant<CatalogUpdate, HostAddress> update;
-    HostId deputy = kNoHost;  // Who is to carry its next heartbeats.
+    HostId parent = kNoHost;  // Who is to carry its next heartbeats.
     ClusterLoad load;
     std::optional<ClockReading> clocks;
     HostId relay = kNoHost;  // For its Courier.
-    static constexpr std::tuple kAdded{Added{2, &Reply::deputy}, Added{4, &Reply::clocks}};
+    static constexpr std::tuple kAdded{Added{2, &Reply::parent}, Added{4, &Reply::clocks}};
   };
 };
 
@@ -65,7 +65,7 @@ struct Branch {
   uint64_t edition = 0;  // The sender's.
   bool urgent = false;
   std::vector<std::pair<HostId, Bytes>> beats;
-  std::vector<HostId> lost;  // They have closed their connections to their deputies.
+  std::vector<HostId> lost;  // They have closed their connections to their relays.
 
   using Answer = std::optional<Bytes>;  // Without an update. Absent if the heartbeat was refused.
   struct Reply {
@@ -74,21 +74,21 @@ struct Branch {
   };
 };
 
-// From a deputy.
+// From a relay.
 struct Heartbeats {
   static constexpr Verb kVerb = 56;
   using Reply = Branch::Reply;
   Branch batch;
 };
 
-// The same, to a deputy.
+// The same, to a relay.
 struct PassHeartbeats {
   static constexpr Verb kVerb = 57;
   using Reply = Branch::Reply;
   Branch batch;
 };
 
-// A Rouse for a deputy and all below it.
+// A Rouse for a relay and all below it.
 struct RouseBranch {
   static constexpr Verb kVerb = 58;
 };

@@ -136,7 +136,7 @@ bool Peers::has_spoken(HostId peer) const {
 
 bool Peers::knows_run(HostId peer) const {
   const Ping* ping = last_ping(peer);
-  return ping != nullptr && ping->your_run == lives_.current().run;
+  return ping != nullptr && ping->your_incarnation == lives_.current().incarnation;
 }
 
 // At once, so that whoever wins an election by it knows.
@@ -156,7 +156,7 @@ bool Peers::overruled(HostId host) const {
 
 bool Peers::is_superseded(HostId peer) const {
   const Ping* ping = last_ping(peer);
-  return ping != nullptr && lives_.is_superseded(peer, ping->self.run.number);
+  return ping != nullptr && lives_.is_superseded(peer, ping->self.incarnation.number);
 }
 
 Fitness Peers::fitness(HostId peer) const {
@@ -188,7 +188,8 @@ void Peers::receive(HostId from, const Ping& ping) {
   }
   const bool was_audible = peer.audible();
   const bool changed = !same_life || peer.ping->fitness != ping.fitness ||
-                       peer.ping->your_nonce != ping.your_nonce || peer.ping->your_run != ping.your_run;
+                       peer.ping->your_nonce != ping.your_nonce ||
+                       peer.ping->your_incarnation != ping.your_incarnation;
   // First, since nothing may count the peer as having spoken before what it says has been weighed.
   lives_.hear(from, ping);
   peer.ping = ping;
@@ -220,7 +221,7 @@ void Peers::send_ping(HostId to, const Peer& peer) {
       .leads = peer.shared.value_or(Shared{}).led,
       .sent_at = env_.now().time_since_epoch(),
       .your_nonce = peer.ping ? peer.ping->self.life.nonce : 0,
-      .your_run = lives_.run_of(to),
+      .your_incarnation = lives_.incarnation_of(to),
       .your_last_life = peer.last_life,
       .brisk = peer.brisk,
       .echo = peer.ping ? std::optional(peer.ping->sent_at + (env_.now() - peer.pinged_at)) : std::nullopt,

@@ -42,7 +42,7 @@ class Peers {
   [[nodiscard]] uint64_t life_of(HostId host) const;  // The nonce of this host's, or of one that has pinged.
   [[nodiscard]] bool overruled(HostId host) const;    // As in Ping. Also of this host.
   [[nodiscard]] bool has_spoken(HostId peer) const;   // It has told this life what it knows of earlier ones.
-  [[nodiscard]] bool knows_run(HostId peer) const;    // It has this host's present run on its disk.
+  [[nodiscard]] bool knows_run(HostId peer) const;    // It has this host's present incarnation on its disk.
   [[nodiscard]] bool is_superseded(HostId peer) const;           // By its last ping, as in Lives.
   [[nodiscard]] uint64_t silences() const { return silences_; }  // How often a peer has fallen silent.
 

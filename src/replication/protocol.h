@@ -14,21 +14,21 @@ struct RaftMessage {
   uint64_t members_version = 0;  // Tells a deleted replica whether it has been added again.
   raft::Message message;
   std::optional<Claim> claim;       // With a request for a vote.
-  uint64_t run = 0;                 // The number of the sender's. Zero if it does not say.
+  uint64_t incarnation = 0;         // The number of the sender's. Zero if it does not say.
   std::vector<uint64_t> overrides;  // As in Group.
   uint64_t pledge = 0;              // To a leader: promises under this name hold for this group and term.
   Timestamp floor{};                // As in replication/time/pledges.h.
   std::optional<BulletinRecord> bulletin;  // The sender's, with a vote or an admission.
-  static constexpr std::tuple kAdded{Added{3, &RaftMessage::run}, Added{4, &RaftMessage::pledge}};
+  static constexpr std::tuple kAdded{Added{3, &RaftMessage::incarnation}, Added{4, &RaftMessage::pledge}};
 };
 
 // How far one life of a host had come.
 struct LifeSeen {
   Life life;
-  Run run;
+  Incarnation incarnation;
   BatchNumber durable = 0;
-  uint64_t succession = 0;  // As in NodeRecords.
-  static constexpr std::tuple kAdded{Added{3, &LifeSeen::succession}};
+  uint64_t precedence = 0;  // As in NodeRecords.
+  static constexpr std::tuple kAdded{Added{3, &LifeSeen::precedence}};
 };
 
 enum class Fitness : uint8_t { fit, retiring, bad_disk };
@@ -51,7 +51,7 @@ struct Ping {
   uint64_t leads = 0;      // A digest of the groups that the sender leads and the receiver is in.
   Duration sent_at{};      // By the sender's clock.
   uint64_t your_nonce = 0;
-  Run your_run;  // The newest that the sender has on its disk.
+  Incarnation your_incarnation;  // The newest that the sender has on its disk.
   std::optional<LifeSeen> your_last_life;
   bool brisk = false;  // The next ping follows within half a tick.
   // The `sent_at` of the receiver's last ping, plus the time since that arrived.

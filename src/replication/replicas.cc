@@ -24,9 +24,9 @@ Status Replicas::recover() { return hub_->recover(); }
 
 bool Replicas::disk_was_empty() const { return hub_->disk_was_empty(); }
 
-const std::string& Replicas::divergence() const { return hub_->solitude.divergence(); }
+const std::string& Replicas::divergence() const { return hub_->lone_voters.divergence(); }
 
-void Replicas::diverge(std::string why) { hub_->solitude.diverge(std::move(why)); }
+void Replicas::diverge(std::string why) { hub_->lone_voters.diverge(std::move(why)); }
 
 std::string Replicas::warning() const {
   std::vector<std::string> findings;
@@ -35,13 +35,14 @@ std::string Replicas::warning() const {
     findings.emplace_back("its disk has returned errors or bad blocks, and may need replacing");
   if (hub_->stats.discarded > 0)
     findings.emplace_back("it has discarded commits that the other replicas had lost");
-  if (!hub_->solitude.report().empty()) findings.push_back("it has heard that " + hub_->solitude.report());
+  if (!hub_->lone_voters.report().empty())
+    findings.push_back("it has heard that " + hub_->lone_voters.report());
   return fmt::to_string(fmt::join(findings, "; "));
 }
 
 void Replicas::note_company(HostId peer) { hub_->lives.note_company(peer); }
 
-void Replicas::meet_newcomer() { hub_->solitude.meet_newcomer(); }
+void Replicas::meet_newcomer() { hub_->lone_voters.meet_newcomer(); }
 
 void Replicas::found(GroupId group, std::vector<HostId> voters, Checkpoint initial) {
   const Membership members{1, std::move(voters)};
@@ -114,10 +115,10 @@ Task<> Replicas::retire() {
 Task<> Replicas::seal() { return hub_->custody.seal(); }
 
 Task<Result<uint64_t>> Replicas::overrule() {
-  while (hub_->solitude.awaits_calls()) co_await sleep(hub_->env, replica::Peers::kTick);
+  while (hub_->lone_voters.awaits_calls()) co_await sleep(hub_->env, replica::Peers::kTick);
   co_await replica::defer_to_later_survivors(*hub_);
   const uint64_t trusted = trust_disk();
-  for (const auto& [id, replica] : hub_->replicas()) CO_TRY(hub_->solitude.check_override(*replica));
+  for (const auto& [id, replica] : hub_->replicas()) CO_TRY(hub_->lone_voters.check_override(*replica));
   co_return trusted;
 }
 
@@ -126,7 +127,7 @@ size_t Replicas::trust_disk() {
   for (const auto& [id, replica] : hub_->replicas()) trusted += replica->overrule() ? 1 : 0;
   if (trusted == 0) return trusted;
   hub_->peers.set_overruled();
-  hub_->solitude.overrule();
+  hub_->lone_voters.overrule();
   return trusted;
 }
 

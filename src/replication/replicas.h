@@ -18,7 +18,7 @@ class Hub;
 // What a node keeps beside its hosts' disks. The calls may block, and are made off the loop.
 struct NodeRecords {
   uint64_t cluster = 0;                 // A digest of its name.
-  uint64_t succession = 0;              // Higher in a folder that has replaced another.
+  uint64_t precedence = 0;              // Higher in a folder that has replaced another.
   bool has_grown = false;               // Some earlier life has called on_company.
   std::string growth_mark;              // The name of the file that says so.
   std::function<void()> on_company;     // Once this host's disk has a record of another node.

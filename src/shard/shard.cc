@@ -111,7 +111,7 @@ Task<> Shard::go_if_replaced() {
 
 void Shard::tick(Timestamp long_ago) {
   if ((leader_ ? leader_->superseded() : group_.leader() == kNoHost) && going_.size() == 0 &&
-      context_.catalog.format() >= kSuccessionFormat) {
+      context_.catalog.format() >= kSupersessionFormat) {
     const ShardInfo& owner = context_.router.map().at(ledger().keys.begin).shard;
     if (owner.id != id_ && owner.epoch > ledger().epoch) going_.spawn(go_if_replaced());
   }

@@ -74,10 +74,10 @@ Task<Result<Reply>> put_off_until_mended(Env& env, GroupId shard, std::function<
 
 Shards::Shards(Rpc& rpc, Router& router, Catalog& catalog, Vitals& vitals, Quorums& quorums,
                replica::Bulletin& bulletin, StoreContext stores)
-    : settler_(rpc.env(), router),
+    : resolver_(rpc.env(), router),
       compiler_(rpc.env()),
       fence_(catalog, bulletin.newest()),
-      context_{rpc, rpc.env(), rpc.clock(), router, catalog, settler_, compiler_, fence_},
+      context_{rpc, rpc.env(), rpc.clock(), router, catalog, resolver_, compiler_, fence_},
       overview_(context_, quorums),
       stores_(std::move(stores)),
       vitals_(vitals),

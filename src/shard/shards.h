@@ -34,7 +34,7 @@ class Shards {
     folder_.reset();
     overview_.stop();
     indexer_.stop();
-    settler_.stop();
+    resolver_.stop();
   }
 
  private:
@@ -64,7 +64,7 @@ class Shards {
   void tick_shards();
   void measure_load();
 
-  Settler settler_;
+  TxnResolver resolver_;
   Compiler compiler_;
   HostFence fence_;
   ShardContext context_;

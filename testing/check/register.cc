@@ -216,7 +216,7 @@ class Register final : public SideShow {
     co_await user.ask({"DELETE", root}, {204, 404});
   }
 
-  [[nodiscard]] std::vector<Violation> judge() const override {
+  [[nodiscard]] std::vector<Violation> find_violations() const override {
     std::map<Timestamp, Plots> past{{kNever, {}}};
     const auto plots_at = [&](Timestamp at) -> const Plots& {
       return std::prev(past.upper_bound(at))->second;

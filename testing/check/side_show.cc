@@ -53,7 +53,7 @@ Task<std::vector<Violation>> SideShow::finish() {
       co_return std::vector<Violation>{{"progress", "a request beside the main workload hangs"}};
   }
   co_await look(add_user());
-  co_return recorder_.history.complaints.empty() ? judge() : recorder_.history.complaints;
+  co_return recorder_.history.complaints.empty() ? find_violations() : recorder_.history.complaints;
 }
 
 }  // namespace varde::check

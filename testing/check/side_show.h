@@ -22,7 +22,7 @@ class SideShow {
  protected:
   virtual Task<> open() = 0;            // Sets up, and gives the users their work.
   virtual Task<> look(User& user) = 0;  // Reads everything, and records that.
-  [[nodiscard]] virtual std::vector<Violation> judge() const = 0;
+  [[nodiscard]] virtual std::vector<Violation> find_violations() const = 0;
 
   User& add_user(bool uses_token = false);
   void keep_busy(User& user, double think_scale, std::function<Task<>(User&)> step);

@@ -152,7 +152,7 @@ class Succession final : public SideShow {
     return std::nullopt;
   }
 
-  [[nodiscard]] std::vector<Violation> judge() const override {
+  [[nodiscard]] std::vector<Violation> find_violations() const override {
     for (size_t index = 0; index < generations_.size(); ++index) {
       for (const Sight& sight : sights_) {
         if (const auto fault = fault_in(sight, index))

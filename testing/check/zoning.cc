@@ -176,7 +176,7 @@ class Zoning final : public SideShow {
     co_await user.ask({"DELETE", root}, {204, 404});
   }
 
-  [[nodiscard]] std::vector<Violation> judge() const override {
+  [[nodiscard]] std::vector<Violation> find_violations() const override {
     for (const Call& call : refusals_) {
       const auto is_within = [&](const auto& time) {
         return time.first < call.sent && call.answered < time.second;

@@ -137,7 +137,7 @@ void Nemesis::return_alone(SimNode& node, const Image& image) {
   const Clue clue = image.machine.notes.empty() ? static_cast<Clue>(random_.below(6)) : Clue::none;
   spdlog::info("node {} was alone then, and has clue {}", node.id(), fmt::underlying(clue));
   const bool needs_calm = clue == Clue::note || clue == Clue::calls;
-  // A node that has never heard of the growth would be a false witness, and the founder's first follower.
+  // A node that has never heard of the growth would vouch falsely, and be the founder's first follower.
   founder_trusts_strangers_ = clue == Clue::expectation || clue == Clue::mark || clue == Clue::none;
   if (needs_calm || (founder_trusts_strangers_ && !ledger_->all_know_of_the_growth())) {
     heal();

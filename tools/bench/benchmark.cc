@@ -12,7 +12,7 @@
 namespace varde::bench {
 namespace {
 
-Status publish(const Judged& run, const std::string& json_path) {
+Status publish(const Verified& run, const std::string& json_path) {
   TRY(write_stream(TRY(open_stream("-", "w")), text_report(run.record, run.verdict)));
   if (!json_path.empty())
     TRY(write_stream(TRY(open_stream(json_path, "a")), json_report(run.record, run.verdict)));
@@ -35,7 +35,7 @@ Status find_highest_rate(const BenchmarkOptions& options, const Trial& trial) {
   double passed = 0, failed = 0;
   for (; !interrupted() && load.rate >= kLowestRate && (failed == 0 || failed > passed * kPrecision);
        ++load.seed) {
-    const Judged run = TRY(trial(load));
+    const Verified run = TRY(trial(load));
     TRY(publish(run, options.json_path));
     fmt::print("\n");
     (std::ranges::all_of(gates_of(run.record, run.verdict), &Gate::passed) ? passed : failed) = load.rate;
@@ -55,7 +55,7 @@ Status run_benchmark(const BenchmarkOptions& options, const Trial& trial) {
   return publish(TRY(trial(options.load)), options.json_path);
 }
 
-Result<Judged> run_on_cluster(const ClusterUnderLoad& target, const LoadOptions& load) {
+Result<Verified> run_on_cluster(const ClusterUnderLoad& target, const LoadOptions& load) {
   boost::asio::io_context io(1);
   Client client(io, target.cluster);
   TRY(block_on(io, client.refresh()));
@@ -76,12 +76,12 @@ Result<Judged> run_on_cluster(const ClusterUnderLoad& target, const LoadOptions&
   if (registry) record.writers = registry->runs;
   TRY(save_record(record, record_path(target.folder, run)));
   if (!driven) return driven.error();
-  Verdict verdict = registry ? judge_in_folder(record, {run}, target.folder, load.threads)
+  Verdict verdict = registry ? verify_in_folder(record, {run}, target.folder, load.threads)
                              : Verdict{.unchecked = registry.error().detail};
-  return Judged{std::move(record), std::move(verdict)};
+  return Verified{std::move(record), std::move(verdict)};
 }
 
-Result<Judged> run_on_floor(const ClusterUnderLoad& target, double reply_bytes, LoadOptions load) {
+Result<Verified> run_on_floor(const ClusterUnderLoad& target, double reply_bytes, LoadOptions load) {
   TRY(create_folder(target.folder));
   load.traffic.edits = 0;
   load.traffic.office = 0;
@@ -89,7 +89,7 @@ Result<Judged> run_on_floor(const ClusterUnderLoad& target, double reply_bytes, 
   Record record = TRY(drive(map, load, floor_targets(target.cluster, reply_bytes)));
   record.run = fresh_seed();
   TRY(save_record(record, record_path(target.folder, record.run)));
-  return Judged{std::move(record), {}};
+  return Verified{std::move(record), {}};
 }
 
 Status report_on_records(const std::vector<std::string>& paths, const std::string& json_path,
@@ -106,7 +106,7 @@ Status report_on_records(const std::vector<std::string>& paths, const std::strin
     merged.add(std::move(record));
   }
   Verdict verdict =
-      judge_in_folder(merged, runs, std::filesystem::absolute(paths.front()).parent_path(), threads);
+      verify_in_folder(merged, runs, std::filesystem::absolute(paths.front()).parent_path(), threads);
   return publish({std::move(merged), std::move(verdict)}, json_path);
 }
 

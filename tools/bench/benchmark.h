@@ -14,11 +14,11 @@ struct BenchmarkOptions {
   std::string json_path;           // Each report is also appended here, if it is set.
 };
 
-struct Judged {
+struct Verified {
   Record record;
   Verdict verdict;
 };
-using Trial = std::function<Result<Judged>(const LoadOptions&)>;
+using Trial = std::function<Result<Verified>(const LoadOptions&)>;
 
 // Prints reports on standard output. A wrong answer is an error; a missed gate is not.
 Status run_benchmark(const BenchmarkOptions& options, const Trial& trial);
@@ -29,9 +29,9 @@ struct ClusterUnderLoad {
   std::optional<MapSpec> map;          // Needed if the map was imported from a file.
   std::string folder = "varde-bench";  // Keeps the records of all runs on the map, which the oracle needs.
 };
-Result<Judged> run_on_cluster(const ClusterUnderLoad& target, const LoadOptions& load);
+Result<Verified> run_on_cluster(const ClusterUnderLoad& target, const LoadOptions& load);
 // The cluster's URLs are those of `varde floor`, and its searches get `reply_bytes` on average.
-Result<Judged> run_on_floor(const ClusterUnderLoad& target, double reply_bytes, LoadOptions load);
+Result<Verified> run_on_floor(const ClusterUnderLoad& target, double reply_bytes, LoadOptions load);
 
 // Reports on runs that were simultaneous. The records of the map's other runs must be in the first one's
 // folder.

@@ -8,7 +8,7 @@
 namespace varde::bench {
 namespace {
 
-void judge_edit(const EditOutcome& edit, const Oracle& oracle, Verdict& verdict) {
+void verify_edit(const EditOutcome& edit, const Oracle& oracle, Verdict& verdict) {
   const EditOutcome::Attempt &first = edit.attempts.front(), &last = edit.attempts.back();
   if (!last.refused && oracle.clashed(edit, last) == Touch::yes) {
     verdict.wrong.push_back(fmt::format(
@@ -27,7 +27,7 @@ void judge_edit(const EditOutcome& edit, const Oracle& oracle, Verdict& verdict)
 
 }  // namespace
 
-Verdict judge(const Record& record, std::vector<Change> others, unsigned threads) {
+Verdict verify(const Record& record, std::vector<Change> others, unsigned threads) {
   const Map map(record.map);
   others.insert(others.end(), record.changes.begin(), record.changes.end());
   const Oracle oracle(map, std::move(others));
@@ -41,7 +41,7 @@ Verdict judge(const Record& record, std::vector<Change> others, unsigned threads
     if (std::optional<std::string> fault = oracle.check_each_feature(page))
       verdict.wrong.push_back(*std::move(fault));
   }
-  for (const EditOutcome& edit : record.edits) judge_edit(edit, oracle, verdict);
+  for (const EditOutcome& edit : record.edits) verify_edit(edit, oracle, verdict);
 
   std::vector<std::optional<std::string>> faults(record.samples.size());
   (void)run_in_threads(threads, [&](unsigned thread) {
@@ -55,8 +55,8 @@ Verdict judge(const Record& record, std::vector<Change> others, unsigned threads
   return verdict;
 }
 
-Verdict judge_in_folder(const Record& record, const std::vector<uint64_t>& merged, const std::string& folder,
-                        unsigned threads) {
+Verdict verify_in_folder(const Record& record, const std::vector<uint64_t>& merged, const std::string& folder,
+                         unsigned threads) {
   std::set<uint64_t> loaded(merged.begin(), merged.end());
   std::vector<Change> changes;
   // A run that ended later may have read the writes of runs that this one never saw.
@@ -71,7 +71,7 @@ Verdict judge_in_folder(const Record& record, const std::vector<uint64_t>& merge
     changes.insert(changes.end(), other->changes.begin(), other->changes.end());
     wanted.insert(wanted.end(), other->writers.begin(), other->writers.end());
   }
-  return judge(record, std::move(changes), threads);
+  return verify(record, std::move(changes), threads);
 }
 
 std::vector<Gate> gates_of(const Record& record, const Verdict& verdict) {

@@ -1,4 +1,4 @@
-// Judges a run: its answers by the oracle, and its figures by the gates.
+// Verifies a run: its answers by the oracle, and its figures by the gates.
 #pragma once
 
 #include "bench/record.h"
@@ -14,10 +14,10 @@ struct Verdict {
 };
 
 // `others` are the changes that runs outside the record have made to its map.
-Verdict judge(const Record& record, std::vector<Change> others, unsigned threads);
+Verdict verify(const Record& record, std::vector<Change> others, unsigned threads);
 // Finds those changes among the records in `folder`. `merged` are the runs that are part of `record`.
-Verdict judge_in_folder(const Record& record, const std::vector<uint64_t>& merged, const std::string& folder,
-                        unsigned threads);
+Verdict verify_in_folder(const Record& record, const std::vector<uint64_t>& merged, const std::string& folder,
+                         unsigned threads);
 
 struct Gate {
   std::string demand;

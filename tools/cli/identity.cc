@@ -60,14 +60,14 @@ Result<Identity> taken_over(const NodeOptions& options, const Remote& remote) {
   Identity identity{std::string(cluster["name"])};
   // Unlike its copy of the catalogue, that goes on while the node is down or cut off.
   if (uint64_t(cluster["format"]) >= 3)
-    identity.succession = static_cast<uint64_t>(timestamp_in(cluster["clock"]));
+    identity.precedence = static_cast<uint64_t>(timestamp_in(cluster["clock"]));
   const bool is_unsure = !text_or_empty(cluster["catalogue"]["trouble"]).empty();
   // But a node that has restarted makes up for its stop only once it hears a majority.
   // Of two wall clocks the earlier counts, so that one fast clock cannot outrank later replacements.
-  if (is_unsure && identity.succession != 0 && !text_or_empty(cluster["wallClock"]).empty()) {
+  if (is_unsure && identity.precedence != 0 && !text_or_empty(cluster["wallClock"]).empty()) {
     const Duration own = std::chrono::system_clock::now().time_since_epoch();
     const auto theirs = static_cast<uint64_t>(timestamp_in(cluster["wallClock"]));
-    identity.succession = std::max(identity.succession, std::min<uint64_t>(own.count(), theirs));
+    identity.precedence = std::max(identity.precedence, std::min<uint64_t>(own.count(), theirs));
   }
   for (const auto node : cluster["nodes"]) {
     const auto id = NodeId(uint64_t(node["id"]));

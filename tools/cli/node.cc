@@ -138,7 +138,7 @@ Status run(const NodeOptions& options) {
   TRY(claim_addresses(options, setup, config));
   const Identity identity = TRY(identify(options, folder, setup, config));
   config.records.cluster = hash64(identity.cluster);
-  config.records.succession = identity.succession;
+  config.records.precedence = identity.precedence;
   // Any other node's first disk already knows of others.
   if (identity.seeds.size() == 1 && identity.seeds.front().id == identity.node) {
     const GrowthMark mark(identity);
@@ -159,9 +159,9 @@ Status run(const NodeOptions& options) {
   setup.peers.cluster = identity.cluster;
   setup.peers.node = identity.node;
   setup.peers.address = config.peer_address;
-  setup.peers.succession = identity.succession;
+  setup.peers.precedence = identity.precedence;
   for (const NodeAddress& seed : identity.seeds) {
-    if (identity.succession != 0 && seed.id == identity.node && seed.peer != config.peer_address)
+    if (identity.precedence != 0 && seed.id == identity.node && seed.peer != config.peer_address)
       setup.peers.predecessor = seed.peer;
   }
   setup.limits = lane_limits(options, config);

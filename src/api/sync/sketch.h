@@ -1,7 +1,6 @@
 // Tells a client which of its features a set lacks, in bytes that follow the size of the difference and not
 // of the set. It is an invertible Bloom lookup table (Goodrich and Mitzenmacher) whose cells need no count
-// and no checksum, since the client knows every candidate. docs/reference/sync-protocol.md says how to read
-// it.
+// and no checksum, since the client knows every candidate. See docs/reference/sync-protocol.md.
 #pragma once
 
 #include "api/http/json_text.h"

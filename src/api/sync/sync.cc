@@ -1,5 +1,5 @@
-// Edits up and changes down in one request, for copies that work offline. docs/reference/sync-protocol.md
-// describes it.
+// Edits up and changes down in one request, for copies that work offline.
+// See docs/reference/sync-protocol.md.
 #include "api/http/compression.h"
 #include "api/read/query.h"
 #include "api/read/resume_token.h"

@@ -39,9 +39,9 @@ CatalogClient::CatalogClient(Rpc& rpc, Router& router, Replicas& replicas, const
       editions_(rpc.self()),
       file_(env_, editions_.state()),
       link_(rpc, replicas, editions_.state(), config.seeds, [&server] { return server.leading(); }),
-      deputy_(rpc, link_, editions_,
-              {.accept = [this](const CatalogUpdate& update) { accept(update); },
-               .roused = [this] { rest_until_ = {}; }}),
+      heartbeats_(rpc, link_, editions_,
+                  {.accept = [this](const CatalogUpdate& update) { accept(update); },
+                   .roused = [this] { rest_until_ = {}; }}),
       courier_(
           rpc, link_, editions_,
           [this](const CatalogUpdate& update, Instant deadline) { return accept_in_full(update, deadline); }),
@@ -230,7 +230,7 @@ Task<> CatalogClient::beat(bool urgent) {
   Scope meanwhile;
   meanwhile.spawn(learn_elsewhere());
   const Result<Heartbeat::Reply> reply =
-      co_await deputy_.send(std::move(heartbeat), urgent, env_.now() + kHeartbeatTime);
+      co_await heartbeats_.send(std::move(heartbeat), urgent, env_.now() + kHeartbeatTime);
   if (!reply) {
     rest_until_ = {};
     reporter_->start_over();  // Some of it may have arrived.

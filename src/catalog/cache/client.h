@@ -6,7 +6,7 @@
 #include "catalog/cache/courier.h"
 #include "catalog/cache/reporter.h"
 #include "catalog/cache/view_file.h"
-#include "catalog/leader/deputy.h"
+#include "catalog/leader/heartbeat_relay.h"
 #include "catalog/placement/grain.h"
 #include "catalog/routing/router.h"
 #include "catalog/state/machine.h"
@@ -116,7 +116,7 @@ class CatalogClient final : public Catalog {
   std::vector<HostId> hosts_;
   ViewFile file_;
   LeaderLink link_;
-  Deputy deputy_;
+  HeartbeatRelay heartbeats_;
   Courier courier_;
   Signal updated_;
   CatchUp catch_up_;

@@ -149,7 +149,7 @@ Task<> Router::watch(Errand& errand, FunctionRef<void()> resend, FunctionRef<voi
   abandon();
 }
 
-std::optional<Error> Router::judge(Errand& errand, const Error& error) {
+std::optional<Error> Router::give_up_on(Errand& errand, const Error& error) {
   switch (error.code) {
     case Errc::outcome_unknown:
       errand.in_doubt = true;

@@ -75,7 +75,7 @@ class Router {
       if constexpr (requires { Request::kSheddable; }) {
         if (reply.is(Errc::overloaded)) co_return reply;  // It changes nothing, so nothing is in doubt.
       }
-      if (std::optional<Error> verdict = judge(errand, reply.error())) co_return *std::move(verdict);
+      if (std::optional<Error> verdict = give_up_on(errand, reply.error())) co_return *std::move(verdict);
     } while (co_await find_leader(errand));
     co_return out_of_time(errand);
   }
@@ -218,7 +218,7 @@ class Router {
   // While an answer is slow to come: looks for a new leader, and repeats the request in case it was lost.
   Task<> watch(Errand& errand, FunctionRef<void()> resend, FunctionRef<void()> abandon);
   // The error to return, or nothing to try again.
-  std::optional<Error> judge(Errand& errand, const Error& error);
+  std::optional<Error> give_up_on(Errand& errand, const Error& error);
   Task<bool> find_leader(Errand& errand);  // False at the deadline.
   // Ends early at news of the errand's own shard, and of no other.
   Task<> pause(const Errand& errand, Duration time);

@@ -61,7 +61,7 @@ Result<Timestamp> LongHistory::time_of(Timestamp date, Timestamp now) const {
       if (era.after == era.from && at < era.from && at + kEdgeOfEra >= era.from) nearly = era.from;
       run_since += Duration(raw(end) - raw(era.from));
     } else if (era.lead == (next > 1 ? eras[next - 2].lead : 0s) + 1ns) {
-      return unwatched();  // As catalog/leader/steward.cc marks it in format 3.
+      return unwatched();  // As catalog/leader/controller.cc marks it in format 3.
     } else if (seen && at + run_since > era.from + kSameMoment) {
       return fail(Errc::invalid,
                   "the clocks were set back, and showed that date twice: use timestamp {:016x} or {:016x}",

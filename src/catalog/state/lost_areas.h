@@ -1,5 +1,5 @@
 // Keys that no disk has after an override, until an operator accepts their loss: see
-// shard/reshape/succession.h.
+// shard/reshape/supersession.h.
 #pragma once
 
 #include <memory>

@@ -82,7 +82,7 @@ class CatalogMachine final : public Machine {
       described_in_ = editions_.edition();
     if (ticket) verdicts_.emplace(*ticket, made ? Verdict(*made) : Verdict(made.error()));
     verdicts_.erase(verdicts_.begin(), verdicts_.upper_bound({horizon, UINT64_MAX}));
-    if (steward_) steward_->applied(command);
+    if (controller_) controller_->applied(command);
   }
 
   void lead() override {
@@ -98,7 +98,7 @@ class CatalogMachine final : public Machine {
   void follow() override {
     if (server_.leader_ == this) server_.leader_ = nullptr;
     resuming_.reset();
-    steward_.reset();
+    controller_.reset();
   }
 
   Future<Result<Checkpoint>> checkpoint() override { return checkpoint_for(CheckpointPurpose::routine); }
@@ -121,8 +121,8 @@ class CatalogMachine final : public Machine {
 
   void take_office() {
     server_.leader_ = this;
-    steward_.emplace(server_.rpc_, group_, editions_,
-                     [this](Command command) { return propose(std::move(command)); });
+    controller_.emplace(server_.rpc_, group_, editions_,
+                        [this](Command command) { return propose(std::move(command)); });
     resuming_->spawn(settle_later_overrides());
   }
 
@@ -185,7 +185,7 @@ class CatalogMachine final : public Machine {
   Group& group_;
   Editions editions_;
   Verdicts verdicts_;
-  std::optional<Steward> steward_;
+  std::optional<Controller> controller_;
   FileHandle descriptions_;  // Serves every checkpoint until one of them changes.
   uint64_t descriptions_edition_ = 0, described_in_ = 0;
   // Of entries: all, those before the last checkpoint began, and those before the last that is written.
@@ -203,7 +203,7 @@ CatalogServer::CatalogServer(Rpc& rpc, FilePool& files, Hosts hosts)
   serve<DeliverParcel>();
   serve<GetStatus>();
   rpc_.on_closed([this](HostId peer) {
-    if (leader_) leader_->steward_->lost(peer);
+    if (leader_) leader_->controller_->lost(peer);
   });
 }
 
@@ -228,12 +228,12 @@ const Editions* CatalogServer::applied() const {
 
 Task<Result<Heartbeat::Reply>> CatalogServer::answer(HostId from, Heartbeat heartbeat) {
   if (!leader_) co_return not_leading();
-  co_return leader_->steward_->hear(from, std::move(heartbeat));
+  co_return leader_->controller_->hear(from, std::move(heartbeat));
 }
 
 Task<Result<Heartbeats::Reply>> CatalogServer::answer(HostId from, Heartbeats request) {
   if (!leader_) co_return not_leading();
-  co_return leader_->steward_->hear(from, std::move(request.batch));
+  co_return leader_->controller_->hear(from, std::move(request.batch));
 }
 
 Task<Status> CatalogServer::confirm() {
@@ -286,7 +286,7 @@ Task<Result<Verdict>> CatalogServer::decide(Submit submit) {
   if (!leader_->verdicts_.contains(submit.ticket)) {
     if (has_lapsed(submit.expiry, rpc_.clock()))
       co_return Error{Errc::unavailable, "the request took too long to reach the catalogue"};
-    if (Status vetted = leader_->steward_->vet(submit.command); !vetted) co_return Verdict(vetted.error());
+    if (Status vetted = leader_->controller_->vet(submit.command); !vetted) co_return Verdict(vetted.error());
     // Growing the cluster and releasing pins are how a full disk is cured.
     const bool urgent = !std::holds_alternative<command::AddPin>(submit.command) &&
                         !std::holds_alternative<command::CreateCollection>(submit.command);
@@ -302,7 +302,7 @@ Task<Result<Verdict>> CatalogServer::decide(Submit submit) {
 
 Task<Result<ClusterStatus>> CatalogServer::answer(HostId /*from*/, GetStatus /*get*/) {
   if (!leader_) co_return not_leading();
-  co_return leader_->steward_->status();
+  co_return leader_->controller_->status();
 }
 
 }  // namespace varde::catalog

@@ -1,7 +1,7 @@
 // The catalogue as a replicated state machine.
 #pragma once
 
-#include "catalog/leader/steward.h"
+#include "catalog/leader/controller.h"
 #include "replication/group.h"
 
 namespace varde::catalog {

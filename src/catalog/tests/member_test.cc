@@ -217,7 +217,7 @@ TEST_F(TestCluster, ALargeChangeLeavesTheLeaderOnlyAFewTimes) {
   world_.watch = nullptr;
 }
 
-class Deputies : public TestCluster {
+class HeartbeatRelays : public TestCluster {
  protected:
   static constexpr NodeId kNodes = 400;  // Two levels of them.
 
@@ -242,7 +242,7 @@ class Deputies : public TestCluster {
   }
 };
 
-TEST_F(Deputies, NoNodeTalksToMoreThanAFewDozenOthers) {
+TEST_F(HeartbeatRelays, NoNodeTalksToMoreThanAFewDozenOthers) {
   std::map<HostId, std::set<HostId>> peers;
   world_.watch = [&](HostId from, HostId to, BytesView /*message*/) { peers[from].insert(to); };
   world_.run_for(30s);
@@ -252,7 +252,7 @@ TEST_F(Deputies, NoNodeTalksToMoreThanAFewDozenOthers) {
   EXPECT_EQ(down(), std::set<NodeId>());
 }
 
-TEST_F(Deputies, ADeadOneTakesNoOtherNodeWithIt) {
+TEST_F(HeartbeatRelays, ADeadOneTakesNoOtherNodeWithIt) {
   crash(8, sim::Crash::power);
   crash(9);
   crash(20, sim::Crash::power);
@@ -268,7 +268,7 @@ TEST_F(Deputies, ADeadOneTakesNoOtherNodeWithIt) {
   expect_news_to_spread("roads", 5s);
 }
 
-TEST_F(Deputies, FindANewLeader) {
+TEST_F(HeartbeatRelays, FindANewLeader) {
   const NodeId leader = node_of(status().catalog_leader);
   crash(leader, sim::Crash::power);
   world_.run_for(15s);

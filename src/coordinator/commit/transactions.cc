@@ -277,15 +277,15 @@ class ShortTransaction {
   // Whether a search that still stands has shown the whole feature as it is.
   Task<Result<bool>> has_receipt_for(const Rewrite& feature) {
     const std::optional<Row>& shown = feature.was.visible();
-    Judge judge(context_.env);
+    Evaluator evaluator(context_.env);
     for (const Receipt& receipt : receipts_) {
       const Query& query = receipt.query;
       if (query.collection != feature.key.collection || query.fields || query.ids_only) continue;
       bool found = query.id == feature.key.id;
       if (!query.id && shown) {
         const Predicate read = CO_TRY(co_await reader_.compile(query));
-        CO_TRY(co_await reader_.settle(judge,
-                                       [&] { found = judge.affects(read, std::nullopt, shown->feature()); }));
+        CO_TRY(co_await reader_.settle(
+            evaluator, [&] { found = evaluator.affects(read, std::nullopt, shown->feature()); }));
       }
       if (found) co_return true;
     }

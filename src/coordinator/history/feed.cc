@@ -168,13 +168,13 @@ Task<Result<std::vector<FeedEntry>>> fetch_changes(Reader& reader, const Reads& 
     for (const auto& [mark, client_id] : marks.subspan(first, count))
       wanted.push_back({{live_layer(mark.collection), mark.id}, mark.at});
     FetchRequest::Reply reply = CO_TRY(co_await reader.fetch(std::move(wanted), ReadTime::exactly(until)));
-    Judge judge(reader.env());
+    Evaluator evaluator(reader.env());
     for (FetchRequest::Found& found : reply.found) {
       const auto& [mark, client_id] = marks[changes.size()];
       const Predicate& read = *reads.at(mark.collection);
       bool matches = false;
       CO_TRY(co_await reader.settle(
-          judge, [&] { matches = found.row && judge.matches(read, found.row->feature()); }));
+          evaluator, [&] { matches = found.row && evaluator.matches(read, found.row->feature()); }));
       FeedEntry change{mark.at, mark.collection, mark.id, client_id, FeedEntry::Kind::left};
       if (!found.row) {
         change.kind = found.unknown ? FeedEntry::Kind::removed : FeedEntry::Kind::deleted;

@@ -11,7 +11,7 @@ Error too_slow() {
   return {Errc::overloaded, "its rules take too long to check: write fewer features at once"};
 }
 
-Duration cost_to_judge(const Suspect& one, const Suspect& other) {
+Duration cost_to_compare(const Suspect& one, const Suspect& other) {
   return 10us + per_kilobyte(60us, one.image.size() + other.image.size());
 }
 
@@ -27,7 +27,7 @@ void Encounters::add(const SharedSuspect& written, const SharedSuspect& other) {
   if (ruling.obstacles.contains(theirs)) pairs_.push_back({written, other, Shape::Kind::lines, true});
 }
 
-Encounters::Clashes Encounters::judge(std::span<const Pair> pairs) {
+Encounters::Clashes Encounters::find_clashes(std::span<const Pair> pairs) {
   std::unordered_map<const Suspect*, Shape> shapes;
   const auto shape_of = [&](const SharedSuspect& suspect) -> Shape& {
     return shapes.try_emplace(suspect.get(), suspect->feature()).first->second;
@@ -46,9 +46,9 @@ Encounters::Clashes Encounters::judge(std::span<const Pair> pairs) {
 
 void Encounters::start_batch() {
   Duration cost{};
-  for (const Pair& pair : pairs_) cost += cost_to_judge(*pair.written, *pair.other);
+  for (const Pair& pair : pairs_) cost += cost_to_compare(*pair.written, *pair.other);
   if (!is_too_long(context_.env, cost)) charge(cost);
-  auto job = [pairs = std::exchange(pairs_, {})]() -> Result<Clashes> { return judge(pairs); };
+  auto job = [pairs = std::exchange(pairs_, {})]() -> Result<Clashes> { return find_clashes(pairs); };
   batches_.push_back(start(context_.env, scope_, run_whole(context_.env, cost, std::move(job))));
 }
 

@@ -38,7 +38,7 @@ class Encounters {
   };
   using Clashes = std::vector<Clash>;
 
-  static Clashes judge(std::span<const Pair> pairs);
+  static Clashes find_clashes(std::span<const Pair> pairs);
   void start_batch();
   Task<Status> await_all_but(size_t batches);
   void note(const Clash& clash);

@@ -78,13 +78,13 @@ class Counter {
 
   Task<Result<bool>> add_whole(std::span<const FeatureKey> keys) {
     const Reader::Lookups lookups = CO_TRY(co_await reader_.look_up(keys, view_));
-    Judge judge(context_.env);
+    Evaluator evaluator(context_.env);
     for (const Lookup& lookup : lookups.found) {
       if (!lookup.visible())
         co_return Error{Errc::history_gone, "a large feature's history is no longer kept"};
       const Feature feature = lookup.visible()->feature();
       bool matches = false;
-      CO_TRY(co_await reader_.settle(judge, [&] { matches = judge.matches(read_, feature); }));
+      CO_TRY(co_await reader_.settle(evaluator, [&] { matches = evaluator.matches(read_, feature); }));
       if (!matches) continue;
       if (++answer_.count <= kRosterFeatures) answer_.roster.push_back(read_.seen(feature));
       answer_.digest += read_.fingerprint(feature);
@@ -131,7 +131,7 @@ Task<Result<std::optional<std::vector<Conflict>>>> changes_to_count(Reader& read
 
   const std::vector keys(changed.begin(), changed.end());
   std::vector<Conflict> conflicts;
-  Judge judge(reader.env());
+  Evaluator evaluator(reader.env());
   const auto compare = [&](size_t first, size_t count) -> Task<Result<bool>> {
     const auto batch = std::span(keys).subspan(first, count);
     const Reader::Lookups before = CO_TRY(co_await reader.look_up(batch, {ReadTime::exactly(since)}));
@@ -144,7 +144,7 @@ Task<Result<std::optional<std::vector<Conflict>>>> changes_to_count(Reader& read
       CO_TRY(after.found[i].check_known());
       const std::optional<Feature> was = image_in(before.found[i]), is = image_in(after.found[i]);
       bool affected = false;
-      CO_TRY(co_await reader.settle(judge, [&] { affected = judge.affects(read, was, is); }));
+      CO_TRY(co_await reader.settle(evaluator, [&] { affected = evaluator.affects(read, was, is); }));
       if (!affected) continue;
       conflicts.push_back({batch[i].collection, batch[i].id, Bytes((is ? *is : *was).client_id()),
                            change_between(before.found[i], after.found[i])});

@@ -93,7 +93,7 @@ Task<Status> Reader::append_whole(const Predicate& read, View view, const Answer
   const Bytes ordered = read.in_order(part.rows);
   for_each_row(ordered, [&](Feature feature, Timestamp version) { rows.emplace_back(feature, version); });
   answer.next = part.next;
-  Judge judge(context_.env);
+  Evaluator evaluator(context_.env);
   for (std::span<const FoundRow> rest = rows; !rest.empty();) {
     if (answer.count == limit || room.is_full(answer.rows.size())) {
       answer.next = after_last(read, answer.rows);
@@ -106,9 +106,9 @@ Task<Status> Reader::append_whole(const Predicate& read, View view, const Answer
       continue;
     }
     if (whole != nullptr) feature = Feature(*whole);
-    const bool matches = whole == nullptr || judge.matches(read, feature);
-    if (judge.missed()) {
-      CO_TRY(co_await judge.wait());
+    const bool matches = whole == nullptr || evaluator.matches(read, feature);
+    if (evaluator.missed()) {
+      CO_TRY(co_await evaluator.wait());
       CO_TRY(check_wanted());
       continue;
     }
@@ -428,16 +428,16 @@ Task<Result<std::shared_ptr<const QuerySet>>> Reader::index(std::vector<Query> q
   co_return set.get();
 }
 
-Task<Status> Reader::settle(Judge& judge, FunctionRef<void()> step) {
-  if (!judge.meter().spent()) {
+Task<Status> Reader::settle(Evaluator& evaluator, FunctionRef<void()> step) {
+  if (!evaluator.meter().spent()) {
     step();
-    if (!judge.missed()) co_return Done{};
+    if (!evaluator.missed()) co_return Done{};
   }
   do {
     CO_TRY(check_wanted());
-    CO_TRY(co_await judge.wait());
+    CO_TRY(co_await evaluator.wait());
     step();
-  } while (judge.missed());
+  } while (evaluator.missed());
   co_return Done{};
 }
 

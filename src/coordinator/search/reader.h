@@ -2,7 +2,7 @@
 #pragma once
 
 #include "coordinator/search/page_room.h"
-#include "shard/protocol/judge.h"
+#include "shard/protocol/evaluator.h"
 #include "shard/protocol/messages.h"
 
 namespace varde {
@@ -83,7 +83,7 @@ class Reader {
   // These may wait for another thread, but no longer than the request has.
   Soon<Result<Predicate>> compile(const Query& query);
   Task<Result<std::shared_ptr<const QuerySet>>> index(std::vector<Query> queries);
-  Task<Status> settle(Judge& judge, FunctionRef<void()> step);  // Repeats it until it misses nothing.
+  Task<Status> settle(Evaluator& evaluator, FunctionRef<void()> step);  // Repeats it until it misses nothing.
 
   Task<Result<Answer>> page(const Predicate& read, View view, Position from, uint32_t limit, PageRoom& room,
                             Layer::Kind kind = Layer::Kind::features);

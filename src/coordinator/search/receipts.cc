@@ -256,10 +256,10 @@ std::vector<Crowd> crowds_in(std::span<Receipt> receipts) {
 
 // Reads the area once, and adds each feature to the digests of the searches that find it.
 Task<Status> renew_together(Reader& reader, const Crowd& crowd, View now, std::set<const Receipt*>& renewed) {
-  Judge judge(reader.env());
+  Evaluator evaluator(reader.env());
   std::vector<Query> queries;
   for (const Receipt* receipt : crowd.receipts) {
-    co_await judge.meter().pace();
+    co_await evaluator.meter().pace();
     charge(200ns + per_kilobyte(500ns, queries.emplace_back(receipt->query).filter.size()));
   }
   const std::shared_ptr<const QuerySet> searches = CO_TRY(co_await reader.index(std::move(queries)));
@@ -277,8 +277,9 @@ Task<Status> renew_together(Reader& reader, const Crowd& crowd, View now, std::s
     for (const Feature row : rows) {
       const QuerySet::Members candidates = searches->candidates(crowd.collection, std::nullopt, row);
       QuerySet::Members finders;
-      CO_TRY(co_await reader.settle(
-          judge, [&] { finders = judge.affected(searches, candidates, std::nullopt, row, SIZE_MAX); }));
+      CO_TRY(co_await reader.settle(evaluator, [&] {
+        finders = evaluator.affected(searches, candidates, std::nullopt, row, SIZE_MAX);
+      }));
       for (const uint32_t finder : finders) digests[finder] += searches->fingerprint(finder, row);
     }
     from = page.next;

@@ -1,5 +1,5 @@
-// Vector tiles: drawn from one snapshot where that is quick, and otherwise from overviews. See
-// docs/guides/tiles.md.
+// Vector tiles: drawn from one snapshot where that is quick, and otherwise from overviews.
+// See docs/guides/tiles.md.
 #pragma once
 
 #include "coordinator/tiles/overviews.h"

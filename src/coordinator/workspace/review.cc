@@ -35,14 +35,14 @@ Task<Status> settle_doubts(Reader& reader, const Definitions& definitions,
     const auto batch = std::span(keys).subspan(first, count);
     const Reader::Lookups before = CO_TRY(co_await reader.look_up(batch, {ReadTime::exactly(since)}));
     const Reader::Lookups after = CO_TRY(co_await reader.look_up(batch, {ReadTime::exactly(up_to)}));
-    Judge judge(reader.env());
+    Evaluator evaluator(reader.env());
     for (size_t i = 0; i < count; ++i) {
       const std::optional<Feature> was = base_of(before.found[i]), is = base_of(after.found[i]);
       if (was && is && is_unchanged(*was, *is)) continue;
       for (const Query& query : doubts.at(batch[i])) {
         const Predicate read = CO_TRY(co_await reader.compile(query));
         bool affected = false;
-        CO_TRY(co_await reader.settle(judge, [&] { affected = judge.affects(read, was, is); }));
+        CO_TRY(co_await reader.settle(evaluator, [&] { affected = evaluator.affects(read, was, is); }));
         if (affected) clashes[batch[i]] = true;
       }
     }
@@ -51,10 +51,11 @@ Task<Status> settle_doubts(Reader& reader, const Definitions& definitions,
   co_return co_await reader.in_batches(keys.size(), settle);
 }
 
-bool alters_a_search(Judge& judge, const std::shared_ptr<const QuerySet>& searches, CollectionId collection,
-                     const Lookup& mine, const Lookup& theirs) {
+bool alters_a_search(Evaluator& evaluator, const std::shared_ptr<const QuerySet>& searches,
+                     CollectionId collection, const Lookup& mine, const Lookup& theirs) {
   const auto alters = [&](Feature seen, Feature merged) {
-    return !judge.affected(searches, searches->candidates(collection, seen, merged), seen, merged).empty();
+    return !evaluator.affected(searches, searches->candidates(collection, seen, merged), seen, merged)
+                .empty();
   };
   auto edit = decode_trusted<Edit>(mine.edit->feature().payload());
   const Feature base = mine.base->feature(), live = theirs.base->feature();
@@ -86,13 +87,13 @@ Task<Status> check_merges(const Context& context, Reader& reader, const Draft& d
     const auto batch = std::span(merges).subspan(first, count);
     const Reader::Lookups mine = CO_TRY(co_await reader.look_up(batch, draft.view()));
     const Reader::Lookups theirs = CO_TRY(co_await reader.look_up(batch, {ReadTime::exactly(up_to)}));
-    Judge judge(context.env);
+    Evaluator evaluator(context.env);
     for (size_t i = 0; i < count; ++i) {
       const Lookup &own = mine.found[i], &live = theirs.found[i];
       if (!own.base || !own.image || !own.edit || !live.base)
         co_return Error{Errc::history_gone, "that upTo is too old: list the conflicts again"};
-      CO_TRY(co_await reader.settle(judge, [&] {
-        clashes[batch[i]] = alters_a_search(judge, searches, batch[i].collection, own, live);
+      CO_TRY(co_await reader.settle(evaluator, [&] {
+        clashes[batch[i]] = alters_a_search(evaluator, searches, batch[i].collection, own, live);
       }));
     }
     co_return true;

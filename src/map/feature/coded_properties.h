@@ -1,4 +1,4 @@
-// Reading the properties of a coded feature. Private to this folder; docs/reference/encoding.md describes the
+// Reading the properties of a coded feature. Private to this folder; docs/reference/encoding.md has the
 // bytes.
 #pragma once
 

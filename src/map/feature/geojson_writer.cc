@@ -122,8 +122,9 @@ class AxisWriter {
 constinit thread_local AxisWriter x_writer('['), y_writer(','), z_writer(',');
 
 // Each position is followed by a comma.
-[[gnu::always_inline]] inline char* write_run(char* out, const packed::Run& run, packed::Scales scales) {
-  bool repeated = run.continues;
+[[gnu::always_inline]] inline char* write_subpath(char* out, const packed::Subpath& subpath,
+                                                  packed::Scales scales) {
+  bool repeated = subpath.continues;
   const auto write = [&](int64_t x, int64_t y, int64_t z) __attribute__((always_inline)) {
     if (std::exchange(repeated, false)) return;
     out = y_writer.write(x_writer.write(out, x), y);
@@ -131,7 +132,7 @@ constinit thread_local AxisWriter x_writer('['), y_writer(','), z_writer(',');
       out = z_writer.write(out, z);
     out = write_bytes(out, "],");
   };
-  [[clang::always_inline]] packed::for_each_number(run, scales, write);
+  [[clang::always_inline]] packed::for_each_number(subpath, scales, write);
   return out;
 }
 
@@ -220,11 +221,11 @@ class FeatureWriter {
     x_writer.set_scale(scales.xy);
     y_writer.set_scale(scales.xy);
     z_writer.set_scale(scales.z);
-    reader_.path([&](const packed::Run& run) {
-      make_room(run.vertices * kMaxVertexChars);
+    reader_.path([&](const packed::Subpath& subpath) {
+      make_room(subpath.vertices * kMaxVertexChars);
       // Given constants, the compiler makes a loop for the usual kind alone.
       const bool usual = scales.xy != packed::kRaw && scales.z == packed::kAbsent;
-      at_ = usual ? write_run(at_, run, {}) : write_run(at_, run, scales);
+      at_ = usual ? write_subpath(at_, subpath, {}) : write_subpath(at_, subpath, scales);
       return false;
     });
     --at_;  // The last comma.
@@ -233,7 +234,7 @@ class FeatureWriter {
   Bytes& out_;
   const layout::Sections& sections_;
   packed::Reader reader_;
-  std::array<char, packed::kRunVertices * kMaxVertexChars + 2 * kSlack> buffer_;
+  std::array<char, packed::kSubpathVertices * kMaxVertexChars + 2 * kSlack> buffer_;
   char* at_ = buffer_.data();
 };
 

@@ -9,15 +9,15 @@ namespace {
 
 // Returns whether the geometry has a polygon.
 template <class Visit>
-bool for_each_run(packed::Reader& reader, const Visit& visit) {
+bool for_each_subpath(packed::Reader& reader, const Visit& visit) {
   const packed::Node node = reader.node();
   bool polygons = node.type == GeometryType::polygon;
   for (uint64_t i = 0; i < node.children; ++i) {
     if (has_parts(node.type)) {
-      polygons |= for_each_run(reader, visit);
+      polygons |= for_each_subpath(reader, visit);
     } else {
-      reader.path([&](const packed::Run& run) {
-        visit(run);
+      reader.path([&](const packed::Subpath& subpath) {
+        visit(subpath);
         return false;
       });
     }
@@ -39,26 +39,26 @@ Key steps_at_least(const Ruler& ruler, Feature feature, Key enough) {
   return steps_in(metres);
 }
 
-// Of a long path, it unpacks only the runs whose boxes are near enough.
+// Of a long path, it unpacks only the subpaths whose boxes are near enough.
 Key steps_to(const Ruler& ruler, Feature feature, Key enough) {
   const BytesView bytes = packed::or_null(layout::split(feature).shape.geometry);
   double limit = metres_up_to(enough);
-  const auto box_of = [](const packed::Run& run) { return load_fixed<GridBox>(run.box); };
-  if (constexpr size_t kSeveralRuns = 1000; bytes.size() > kSeveralRuns) {
+  const auto box_of = [](const packed::Subpath& subpath) { return load_fixed<GridBox>(subpath.box); };
+  if (constexpr size_t kSeveralSubpaths = 1000; bytes.size() > kSeveralSubpaths) {
     packed::Reader reader(bytes);
-    for_each_run(reader, [&](const packed::Run& run) {
+    for_each_subpath(reader, [&](const packed::Subpath& subpath) {
       charge(30ns);
-      if (run.box != nullptr && ruler.at_least(box_of(run), limit) < limit)
-        limit = std::min(limit, ruler.at_most(box_of(run)));
+      if (subpath.box != nullptr && ruler.at_least(box_of(subpath), limit) < limit)
+        limit = std::min(limit, ruler.at_most(box_of(subpath)));
     });
   }
   Ruler::Outline outline;
   packed::Reader reader(bytes);
   const packed::Scales scales = reader.scales();
-  const bool polygons = for_each_run(reader, [&](const packed::Run& run) {
-    if (run.box != nullptr && ruler.at_least(box_of(run), limit) > limit) return;
+  const bool polygons = for_each_subpath(reader, [&](const packed::Subpath& subpath) {
+    if (subpath.box != nullptr && ruler.at_least(box_of(subpath), limit) > limit) return;
     bool begins = true;
-    packed::for_each_number(run, scales, [&](int64_t x, int64_t y, int64_t /*z*/) {
+    packed::for_each_number(subpath, scales, [&](int64_t x, int64_t y, int64_t /*z*/) {
       outline.push_back(
           {packed::to_double(x, scales.xy), packed::to_double(y, scales.xy), std::exchange(begins, false)});
     });

@@ -55,20 +55,21 @@ class Packer {
 
   void put_path(std::span<const Vertex> path) {
     put_varint(out_, path.size());
-    if (path.size() <= kRunVertices) return put_numbers(path);
-    for (size_t start = 0; start + 1 < path.size(); start += kRunVertices - 1) {
-      const std::span<const Vertex> run = path.subspan(start, std::min(kRunVertices, path.size() - start));
-      Box box = envelope(run[0], run[0]);
-      for (const Vertex& vertex : run) box = box.merged(envelope(vertex, vertex));
+    if (path.size() <= kSubpathVertices) return put_numbers(path);
+    for (size_t start = 0; start + 1 < path.size(); start += kSubpathVertices - 1) {
+      const std::span<const Vertex> subpath =
+          path.subspan(start, std::min(kSubpathVertices, path.size() - start));
+      Box box = envelope(subpath[0], subpath[0]);
+      for (const Vertex& vertex : subpath) box = box.merged(envelope(vertex, vertex));
       put_fixed(out_, to_grid(box));
-      put_numbers(run);
+      put_numbers(subpath);
     }
   }
 
-  void put_numbers(std::span<const Vertex> run) {
+  void put_numbers(std::span<const Vertex> subpath) {
     numbers_.clear();
     int64_t x = 0, y = 0, z = 0;
-    for (const Vertex& vertex : run) {
+    for (const Vertex& vertex : subpath) {
       put_number(vertex.x, scales_.xy, x);
       put_number(vertex.y, scales_.xy, y);
       put_number(vertex.has_z() ? vertex.z : kNoZ, scales_.z, z);
@@ -91,8 +92,8 @@ class Packer {
 };
 
 template <class Visit>
-void for_each_vertex(const Run& run, Scales scales, const Visit& visit) {
-  for_each_number(run, scales, [&](int64_t x, int64_t y, int64_t z) {
+void for_each_vertex(const Subpath& subpath, Scales scales, const Visit& visit) {
+  for_each_number(subpath, scales, [&](int64_t x, int64_t y, int64_t z) {
     visit(Vertex{to_double(x, scales.xy), to_double(y, scales.xy), to_double(z, scales.z)});
   });
 }
@@ -108,17 +109,17 @@ size_t count_varints(BytesView bytes) {
   };
   const size_t last = bytes.size() - sizeof kOnes;
   size_t count = 0, at = 0;
-#pragma clang loop vectorize(disable) unroll(disable)  // Most runs are a few words long.
+#pragma clang loop vectorize(disable) unroll(disable)  // Most subpaths are a few words long.
   for (; at < last; at += sizeof kOnes) count += ends_at(at) * kOnes >> 56;
   return count + ((ends_at(last) >> 8 * (at - last)) * kOnes >> 56);
 }
 
-bool holds_its_numbers(const Run& run, Scales scales) {
+bool holds_its_numbers(const Subpath& subpath, Scales scales) {
   if (scales.xy <= kMaxDecimals && scales.z != kRaw) {
-    return count_varints(run.numbers) >= run.vertices * (scales.z <= kMaxDecimals ? 3 : 2);
+    return count_varints(subpath.numbers) >= subpath.vertices * (scales.z <= kMaxDecimals ? 3 : 2);
   }
-  Decoder decoder(run.numbers);
-  for (size_t i = 0; i < run.vertices; ++i) {
+  Decoder decoder(subpath.numbers);
+  for (size_t i = 0; i < subpath.vertices; ++i) {
     for (const Scale scale : {scales.xy, scales.xy, scales.z}) {
       if (scale <= kMaxDecimals) decoder.varint();
       if (scale == kRaw) decoder.take(sizeof(double));
@@ -131,8 +132,8 @@ bool is_sound(Reader& reader, const Node& node, int depth) {
   using enum GeometryType;
   const uint64_t most = node.type == null ? 0 : node.type < polygon ? 1 : UINT64_MAX;
   if (node.type > collection || node.children > most || depth > kMaxGeometryDepth) return false;
-  const auto is_broken = [&](const Run& run) {
-    return run.vertices == 0 || !holds_its_numbers(run, reader.scales());
+  const auto is_broken = [&](const Subpath& subpath) {
+    return subpath.vertices == 0 || !holds_its_numbers(subpath, reader.scales());
   };
   for (uint64_t i = 0; i < node.children && reader.ok(); ++i) {
     if (has_parts(node.type)) {
@@ -158,12 +159,12 @@ bool unpack_node(Reader& reader, Geometry& geometry, int depth, int64_t& room) {
       continue;
     }
     Path& path = geometry.paths.emplace_back();
-    const bool broken = reader.path([&](const Run& run) {
-      room -= static_cast<int64_t>(run.vertices);
-      if (room < 0 || !holds_its_numbers(run, reader.scales())) return true;
-      if (run.continues) path.pop_back();
-      if (!run.continues) path.reserve(run.vertices);
-      for_each_vertex(run, reader.scales(), [&](const Vertex& vertex) { path.push_back(vertex); });
+    const bool broken = reader.path([&](const Subpath& subpath) {
+      room -= static_cast<int64_t>(subpath.vertices);
+      if (room < 0 || !holds_its_numbers(subpath, reader.scales())) return true;
+      if (subpath.continues) path.pop_back();
+      if (!subpath.continues) path.reserve(subpath.vertices);
+      for_each_vertex(subpath, reader.scales(), [&](const Vertex& vertex) { path.push_back(vertex); });
       return false;
     });
     if (broken) return false;
@@ -181,7 +182,9 @@ class BoxTest {
     bool inside = false;
     for (uint64_t i = 0; i < node.children; ++i) {
       bool surrounds = false;
-      const auto test = [&](const Run& run) { return run_touches(run, node.type, surrounds); };
+      const auto test = [&](const Subpath& subpath) {
+        return subpath_touches(subpath, node.type, surrounds);
+      };
       if (has_parts(node.type) ? node_intersects() : reader_.path(test)) return true;
       inside = i == 0 ? surrounds : inside && !surrounds;
     }
@@ -189,20 +192,21 @@ class BoxTest {
   }
 
  private:
-  bool run_touches(const Run& run, GeometryType type, bool& surrounds) {
+  bool subpath_touches(const Subpath& subpath, GeometryType type, bool& surrounds) {
     const bool ring = type == GeometryType::polygon;
-    if (run.box != nullptr) {
+    if (subpath.box != nullptr) {
       if (!grid_) grid_ = to_grid(box_);
-      const auto around = load_fixed<GridBox>(run.box);
+      const auto around = load_fixed<GridBox>(subpath.box);
       const GridBox ray{grid_->min_x, grid_->min_y, kGridMax, grid_->min_y};
       if (!around.touches(*grid_) && !(ring && around.touches(ray))) return false;
     }
     union Uninitialised {
       Uninitialised() {}
-      Vertex vertices[kRunVertices];
+      Vertex vertices[kSubpathVertices];
     } buffer;
     Vertex* end = buffer.vertices;
-    for_each_vertex(run, reader_.scales(), [&](const Vertex& vertex) { std::construct_at(end++, vertex); });
+    for_each_vertex(subpath, reader_.scales(),
+                    [&](const Vertex& vertex) { std::construct_at(end++, vertex); });
     const std::span<const Vertex> path(buffer.vertices, end);
     if (path_touches(path, box_)) return true;
     if (ring) surrounds ^= crosses_oddly(path, {box_.min_x, box_.min_y});
@@ -232,8 +236,8 @@ std::optional<Key> birthplace(BytesView bytes) {
   Node node = reader.node();
   while (reader.ok() && (has_parts(node.type) || node.children == 0)) node = reader.node();
   std::optional<Key> key;
-  reader.path([&, scale = reader.scales().xy](const Run& run) {
-    Decoder decoder(run.numbers);
+  reader.path([&, scale = reader.scales().xy](const Subpath& subpath) {
+    Decoder decoder(subpath.numbers);
     const auto next = [&] {
       const BytesView raw = scale == kRaw ? decoder.take(sizeof(double)) : BytesView();
       const uint64_t number = raw.empty() ? from_zigzag(decoder.varint()) : load_fixed<uint64_t>(raw.data());

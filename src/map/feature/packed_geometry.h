@@ -35,17 +35,17 @@ struct Node {
   uint64_t children = 0;  // Parts if has_parts(type), else paths.
 };
 
-// A longer path is cut into runs of this many vertices. Each begins with the last vertex of the one before.
-inline constexpr size_t kRunVertices = 129;
+// A longer path is cut into subpaths of this many vertices. Each begins where the one before ends.
+inline constexpr size_t kSubpathVertices = 129;
 
-struct Run {
+struct Subpath {
   bool continues = false;     // It is not the first of its path.
   size_t vertices = 0;        //
-  const char* box = nullptr;  // A GridBox, if the path has several runs.
+  const char* box = nullptr;  // A GridBox, if the path has several subpaths.
   BytesView numbers;
 };
 
-// Walks the tree in order. It never reads out of bounds, but does not look inside runs.
+// Walks the tree in order. It never reads out of bounds, but does not look inside subpaths.
 class Reader {
  public:
   explicit Reader(BytesView geometry) : decoder_(geometry), scales_{byte(), byte()} {}
@@ -58,14 +58,14 @@ class Reader {
   template <class Visit>
   bool path(const Visit& visit) {
     uint64_t left = decoder_.varint();
-    const bool cut = left > kRunVertices;
-    for (Run run; ok(); run.continues = true) {
-      run.vertices = std::min<uint64_t>(left, kRunVertices);
-      if (cut) run.box = decoder_.take(sizeof(GridBox)).data();
-      run.numbers = decoder_.read<BytesView>();
-      if (ok() && visit(run)) return true;
-      if (left == run.vertices) break;
-      left -= run.vertices - 1;
+    const bool cut = left > kSubpathVertices;
+    for (Subpath subpath; ok(); subpath.continues = true) {
+      subpath.vertices = std::min<uint64_t>(left, kSubpathVertices);
+      if (cut) subpath.box = decoder_.take(sizeof(GridBox)).data();
+      subpath.numbers = decoder_.read<BytesView>();
+      if (ok() && visit(subpath)) return true;
+      if (left == subpath.vertices) break;
+      left -= subpath.vertices - 1;
     }
     return false;
   }
@@ -89,10 +89,10 @@ inline uint64_t read_step(const char*& at) {
   return from_zigzag((first & 0x7f) | last << (7 * more));
 }
 
-// Visits each vertex of a valid run as three numbers for to_double().
+// Visits each vertex of a valid subpath as three numbers for to_double().
 template <class Visit>
-void for_each_number(const Run& run, Scales scales, Visit&& visit) {
-  const char* at = run.numbers.data();
+void for_each_number(const Subpath& subpath, Scales scales, Visit&& visit) {
+  const char* at = subpath.numbers.data();
   const auto next = [&at](uint64_t& number, Scale scale) {
     if (scale <= kMaxDecimals) {
       number += read_step(at);
@@ -102,7 +102,7 @@ void for_each_number(const Run& run, Scales scales, Visit&& visit) {
     }
   };
   uint64_t x = 0, y = 0, z = 0;
-  for (size_t i = 0; i < run.vertices; ++i) {
+  for (size_t i = 0; i < subpath.vertices; ++i) {
     next(x, scales.xy);
     next(y, scales.xy);
     next(z, scales.z);

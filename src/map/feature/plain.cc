@@ -126,7 +126,8 @@ class PlainGeometry {
       if (has_parts(node.type)) {
         const packed::Node part = reader_.node();
         if (part.type != part_type(node.type) || !take_node(part)) return false;
-      } else if (reader_.path([&](const packed::Run& run) { return !take_path(run, node.type); })) {
+      } else if (reader_.path(
+                     [&](const packed::Subpath& subpath) { return !take_path(subpath, node.type); })) {
         return false;
       }
       if (!reader_.ok()) return false;
@@ -134,10 +135,10 @@ class PlainGeometry {
     return true;
   }
 
-  bool take_path(const packed::Run& run, GeometryType type) {
-    if (run.box != nullptr) return false;
-    size_ += varint_size(run.vertices) + varint_size(run.numbers.size());
-    Decoder decoder(run.numbers);
+  bool take_path(const packed::Subpath& subpath, GeometryType type) {
+    if (subpath.box != nullptr) return false;
+    size_ += varint_size(subpath.vertices) + varint_size(subpath.numbers.size());
+    Decoder decoder(subpath.numbers);
     const auto take_number = [&](uint64_t& number, Axis& axis) {
       const uint64_t zigzag = decoder.varint();
       size_ += varint_size(zigzag);
@@ -146,15 +147,15 @@ class PlainGeometry {
     };
     uint64_t x = 0, y = 0, z = 0;
     std::pair first(x, y);
-    for (size_t vertex = 0; vertex < run.vertices; ++vertex) {
+    for (size_t vertex = 0; vertex < subpath.vertices; ++vertex) {
       take_number(x, x_);
       take_number(y, y_);
       if (reader_.scales().z != packed::kAbsent) take_number(z, z_);
       if (vertex == 0) first = {x, y};
     }
     if (!decoder.ok()) return false;
-    if (type == GeometryType::polygon) return run.vertices >= 4 && first == std::pair(x, y);
-    return type == GeometryType::point ? run.vertices == 1 : run.vertices >= 2;
+    if (type == GeometryType::polygon) return subpath.vertices >= 4 && first == std::pair(x, y);
+    return type == GeometryType::point ? subpath.vertices == 1 : subpath.vertices >= 2;
   }
 
   packed::Reader reader_;

@@ -14,8 +14,8 @@ constexpr size_t kBudget = kMostPictureBytes - 20'000;
 constexpr size_t kMostTags = 60'000, kLongestTag = 1024, kMostTagBytes = 8 << 20, kMostMarks = 1 << 20;
 
 // What they take in a tile, at most.
-constexpr size_t kShapeBytes = 6, kAreaRunBytes = 13, kLineRunBytes = 9, kPointRunBytes = 2, kPointBytes = 2,
-                 kTagBytes = 16;
+constexpr size_t kShapeBytes = 6, kAreaSpanBytes = 13, kLineSpanBytes = 9, kPointSpanBytes = 2,
+                 kPointBytes = 2, kTagBytes = 16;
 
 int cell_at(int units) { return units >> 3; }
 static_assert(kCell == 1 << 3);
@@ -96,16 +96,17 @@ void Canvas::mark(const Source& source, Dots path, const Measures& measures) {
 }
 
 // The offsets are in cells.
-void Canvas::mark(const Run& run, int halvings, int east, int south) {
-  if (run.kind == Kind::point && run.height > 1) {
-    for (int column = run.column + run.height / 2; column < run.column + run.length; column += run.height)
-      mark({run.kind, run.tag, uint16_t(run.row + run.height / 2), uint16_t(column), 1}, halvings, east,
+void Canvas::mark(const Span& span, int halvings, int east, int south) {
+  if (span.kind == Kind::point && span.height > 1) {
+    for (int column = span.column + span.height / 2; column < span.column + span.length;
+         column += span.height)
+      mark({span.kind, span.tag, uint16_t(span.row + span.height / 2), uint16_t(column), 1}, halvings, east,
            south);
     return;
   }
-  for (int row = run.row; row < run.row + run.height; ++row) {
-    mark({0, run.kind, run.tag}, south + (row >> halvings), east + (run.column >> halvings),
-         east + ((run.column + run.length - 1) >> halvings));
+  for (int row = span.row; row < span.row + span.height; ++row) {
+    mark({0, span.kind, span.tag}, south + (row >> halvings), east + (span.column >> halvings),
+         east + ((span.column + span.length - 1) >> halvings));
   }
 }
 
@@ -146,9 +147,9 @@ void Canvas::add(FeatureId id, Figure figure, BytesView properties) {
     drop_unused_dots();
   }
   if (marks_.size() <= kMostMarks) return;
-  const std::vector<Run> merged = runs(1, true);
+  const std::vector<Span> merged = spans(1, true);
   marks_.clear();
-  for (const Run& run : merged) mark(run, 0, 0, 0);
+  for (const Span& span : merged) mark(span, 0, 0, 0);
   is_merged_ = true;
 }
 
@@ -182,9 +183,9 @@ void Canvas::add_sketch(uint32_t quarter, BytesView encoded) {
   for (const Bytes& properties : sketch.tags) tags.push_back(tag_of(properties));
   const int halvings = extent_ == kSketchExtent ? 1 : 0;
   const int east = int(quarter % 2) * cells() / 2, south = int(quarter / 2) * cells() / 2;
-  for (Run& run : sketch.runs) {
-    run.tag = tags[run.tag];
-    mark(run, halvings, east, south);
+  for (Span& span : sketch.spans) {
+    span.tag = tags[span.tag];
+    mark(span, halvings, east, south);
   }
   std::vector<Dot> dots(sketch.dots.size() / sizeof(Dot));
   write_bytes(reinterpret_cast<char*>(dots.data()), sketch.dots);
@@ -258,9 +259,9 @@ void Canvas::keep_largest_shapes(size_t budget) {
 }
 
 // With a coarser grain, a square of cells keeps one of its points, and is filled by any line or area.
-std::vector<Canvas::Run> Canvas::runs(int grain, bool with_tags) const {
+std::vector<Canvas::Span> Canvas::spans(int grain, bool with_tags) const {
   const int shift = std::countr_zero(unsigned(grain)), side = cells() >> shift;
-  std::vector<Run> runs;
+  std::vector<Span> spans;
   for (const Kind kind : {Kind::area, Kind::line, Kind::point}) {
     if (std::ranges::find(marks_, kind, &Mark::kind) == marks_.end()) continue;
     spend(1ns * side * side + 5ns * marks_.size());
@@ -280,45 +281,45 @@ std::vector<Canvas::Run> Canvas::runs(int grain, bool with_tags) const {
       for (auto from = line.begin(), to = from; from != line.end(); from = to) {
         to = std::find_if(from, line.end(), [tag = *from](Tag next) { return next != tag; });
         if (*from == 0) continue;
-        runs.push_back({kind, Tag(*from - 1), uint16_t(row << shift),
-                        uint16_t((from - line.begin()) << shift), uint16_t((to - from) << shift),
-                        uint8_t(grain)});
+        spans.push_back({kind, Tag(*from - 1), uint16_t(row << shift),
+                         uint16_t((from - line.begin()) << shift), uint16_t((to - from) << shift),
+                         uint8_t(grain)});
       }
     }
   }
-  return runs;
+  return spans;
 }
 
 // Shapes give way first, then the grain, and then properties.
-std::vector<Canvas::Run> Canvas::shrink_to(size_t budget) {
-  const auto fit = [&](const std::vector<Run>& all) {
+std::vector<Canvas::Span> Canvas::shrink_to(size_t budget) {
+  const auto fit = [&](const std::vector<Span>& all) {
     std::vector<bool> is_counted(tags_.size());
     size_t bytes = shape_bytes_;
-    for (const Run& run : all) {
-      bytes += run.kind == Kind::point  ? kPointRunBytes + kPointBytes * run.length / run.height
-               : run.kind == Kind::line ? kLineRunBytes
-                                        : kAreaRunBytes;
-      if (!is_counted[run.tag]) bytes += kTagBytes + 2 * tags_[run.tag].size();
-      is_counted[run.tag] = true;
+    for (const Span& span : all) {
+      bytes += span.kind == Kind::point  ? kPointSpanBytes + kPointBytes * span.length / span.height
+               : span.kind == Kind::line ? kLineSpanBytes
+                                         : kAreaSpanBytes;
+      if (!is_counted[span.tag]) bytes += kTagBytes + 2 * tags_[span.tag].size();
+      is_counted[span.tag] = true;
     }
     return bytes <= budget;
   };
   join_pieces();
-  std::vector<Run> found;
+  std::vector<Span> found;
   for (const size_t room : {budget, budget / 2}) {
     keep_largest_shapes(room);
-    if (found = runs(1, true); fit(found)) return found;
+    if (found = spans(1, true); fit(found)) return found;
   }
   constexpr std::array<std::pair<int, bool>, 7> kFallbacks{
       {{2, true}, {4, true}, {1, false}, {2, false}, {4, false}, {8, false}, {32, false}}};
   for (const auto& [grain, with_tags] : kFallbacks) {
-    if (found = runs(grain, with_tags); fit(found)) break;
+    if (found = spans(grain, with_tags); fit(found)) break;
   }
   return found;
 }
 
 Bytes Canvas::sketch() && {
-  Sketch sketch{.runs = shrink_to(kBudget / 4)};
+  Sketch sketch{.spans = shrink_to(kBudget / 4)};
   drop_unused_dots();
   sketch.shapes = std::move(shapes_);
   sketch.dots = BytesView(reinterpret_cast<const char*>(dots_.data()), dots_.size() * sizeof(Dot));
@@ -331,12 +332,12 @@ Bytes Canvas::sketch() && {
     tag = places[tag];
   };
   for (Shape& shape : sketch.shapes) keep(shape.source.tag);
-  for (Run& run : sketch.runs) keep(run.tag);
+  for (Span& span : sketch.spans) keep(span.tag);
   return sketch.tags.empty() ? Bytes() : encode(sketch);
 }
 
-// The runs of one kind and tag are one feature. They stop short of their cells' edges, so that none touch.
-void Canvas::write(std::vector<Run> runs, MvtWriter& writer) const {
+// The spans of one kind and tag are one feature. They stop short of their cells' edges, so that none touch.
+void Canvas::write(std::vector<Span> spans, MvtWriter& writer) const {
   for (const Shape& shape : shapes_) {
     Figure figure = figure_of(shape.source.kind, dots_of(shape));
     if (const Box shown = Box{0, 0, kExtent, kExtent}.grown(kBuffer); !shown.contains(figure.bounds())) {
@@ -346,23 +347,24 @@ void Canvas::write(std::vector<Run> runs, MvtWriter& writer) const {
     if (!figure.empty()) writer.add(figure, tags_[shape.source.tag]);
   }
   if (tags_.size() > 1)
-    std::ranges::sort(
-        runs, {}, [](const Run& run) { return std::tuple(-int(run.kind), run.tag, run.row, run.column); });
-  for (auto run = runs.begin(); run != runs.end(); ++run) {
-    const double left = run->column * kCell + 1, right = left + run->length * kCell - 2;
-    const double top = run->row * kCell + 1, bottom = top + run->height * kCell - 2,
+    std::ranges::sort(spans, {}, [](const Span& span) {
+      return std::tuple(-int(span.kind), span.tag, span.row, span.column);
+    });
+  for (auto span = spans.begin(); span != spans.end(); ++span) {
+    const double left = span->column * kCell + 1, right = left + span->length * kCell - 2;
+    const double top = span->row * kCell + 1, bottom = top + span->height * kCell - 2,
                  middle = (top + bottom) / 2;
-    if (run->kind == Kind::area) {
+    if (span->kind == Kind::area) {
       writer.draw(Kind::area, std::array<Vertex, 5>{
                                   {{left, top}, {right, top}, {right, bottom}, {left, bottom}, {left, top}}});
-    } else if (run->kind == Kind::line) {
+    } else if (span->kind == Kind::line) {
       writer.draw(Kind::line, std::array<Vertex, 2>{{{left, middle}, {right, middle}}});
     } else {
-      for (int cell = 0; cell < run->length; cell += run->height)
+      for (int cell = 0; cell < span->length; cell += span->height)
         writer.draw(Kind::point, std::array{Vertex{left + cell * kCell + middle - top, middle}});
     }
-    if (const auto next = run + 1; next == runs.end() || next->kind != run->kind || next->tag != run->tag)
-      writer.add_drawn(run->kind, tags_[run->tag]);
+    if (const auto next = span + 1; next == spans.end() || next->kind != span->kind || next->tag != span->tag)
+      writer.add_drawn(span->kind, tags_[span->tag]);
   }
 }
 

@@ -56,7 +56,7 @@ class Canvas {
     uint8_t length = 0;
     Kind kind{};
   };
-  struct Run {  // Likewise, but no two overlap.
+  struct Span {  // Likewise, but no two overlap.
     Kind kind{};
     Tag tag = 0;
     uint16_t row = 0, column = 0, length = 0;
@@ -66,7 +66,7 @@ class Canvas {
     std::vector<Bytes> tags;
     std::vector<Shape> shapes;
     Bytes dots;
-    std::vector<Run> runs;
+    std::vector<Span> spans;
   };
 
   [[nodiscard]] int cells() const;  // In a row.
@@ -77,13 +77,13 @@ class Canvas {
   void place(Shape shape, Dots dots);
   void mark(const Source& source, int row, int first, int last);
   void mark(const Source& source, Dots path, const Measures& measures);
-  void mark(const Run& run, int halvings, int east, int south);
+  void mark(const Span& span, int halvings, int east, int south);
   void drop_unused_dots();
   void join_pieces();
   void keep_largest_shapes(size_t budget);
-  [[nodiscard]] std::vector<Run> runs(int grain, bool with_tags) const;
-  std::vector<Run> shrink_to(size_t budget);
-  void write(std::vector<Run> runs, MvtWriter& writer) const;
+  [[nodiscard]] std::vector<Span> spans(int grain, bool with_tags) const;
+  std::vector<Span> shrink_to(size_t budget);
+  void write(std::vector<Span> spans, MvtWriter& writer) const;
 
   uint32_t extent_;
   std::vector<Bytes> tags_{"{}"};

@@ -31,7 +31,7 @@ Hub::Hub(Rpc& rpc, FilePool& files, ReplicaOptions options, Replicas::Factory fa
       wal(
           env, this->options.log_bytes / 16, [this] { log_written(); },
           [this] { lives.note(wal.durable()); }),
-      lives(env, self, this->options.node.succession, wal,
+      lives(env, self, this->options.node.precedence, wal,
             {.changed =
                  [this] {
                    peers.ping_all();
@@ -53,7 +53,7 @@ Hub::Hub(Rpc& rpc, FilePool& files, ReplicaOptions options, Replicas::Factory fa
                    schedule_flush();
                  },
              .disagrees = [this](HostId peer) { tell_following(peer); }}),
-      solitude(*this),
+      lone_voters(*this),
       budget(*this),
       pacer(*this),
       snapshots(*this),
@@ -99,7 +99,7 @@ Result<bool> Hub::open_files(const Recovery& recovery, const std::set<uint64_t>&
 }
 
 Status Hub::read_and_resume() {
-  TRY(solitude.check_mark());
+  TRY(lone_voters.check_mark());
   TRY(ceilings.read());
   Recovery recovery;
   std::set<uint64_t> named;
@@ -148,7 +148,7 @@ Status Hub::read_and_resume() {
     if (!stored.base) continue;
     if (found.lossy) stored.ballot.sound_in = 0;
     Replica& replica = *(replicas_[id] = std::make_unique<Replica>(*this, stored, found.oldest));
-    stored.run = {};
+    stored.tail = {};
     if (found.lossy) replica.rewrite_if_unchanged();
     advance_soon(replica);
   }
@@ -161,7 +161,7 @@ Status Hub::read_and_resume() {
   for (const auto& [id, replica] : replicas_) replica->restore();
   for (const auto& [id, replica] : replicas_) replica->replay_forks();
   reconsider_doubts();
-  solitude.start();
+  lone_voters.start();
   custody.start();
   tell_of_company();
   budget.review_soon();
@@ -290,7 +290,7 @@ std::optional<Membership> Hub::listed_after(GroupId group, std::optional<Claim> 
 
 void Hub::receive(HostId from, const RaftMessage& message) {
   peers.heard(from);
-  if (message.run != 0 && lives.is_superseded(from, message.run)) return;
+  if (message.incarnation != 0 && lives.is_superseded(from, message.incarnation)) return;
   if (custody.keeps_quiet(message.group)) return;
   Replica* replica = find(message.group);
   const auto& body = message.message.body;
@@ -517,7 +517,7 @@ void Hub::tick() {
   budget.tick();
   update_fitness();
   peers.tick();
-  solitude.tick();
+  lone_voters.tick();
   snapshots.tick();
   // What they send leaves with the pings.
   for (const GroupId id : std::exchange(deferring_, {})) {

@@ -10,7 +10,7 @@
 #include "replication/peers.h"
 #include "replication/replicas.h"
 #include "replication/restart/custody.h"
-#include "replication/restart/solitude.h"
+#include "replication/restart/lone_voters.h"
 #include "replication/time/quorums.h"
 
 namespace varde::replica {
@@ -72,7 +72,7 @@ class Hub {
   Bulletin bulletin;
   Peers peers;
   Quorums quorums{*this};
-  Solitude solitude;
+  LoneVoters lone_voters;
   Custody custody{*this};
   Budget budget;
   Pacer pacer;

@@ -207,7 +207,7 @@ void Replica::learn(const Membership& roster) {
       roster.version > std::max(later_members_.version, core_.log().members().version))
     later_members_ = roster;
   hear_of(roster.version);
-  if (!hub_.solitude.divergence().empty()) return;  // What it holds is the only copy.
+  if (!hub_.lone_voters.divergence().empty()) return;  // What it holds is the only copy.
   if (!roster.has(hub_.self)) {
     fate_ = Leaving{roster};
     hub_.advance_soon(*this);

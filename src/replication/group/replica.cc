@@ -403,11 +403,11 @@ void Replica::check_invariants() const {
   VARDE_CHECK(tenure() == nullptr || tenure()->term <= core_.term());
 }
 
-void Replica::send(HostId to, uint64_t members_version, uint64_t run, raft::Message message) {
+void Replica::send(HostId to, uint64_t members_version, uint64_t incarnation, raft::Message message) {
   const bool campaigns = std::holds_alternative<raft::RequestVote>(message.body);
   RaftMessage sent{id_, members_version, std::move(message), campaigns ? claim() : std::nullopt};
   if (hub_.rpc.cluster_format() >= 3) {
-    sent.run = run;
+    sent.incarnation = incarnation;
     sent.overrides = overrides_;
   }
   pledges_.add_to(sent, to);
@@ -415,7 +415,7 @@ void Replica::send(HostId to, uint64_t members_version, uint64_t run, raft::Mess
 }
 
 void Replica::flush() {
-  // What it has just taken in may have changed its members, and so who must know of its run.
+  // What it has just taken in may have changed its members, and so who must know of its incarnation.
   if (!core_.sound()) weigh_doubt();
   raft::Effects effects = core_.take_effects();
   check_invariants();
@@ -430,13 +430,15 @@ void Replica::flush() {
   }
   if (effects.preferred) hub_.prefer(*effects.preferred);
   if (effects.sync_now) hub_.wal.hurry();
-  const uint64_t version = core_.log().members().version, run = hub_.lives.current().run.number;
-  for (raft::Envelope& envelope : effects.send) send(envelope.to, version, run, std::move(envelope.message));
+  const uint64_t version = core_.log().members().version,
+                 incarnation = hub_.lives.current().incarnation.number;
+  for (raft::Envelope& envelope : effects.send)
+    send(envelope.to, version, incarnation, std::move(envelope.message));
   if (effects.receipt || !effects.send_when_durable.empty()) {
-    hub_.wal.when_durable([this, lifetime = std::weak_ptr(lifetime_), version, run, receipt = effects.receipt,
-                           envelopes = std::move(effects.send_when_durable)] {
+    hub_.wal.when_durable([this, lifetime = std::weak_ptr(lifetime_), version, incarnation,
+                           receipt = effects.receipt, envelopes = std::move(effects.send_when_durable)] {
       if (lifetime.expired()) return;
-      for (const auto& [to, message] : envelopes) send(to, version, run, message);
+      for (const auto& [to, message] : envelopes) send(to, version, incarnation, message);
       if (receipt) core_.persisted(*receipt);
       check_invariants();
       hub_.advance_soon(*this);

@@ -170,7 +170,7 @@ class Replica final : public Group {
   void drop_machine();
   void count_unflushed();
   void account();
-  void send(HostId to, uint64_t members_version, uint64_t run, raft::Message message);
+  void send(HostId to, uint64_t members_version, uint64_t incarnation, raft::Message message);
 
   // directory.cc
   [[nodiscard]] std::vector<uint64_t> overruled_voters() const;  // The names of their lives.
@@ -178,7 +178,7 @@ class Replica final : public Group {
 
   // replication/restart/doubt.cc
   void weigh_doubt();
-  [[nodiscard]] const Membership& witnesses() const;
+  [[nodiscard]] const Membership& known_members() const;
   [[nodiscard]] bool has_spoken(HostId voter) const;
   [[nodiscard]] bool note_covers() const;
   [[nodiscard]] bool note_holds() const;
@@ -186,7 +186,7 @@ class Replica final : public Group {
   [[nodiscard]] bool is_absent(HostId voter) const;
   [[nodiscard]] bool must_listen() const;
   void check_for_a_rival(Leading& leading);
-  [[nodiscard]] bool run_is_known() const;
+  [[nodiscard]] bool incarnation_is_known() const;
   [[nodiscard]] bool outdated() const;
   [[nodiscard]] std::string describe_doubt(const std::string& down) const;
 

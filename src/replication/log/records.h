@@ -15,15 +15,15 @@ struct Life {
 };
 
 // A series of lives between which the disk is known to have lost nothing.
-struct Run {
-  uint64_t number = 0;  // Raised until it is above that of every other run that a peer knows.
+struct Incarnation {
+  uint64_t number = 0;  // Raised until it is above that of every other incarnation that a peer knows.
   uint64_t nonce = 0;
-  bool operator==(const Run&) const = default;
+  bool operator==(const Incarnation&) const = default;
 };
 
-// How far the disk had come in a run.
-struct RunEnd {
-  Run run;
+// How far the disk had come in an incarnation.
+struct IncarnationEnd {
+  Incarnation incarnation;
   uint64_t batch = 0;
 };
 
@@ -35,25 +35,25 @@ struct SealedGroup {
 struct LifeRecord {
   HostId host = kNoHost;
   Life life;
-  uint64_t unbroken_since = 0;  // The ordinal of the run's first life.
-  Run run;
+  uint64_t unbroken_since = 0;  // The ordinal of the incarnation's first life.
+  Incarnation incarnation;
   DiskId disk{};
   uint64_t cluster = 0;  // A digest of its name. Zero if unknown.
-  // The runs before this one, back to the last in which every replica was sound. A peer may yet show that
-  // the disk lacks a part of one.
-  std::vector<RunEnd> unproven;
+  // The incarnations before this one, back to the last in which every replica was sound. A peer may yet show
+  // that the disk lacks a part of one.
+  std::vector<IncarnationEnd> unproven;
   Format format = 0;  // The cluster's, before any entry or base that may use it. Zero before format 3.
   uint64_t sealed_in =
       0;  // The ordinal of the last life that ended with a seal: see replication/restart/custody.h.
   std::map<GroupId, SealedGroup> sealed;  // Of that seal.
-  static constexpr std::tuple kAdded{Added{2, &LifeRecord::run}, Added{3, &LifeRecord::cluster},
+  static constexpr std::tuple kAdded{Added{2, &LifeRecord::incarnation}, Added{3, &LifeRecord::cluster},
                                      Added{4, &LifeRecord::sealed_in}};
 };
 
-// The newest run of a peer that this host has met.
+// The newest incarnation of a peer that this host has met.
 struct PeerRecord {
   HostId host = kNoHost;
-  Run run;
+  Incarnation incarnation;
 };
 
 struct BallotRecord {

@@ -11,10 +11,10 @@ void append_all(raft::Log& log, const std::vector<raft::EntryView>& entries) {
 
 raft::Log Recovery::Stored::take_log() {
   raft::Log log(base->at, base->members);
-  if (!run.holds(base->at)) return log;
-  for (raft::Index next = base->at.index + 1; next <= run.last().index; next = next + 1) {
-    append_all(log, {run.at(next)});
-    run.drop_through(next);
+  if (!tail.holds(base->at)) return log;
+  for (raft::Index next = base->at.index + 1; next <= tail.last().index; next = next + 1) {
+    append_all(log, {tail.at(next)});
+    tail.drop_through(next);
   }
   return log;
 }
@@ -27,18 +27,18 @@ void Recovery::add(Record record) {
   } else if (auto* posted = std::get_if<BulletinRecord>(&record)) {
     bulletin = std::move(*posted);
   } else if (const auto* peer = std::get_if<PeerRecord>(&record)) {
-    peers[peer->host] = peer->run;
+    peers[peer->host] = peer->incarnation;
   } else if (const auto* ballot = std::get_if<BallotRecord>(&record)) {
     groups[ballot->group].ballot = *ballot;
   } else if (const auto* entries = std::get_if<EntriesRecord>(&record)) {
-    raft::Log& run = groups[entries->group].run;
-    if (!run.holds(entries->prev)) run = raft::Log(entries->prev, {});
-    run.drop_after(entries->prev.index);
-    append_all(run, entries->entries);
+    raft::Log& tail = groups[entries->group].tail;
+    if (!tail.holds(entries->prev)) tail = raft::Log(entries->prev, {});
+    tail.drop_after(entries->prev.index);
+    append_all(tail, entries->entries);
   } else if (auto* base = std::get_if<BaseRecord>(&record)) {
     Stored& stored = groups[base->group];
-    // A run that does not fit this base stays, since it may continue from the next one.
-    if (stored.run.holds(base->at)) stored.run.drop_through(base->at.index);
+    // A tail that does not fit this base stays, since it may continue from the next one.
+    if (stored.tail.holds(base->at)) stored.tail.drop_through(base->at.index);
     tombstones.erase(base->group);
     stored.base = std::move(*base);
   } else {

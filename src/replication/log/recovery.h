@@ -10,9 +10,9 @@ struct Recovery {
   struct Stored {
     BallotRecord ballot;
     std::optional<BaseRecord> base;  // Without one the replica is lost.
-    raft::Log run;                   // The newest unbroken run of entries.
+    raft::Log tail;                  // The newest unbroken series of entries.
 
-    // The entries that continue from the base. They leave the run one by one, so that none is held twice.
+    // The entries that continue from the base. They leave the tail one by one, so that none is held twice.
     raft::Log take_log();
   };
 
@@ -21,7 +21,7 @@ struct Recovery {
   std::optional<LifeRecord> life;
   CeilingRecord ceiling;
   BulletinRecord bulletin;
-  std::map<HostId, Run> peers;
+  std::map<HostId, Incarnation> peers;
   std::map<GroupId, Stored> groups;
   std::map<GroupId, TombstoneRecord> tombstones;
 };

@@ -103,7 +103,7 @@ void Custody::start() {
       sealed_[id] = {{replica->core().term(), log.last(), group.applied}, custodians};
   }
   quiet_until_ = hub_.env.now() + kQuietTime;
-  if (!sealed_.empty()) tasks_.spawn(redeem(life.run));
+  if (!sealed_.empty()) tasks_.spawn(redeem(life.incarnation));
 }
 
 bool Custody::is_spent(const Replica& replica) const {
@@ -119,9 +119,10 @@ bool Custody::keeps_quiet(GroupId group) const {
   return sealed_.contains(group) && hub_.env.now() < quiet_until_;
 }
 
-// A peer records only one run of each number, so one that knows `run` has met no other life since the seal.
-Task<> Custody::redeem(Run run) {
-  while (!sealed_.empty() && hub_.lives.current().run == run && !hub_.lives.renewed()) {
+// A peer records only one incarnation of each number, so one that knows `incarnation` has met no other life
+// since the seal.
+Task<> Custody::redeem(Incarnation incarnation) {
+  while (!sealed_.empty() && hub_.lives.current().incarnation == incarnation && !hub_.lives.renewed()) {
     std::erase_if(sealed_, [&](const auto& each) {
       Replica* replica = hub_.find(each.first);
       if (replica == nullptr || replica->core().blank()) return true;

@@ -32,7 +32,7 @@ class Custody {
     raft::EntryId last;
     raft::Index applied{};
   };
-  // To a custodian that has recorded the sender's run. The reply names the groups that it vouches for.
+  // To a custodian that has recorded the sender's incarnation. The reply names the groups it vouches for.
   struct Redeem {
     static constexpr Verb kVerb = 20;
     using Reply = std::vector<GroupId>;
@@ -44,7 +44,7 @@ class Custody {
   };
 
   [[nodiscard]] std::vector<HostId> custodians_for(const Replica& replica) const;
-  Task<> redeem(Run run);
+  Task<> redeem(Incarnation incarnation);
   Task<Result<Redeem::Reply>> vouch(Redeem request);
 
   Hub& hub_;

@@ -30,10 +30,10 @@ bool Replica::outdated() const {
 }
 
 // Whether every majority that an older copy of this disk could gather has a voter that would unmask it.
-bool Replica::run_is_known() const {
-  // A host's very first run has no older copy.
+bool Replica::incarnation_is_known() const {
+  // A host's very first incarnation has no older copy.
   const LifeRecord& life = hub_.lives.current();
-  if (core_.blank() || (life.run.number == 1 && life.disk == DiskId{})) return true;
+  if (core_.blank() || (life.incarnation.number == 1 && life.disk == DiskId{})) return true;
   return !core_.log().members().is_majority(
       [&](HostId voter) { return node_of(voter) == node_of(hub_.self) || !hub_.peers.knows_run(voter); });
 }
@@ -43,26 +43,26 @@ void Replica::weigh_doubt() {
   if (core_.sound()) return;
   if (note_suffices()) return static_cast<void>(trust());
   revived_ |= !core_.blank() && !note_covers();
-  if (lone()) hub_.solitude.ask();
+  if (lone()) hub_.lone_voters.ask();
   // A barrier that came before the note holds would leave in doubt every child that this host has missed.
   const bool early = note_covers() && !note_holds() && hub_.env.now() < doubted_at_ + kTimeToSpeak;
-  core_.set_clearance({.may_end = lone() ? hub_.solitude.cleared() : run_is_known() && !early,
+  core_.set_clearance({.may_end = lone() ? hub_.lone_voters.cleared() : incarnation_is_known() && !early,
                        .may_stand = !outdated() && (lone() || !must_listen()),
                        .is_whole = note_holds()});
 }
 
-// Those who would know of a later run of this host.
-const Membership& Replica::witnesses() const { return core_.blank() ? sponsors_ : core_.log().members(); }
+// Those who would know of a later incarnation of this host.
+const Membership& Replica::known_members() const { return core_.blank() ? sponsors_ : core_.log().members(); }
 
 bool Replica::has_spoken(HostId voter) const { return voter == hub_.self || hub_.peers.has_spoken(voter); }
 
 bool Replica::note_covers() const {
-  return !witnesses().voters.empty() && sound_in_ != 0 && hub_.lives.unbroken_since(sound_in_);
+  return !known_members().voters.empty() && sound_in_ != 0 && hub_.lives.unbroken_since(sound_in_);
 }
 
 // All its voters may have come back from old images, and know none of the nodes that the group has gone to.
 bool Replica::must_listen() const {
-  return !note_covers() && hub_.solitude.listening() && enforced("outdated-candidate");
+  return !note_covers() && hub_.lone_voters.listening() && enforced("outdated-candidate");
 }
 
 bool Replica::is_absent(HostId voter) const {
@@ -72,11 +72,11 @@ bool Replica::is_absent(HostId voter) const {
 // Every voter that can speak against it has had its say.
 bool Replica::note_holds() const {
   if (!note_covers() || !hub_.custody.is_spent(*this)) return false;
-  const Membership& members = witnesses();
-  // A seal ended its run, and a twin may have begun the next one too.
-  const bool has_a_new_run = hub_.lives.was_sealed(sound_in_);
+  const Membership& members = known_members();
+  // A seal ended its incarnation, and a twin may have begun the next one too.
+  const bool has_a_new_incarnation = hub_.lives.was_sealed(sound_in_);
   const auto spoke = [&](HostId voter) {
-    return has_spoken(voter) && (!has_a_new_run || voter == hub_.self || hub_.peers.knows_run(voter));
+    return has_spoken(voter) && (!has_a_new_incarnation || voter == hub_.self || hub_.peers.knows_run(voter));
   };
   return members.is_majority(spoke) &&
          std::ranges::all_of(members.voters, [&](HostId voter) { return spoke(voter) || is_absent(voter); });
@@ -85,13 +85,13 @@ bool Replica::note_holds() const {
 // A barrier or a unanimous election is preferred, since it needs nothing of this machine.
 bool Replica::note_suffices() const {
   if (lone()) return note_covers();
-  // Members that it has missed may know of a later run, so a majority of the present ones must have spoken.
+  // Members that it has missed may know of a later incarnation, so most present ones must have spoken.
   const bool heard_the_present =
       !outdated() || (later_members_.version >= newest_version_ && later_members_.votes(hub_.self) &&
                       later_members_.is_majority([&](HostId voter) { return has_spoken(voter); }));
   const bool overdue = hub_.env.now() > doubted_at_ + kPatienceBeforeTheNote && heard_the_present;
-  return note_holds() &&
-         (overdue || std::ranges::any_of(witnesses().voters, [&](HostId voter) { return is_absent(voter); }));
+  return note_holds() && (overdue || std::ranges::any_of(known_members().voters,
+                                                         [&](HostId voter) { return is_absent(voter); }));
 }
 
 void Replica::reconsider() {
@@ -112,7 +112,7 @@ bool Replica::overrule() {
   if (core_.sound() && !(outdated() && (core_.leader() == kNoHost || serving()))) return false;
   if (lone()) {
     consult_directory();
-    if (!hub_.solitude.check_override(*this)) return false;
+    if (!hub_.lone_voters.check_override(*this)) return false;
     const std::optional<Membership> listed = hub_.listed_after(id_, claim(), 0);
     given_up_ = std::max(grown_to_, listed && listed->version != kDissolved ? listed->version : 0);
   }
@@ -145,7 +145,7 @@ void Replica::check_for_a_rival(Leading& leading) {
   } else if (!leading.rival_round) {
     leading.rival_round = core_.confirm();
   } else if (core_.confirmed() >= *leading.rival_round) {
-    hub_.solitude.diverge(
+    hub_.lone_voters.diverge(
         fmt::format("node {} and others were started from old copies of their disks, and revived a shard "
                     "that had left them",
                     node_of(hub_.self)));
@@ -158,17 +158,17 @@ void Replica::hear_of(uint64_t version) {
   newest_version_ = std::max(newest_version_, version);
   // Nothing is committed without an only voter, so its disk must have held that membership once.
   if (version != kDissolved && version > given_up_ && lone() && members.voters.size() == 1)
-    hub_.solitude.refute(*this);
+    hub_.lone_voters.refute(*this);
   if (!core_.sound()) reconsider();
 }
 
 std::string Replica::describe_doubt(const std::string& down) const {
-  if (const Status objection = hub_.solitude.check_override(*this); !objection)
+  if (const Status objection = hub_.lone_voters.check_override(*this); !objection)
     return objection.error().detail;
-  if (lone() && (!core_.lost_data() || (!hub_.solitude.cleared() && !outdated()))) {
+  if (lone() && (!core_.lost_data() || (!hub_.lone_voters.cleared() && !outdated()))) {
     return fmt::format(
         "its disk may be from before the cluster grew: waiting for {}, or for an operator's override",
-        hub_.solitude.waiting_for());
+        hub_.lone_voters.waiting_for());
   }
   if (outdated() && !core_.blank()) return "it has missed a change of members: waiting for the present ones";
   if (lone())

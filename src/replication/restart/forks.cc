@@ -109,7 +109,7 @@ void Replica::trust_missed_forks() {
 void Replica::trust_as_young(const Replica& parent) {
   if (!is_new_here_) return;
   if (trust()) {
-    if (core_.blank()) sponsors_.voters = parent.witnesses().voters;
+    if (core_.blank()) sponsors_.voters = parent.known_members().voters;
     write_ballot();  // In one batch with the parent's, which has used up its freshness.
     learn(Forks{id_, forks_});
   }

@@ -38,8 +38,8 @@ void store_checked(std::span<char> memory, size_t offset, Note note) {
 
 }  // namespace
 
-Lives::Lives(Env& env, HostId self, uint64_t succession, Wal& wal, Listener listener)
-    : env_(env), wal_(wal), listener_(std::move(listener)), succession_(succession), current_{self} {}
+Lives::Lives(Env& env, HostId self, uint64_t precedence, Wal& wal, Listener listener)
+    : env_(env), wal_(wal), listener_(std::move(listener)), precedence_(precedence), current_{self} {}
 
 void Lives::load_note() {
   static_assert(sizeof(Checked<Note>) + sizeof(Checked<Timestamp>) <= kNoteBytes);
@@ -64,9 +64,9 @@ void Lives::start(const Recovery& recovery, const Wal::Found& found, bool known_
   if (std::ranges::none_of(recovery.groups,
                            [&](const auto& each) { return was_sealed(each.second.ballot.sound_in); }))
     current_.sealed.clear();
-  recovered_ = {current_.life, current_.run, found.last};
-  for (const auto& [peer, run] : recovery.peers) peers_[peer] = {run, run};
-  run_batch_ = first_batch_ = wal_.open_batch();
+  recovered_ = {current_.life, current_.incarnation, found.last};
+  for (const auto& [peer, incarnation] : recovery.peers) peers_[peer] = {incarnation, incarnation};
+  incarnation_batch_ = first_batch_ = wal_.open_batch();
   load_note();
   if (!enforced("exact-note")) note_.durable = 0;
   // A life numbers its batches only once, so the same life and as many batches are the same log.
@@ -93,25 +93,25 @@ void Lives::start(const Recovery& recovery, const Wal::Found& found, bool known_
     note_.earlier_life = last;
     store_note();
   }
-  // Only a new run tells this life from others that may start from copies of a sealed disk.
+  // Only a new incarnation tells this life from others that may start from copies of a sealed disk.
   const bool sealed = was_sealed(recovered_.life.ordinal);
-  if (!whole || sealed) begin_run(current_.run.number, found.last);
+  if (!whole || sealed) begin_run(current_.incarnation.number, found.last);
   if (whole && sealed) current_.unbroken_since = current_.sealed_in;
   if (known_loss) renew_disk();
 }
 
 void Lives::begin_run(uint64_t after, BatchNumber reached) {
-  std::vector<RunEnd>& unproven = current_.unproven;
+  std::vector<IncarnationEnd>& unproven = current_.unproven;
   if (unproven.size() == kMostUnproven) unproven.clear();
-  unproven.push_back({current_.run, reached});
-  current_.run = {after + 1, env_.random().next()};
-  run_batch_ = wal_.open_batch();
+  unproven.push_back({current_.incarnation, reached});
+  current_.incarnation = {after + 1, env_.random().next()};
+  incarnation_batch_ = wal_.open_batch();
   if (enforced("note-only-for-sound")) current_.unbroken_since = current_.life.ordinal;
 }
 
 void Lives::write_records() {
   wal_.append(current_);
-  for (const auto& [peer, run] : peers_) wal_.append(PeerRecord{peer, run.heard});
+  for (const auto& [peer, incarnation] : peers_) wal_.append(PeerRecord{peer, incarnation.heard});
 }
 
 void Lives::note_format(Format format) {
@@ -153,52 +153,55 @@ void Lives::seal(std::map<GroupId, SealedGroup> groups) {
   wal_.close();
 }
 
-// A crash may yet erase the run. Batches that a peer remembered of it would then pass for lost ones.
+// A crash may yet erase the incarnation. Batches that a peer remembered of it would then pass for lost ones.
 // So would those that a stale copy of the folder writes in doubt, though they promise nothing.
 LifeSeen Lives::to_tell(BatchNumber durable) const {
   const BatchNumber promised = has_counted_ ? durable : recovered_.durable;
-  return {current_.life, current_.run, durable >= run_batch_ ? promised : 0, succession_};
+  return {current_.life, current_.incarnation, durable >= incarnation_batch_ ? promised : 0, precedence_};
 }
 
-Run Lives::run_of(HostId peer) const {
+Incarnation Lives::incarnation_of(HostId peer) const {
   const auto found = peers_.find(peer);
-  return found == peers_.end() ? Run{} : found->second.durable;
+  return found == peers_.end() ? Incarnation{} : found->second.durable;
 }
 
-bool Lives::is_superseded(HostId peer, uint64_t run) const {
+bool Lives::is_superseded(HostId peer, uint64_t incarnation) const {
   const auto found = peers_.find(peer);
-  return found != peers_.end() && run < found->second.heard.number && enforced("newest-run");
+  return found != peers_.end() && incarnation < found->second.heard.number && enforced("newest-incarnation");
 }
 
 std::set<NodeId> Lives::nodes_met() const {
   std::set<NodeId> nodes;
-  for (const auto& [host, run] : peers_) {
-    if (node_of(host) != node_of(current_.host) && run.durable != Run{}) nodes.insert(node_of(host));
+  for (const auto& [host, incarnation] : peers_) {
+    if (node_of(host) != node_of(current_.host) && incarnation.durable != Incarnation{})
+      nodes.insert(node_of(host));
   }
   return nodes;
 }
 
-// A peer that has been away may remember a loss that has long been repaired. That was before the runs that
-// are unproven.
+// A peer that has been away may remember a loss that has long been repaired. That was before the incarnations
+// that are unproven.
 bool Lives::lacks(const LifeSeen& seen) const {
   // A folder that this one has replaced counts the batches of another log. If it has been sound since, the
   // memberships name its disk, and not this one.
-  if (seen.succession < succession_) return false;
-  const std::vector<RunEnd>& unproven = current_.unproven;
-  const auto own = std::ranges::find(unproven, seen.run, &RunEnd::run);
-  if (seen.run.number >= recovered_.run.number && seen.durable > recovered_.durable) return true;
+  if (seen.precedence < precedence_) return false;
+  const std::vector<IncarnationEnd>& unproven = current_.unproven;
+  const auto own = std::ranges::find(unproven, seen.incarnation, &IncarnationEnd::incarnation);
+  if (seen.incarnation.number >= recovered_.incarnation.number && seen.durable > recovered_.durable)
+    return true;
   if (own != unproven.end()) return seen.durable > own->batch;
-  return seen.run != recovered_.run && !unproven.empty() && seen.run.number >= unproven.front().run.number &&
+  return seen.incarnation != recovered_.incarnation && !unproven.empty() &&
+         seen.incarnation.number >= unproven.front().incarnation.number &&
          seen.durable > unproven.front().batch;
 }
 
-void Lives::record(HostId peer, Run run) {
-  Run& heard = peers_[peer].heard;
-  if (run.number <= heard.number) return;
-  heard = run;
-  wal_.append(PeerRecord{peer, run});
-  wal_.when_durable([this, peer, run] {
-    peers_[peer].durable = run;
+void Lives::record(HostId peer, Incarnation incarnation) {
+  Incarnation& heard = peers_[peer].heard;
+  if (incarnation.number <= heard.number) return;
+  heard = incarnation;
+  wal_.append(PeerRecord{peer, incarnation});
+  wal_.when_durable([this, peer, incarnation] {
+    peers_[peer].durable = incarnation;
     listener_.recorded(peer);
   });
   wal_.hurry();
@@ -210,11 +213,11 @@ void Lives::note_company(HostId peer) {
 
 void Lives::hear(HostId from, const Ping& ping) {
   note_company(from);
-  record(from, ping.self.run);
-  if (ping.your_run.number >= current_.run.number && ping.your_run != current_.run &&
-      enforced("newest-run")) {
+  record(from, ping.self.incarnation);
+  if (ping.your_incarnation.number >= current_.incarnation.number &&
+      ping.your_incarnation != current_.incarnation && enforced("newest-incarnation")) {
     spdlog::info("node {} has met this host with another disk, or another copy of this one", node_of(from));
-    begin_run(ping.your_run.number, wal_.open_batch());
+    begin_run(ping.your_incarnation.number, wal_.open_batch());
     listener_.superseded();
     announce_change();
   }

@@ -14,12 +14,12 @@ namespace varde::replica {
 class Lives {
  public:
   struct Listener {
-    std::function<void()> changed;         // The disk or the run has a new name.
-    std::function<void(HostId)> recorded;  // run_of() that peer has changed.
+    std::function<void()> changed;         // The disk or the incarnation has a new name.
+    std::function<void(HostId)> recorded;  // incarnation_of() that peer has changed.
     std::function<void()> superseded;      // Another copy of this disk may have run in the meantime.
   };
 
-  Lives(Env& env, HostId self, uint64_t succession, Wal& wal, Listener listener);
+  Lives(Env& env, HostId self, uint64_t precedence, Wal& wal, Listener listener);
 
   // `known_loss`: the disk is known to lack something that this host once had.
   void start(const Recovery& recovery, const Wal::Found& found, bool known_loss, uint64_t cluster);
@@ -48,10 +48,10 @@ class Lives {
   [[nodiscard]] bool was_sealed(uint64_t ordinal) const {
     return ordinal != 0 && ordinal == current_.sealed_in;
   }
-  // The peer's newest run that is on this disk.
-  [[nodiscard]] Run run_of(HostId peer) const;
-  // A later run of the peer has been heard of, so this one may be of an older copy of its disk.
-  [[nodiscard]] bool is_superseded(HostId peer, uint64_t run) const;
+  // The peer's newest incarnation that is on this disk.
+  [[nodiscard]] Incarnation incarnation_of(HostId peer) const;
+  // A later incarnation of the peer has been heard of, so this one may be of an older copy of its disk.
+  [[nodiscard]] bool is_superseded(HostId peer, uint64_t incarnation) const;
   [[nodiscard]] std::set<NodeId> nodes_met() const;  // The others, by this disk.
   [[nodiscard]] bool knows_another_node() const { return !nodes_met().empty(); }
   // Since the machine was booted, some life of this host has been in a cluster with another node.
@@ -64,30 +64,30 @@ class Lives {
     BatchNumber durable = 0;
     uint64_t company = 0;
   };
-  struct PeerRun {
-    Run heard, durable;
+  struct PeerIncarnation {
+    Incarnation heard, durable;
   };
 
   void load_note();
   void store_note();
   void begin_run(uint64_t after, BatchNumber reached);
   [[nodiscard]] bool lacks(const LifeSeen& seen) const;
-  void record(HostId peer, Run run);
+  void record(HostId peer, Incarnation incarnation);
   void announce_change();
 
   Env& env_;
   Wal& wal_;
   Listener listener_;
-  uint64_t succession_;  // As in NodeRecords.
+  uint64_t precedence_;  // As in NodeRecords.
   LifeRecord current_;
   LifeSeen recovered_;  // How the disk says that the last life ended.
   bool renewed_ = false;
   bool has_counted_ = false;  // Some replica has been sound in this life.
   std::string_view finding_;
   Note note_;
-  BatchNumber first_batch_ = 0;  // The first that the note may name.
-  BatchNumber run_batch_ = 0;    // The first of this life that names the present run.
-  std::map<HostId, PeerRun> peers_;
+  BatchNumber first_batch_ = 0;        // The first that the note may name.
+  BatchNumber incarnation_batch_ = 0;  // The first of this life that names the present incarnation.
+  std::map<HostId, PeerIncarnation> peers_;
 };
 
 }  // namespace varde::replica

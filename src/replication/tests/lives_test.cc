@@ -208,7 +208,7 @@ TEST(Disks, ThatAreOldAreStillFoundOutAfterASecondRestart) {
   for (const bool heard : {false, true}) restart_old_disks_twice(heard);
 }
 
-TEST(Disks, AreNotAccusedForARunThatNeverReachedThem) {
+TEST(Disks, AreNotAccusedForAnIncarnationThatNeverReachedThem) {
   Cluster cluster;
   ASSERT_TRUE(cluster.write());
   cluster.crash(3, Crash::power);
@@ -225,13 +225,13 @@ TEST(Disks, AreNotAccusedForARunThatNeverReachedThem) {
 }
 
 // Two nodes are replaced. After a power cut the old disks, whose logs are longer, start before the new ones.
-void start_the_replaced_disks_first(Cluster& cluster, uint64_t succession) {
+void start_the_replaced_disks_first(Cluster& cluster, uint64_t precedence) {
   for (int i = 0; i < 300; ++i) ASSERT_TRUE(cluster.write());
   std::map<NodeId, sim::SimDisk::Image> old, present;
   for (const NodeId node : {1, 2}) {
     cluster.crash(node, Crash::power);
     old[node] = cluster.disk(node).image();
-    cluster.successions[node] = succession;
+    cluster.precedences[node] = precedence;
     cluster.replace(node);
     cluster.world.run_for(5s);
     ASSERT_THAT(cluster.replicas(node).waiting(), IsEmpty());
@@ -241,14 +241,14 @@ void start_the_replaced_disks_first(Cluster& cluster, uint64_t succession) {
   for (const NodeId node : {1, 2}) {
     present[node] = cluster.disk(node).image();
     cluster.disk(node).restore(old[node]);
-    cluster.successions[node] = 0;
+    cluster.precedences[node] = 0;
     cluster.start(node);
   }
   ASSERT_EQ(cluster.await_leader(kGroup, 5s), 0);
   for (const NodeId node : {1, 2}) cluster.crash(node, Crash::power);
   for (const NodeId node : {1, 2}) {
     cluster.disk(node).restore(present[node]);
-    cluster.successions[node] = succession;
+    cluster.precedences[node] = precedence;
     cluster.start(node);
   }
 }
@@ -274,10 +274,12 @@ TEST(Disks, AreNotAccusedOfLackingWhatTheirStaleCopiesWroteInDoubt) {
   cluster.start(3);
   for (const NodeId node : {1, 2}) {
     boot_the_other_copy(node);
-    // Each new run of a peer takes a batch.
-    for (uint64_t run = 1; run <= 20; ++run) {
+    // Each new incarnation of a peer takes a batch.
+    for (uint64_t incarnation = 1; incarnation <= 20; ++incarnation) {
       Rpc stranger(cluster.env(4), host(4));
-      stranger.send(host(node), Ping{.self = {.life = {run, run}, .run = {run, run}}, .watching = true});
+      stranger.send(host(node), Ping{.self = {.life = {incarnation, incarnation},
+                                              .incarnation = {incarnation, incarnation}},
+                                     .watching = true});
       cluster.world.run_for(100ms);
       cluster.env(4).crash(Crash::process);
       cluster.env(4).restart();
@@ -288,22 +290,22 @@ TEST(Disks, AreNotAccusedOfLackingWhatTheirStaleCopiesWroteInDoubt) {
   EXPECT_TRUE(cluster.write()) << cluster.describe(kGroup);
 }
 
-TEST(OpenDisks, AreNotAccusedOfLackingWhatOlderOnesOfTheSameSuccessionHave) {
+TEST(OpenDisks, AreNotAccusedOfLackingWhatOlderOnesOfTheSamePrecedenceHave) {
   Cluster cluster;
   ASSERT_NO_FATAL_FAILURE(start_the_replaced_disks_first(cluster, 0));
   const bool written = static_cast<bool>(cluster.write());
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(written), "written");
 }
 
-// Node 1 is told of a later run of node 3, as by a twin that has since gone elsewhere.
+// Node 1 is told of a later incarnation of node 3, as by a twin that has since gone elsewhere.
 TEST(Disks, TheOlderTwinCountsForNothingUntilItHasCaughtUpAgain) {
   Cluster cluster;
   for (const NodeId node : {1, 2, 3}) cluster.rpc(node).learn_format(kFormat);
   ASSERT_TRUE(cluster.write());
   cluster.world.run_for(1s);
   cluster.world.isolate(2);
-  cluster.rpc(3).send(host(1),
-                      Ping{.self = {.life = {9, 9}, .run = {9, 9}}, .watching = true, .hears_you = true});
+  cluster.rpc(3).send(
+      host(1), Ping{.self = {.life = {9, 9}, .incarnation = {9, 9}}, .watching = true, .hears_you = true});
   cluster.world.run_for(1ms);
   EXPECT_FALSE(cluster.write());
   cluster.world.heal();

@@ -159,7 +159,7 @@ class Cluster {
     if (!env(node).up()) env(node).restart();
     ReplicaOptions options = options_;
     options.replaces_a_disk = replaced_.erase(node) > 0;
-    options.node.succession = successions[node];
+    options.node.precedence = precedences[node];
     programs_[node] = std::make_unique<Program>(env(node), oracle, options);
     return replicas(node).recover();
   }
@@ -240,7 +240,7 @@ class Cluster {
   }
 
   sim::World world;
-  std::map<NodeId, uint64_t> successions;  // Of the folders that the nodes next start from.
+  std::map<NodeId, uint64_t> precedences;  // Of the folders that the nodes next start from.
   Oracle oracle;
 
  private:

@@ -14,8 +14,8 @@ struct Identity {
   uint8_t lanes = 1;
   std::vector<NodeAddress> seeds;
   // Orders the folders that have held this node: the cluster's clock at `--replace`, or zero.
-  uint64_t succession = 0;
-  static constexpr std::tuple kAdded{Added{3, &Identity::succession}};
+  uint64_t precedence = 0;
+  static constexpr std::tuple kAdded{Added{3, &Identity::precedence}};
 };
 
 // A node's data folder: the file `identity`, and a subfolder for each lane. One process at a time holds it.

@@ -27,7 +27,7 @@ void Link::dial(Task<Result<Connection>> connecting) { tasks_.spawn(run_dialled(
 
 void Link::accept(Connection connection, const Hello& theirs) {
   address = theirs.address;
-  succession = theirs.succession;
+  precedence = theirs.precedence;
   owner_.greeted(theirs);
   stream_.emplace(loop_, std::move(connection));
   open_ = true;
@@ -49,7 +49,7 @@ Task<> Link::run_dialled(Task<Result<Connection>> connecting) {
   if (!hello) co_return end(hello.is(Errc::io) ? Io::failed : Io::closed);
   if (hello->from != peer()) co_return end(Io::closed);
   address = hello->address;
-  succession = hello->succession;
+  precedence = hello->precedence;
   owner_.greeted(*hello);
   if (hello->refuses()) co_return end(Io::closed);
   co_await read_frames();

@@ -30,7 +30,7 @@ class Link {
   [[nodiscard]] Duration silence() const { return loop_.turn_began() - heard_at_; }
 
   std::string address;                 // Where the process at its other end listens.
-  std::optional<uint64_t> succession;  // Of that process, once it has said hello.
+  std::optional<uint64_t> precedence;  // Of that process, once it has said hello.
 
   void queue(Bytes message);  // Drops it if too much is waiting.
   void flush();

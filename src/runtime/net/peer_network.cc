@@ -110,7 +110,7 @@ Hello PeerNetwork::hello_to(HostId peer) const {
           .from = self_,
           .to = peer,
           .address = context_.address,
-          .succession = context_.succession};
+          .precedence = context_.precedence};
 }
 
 Hello PeerNetwork::refusal_of(HostId peer, std::string rival) const {
@@ -123,7 +123,7 @@ Hello PeerNetwork::refusal_of(HostId peer, std::string rival) const {
 void PeerNetwork::obey(const Hello& refusal) {
   if (refusal.barred) return context_.expelled();
   // An earlier successor still calls this address if it was once its own predecessor's.
-  if (node_of(refusal.from) != context_.node || refusal.succession > context_.succession)
+  if (node_of(refusal.from) != context_.node || refusal.precedence > context_.precedence)
     context_.displaced(refusal.rival);
 }
 
@@ -176,7 +176,7 @@ void PeerNetwork::greeted(const Hello& theirs) {
   if (theirs.refuses()) return obey(theirs);
   const NodeId node = node_of(theirs.from);
   // While the catalogue is down, nothing else tells the lanes that the node has no reason to call.
-  if (const Process process{theirs.address, theirs.succession}; note_process(node, process)) {
+  if (const Process process{theirs.address, theirs.precedence}; note_process(node, process)) {
     for (PeerNetwork* lane : context_.lanes) {
       if (lane != this) lane->loop_.post_from_any_thread([=] { lane->note_process(node, process); });
     }
@@ -206,7 +206,7 @@ Link& PeerNetwork::dialled(Link*& slot, HostId to, bool express) {
   if (slot && slot->silence() > kSilenceBeforeMoving) {
     const auto known = processes_.find(node_of(to));
     const bool is_replaced =
-        known != processes_.end() && slot->succession && *slot->succession != known->second.succession;
+        known != processes_.end() && slot->precedence && *slot->precedence != known->second.precedence;
     if (is_replaced || slot->address != addresses_[node_of(to)]) slot->abandon();
   }
   if (slot && slot->usable()) return *slot;
@@ -263,7 +263,7 @@ Task<> PeerNetwork::admit(Loop& loop, const PeerContext& context, Fd socket) {
 }
 
 bool PeerNetwork::outranks(const Process& process, const Hello& caller) const {
-  if (process.succession != caller.succession) return process.succession > caller.succession;
+  if (process.precedence != caller.precedence) return process.precedence > caller.precedence;
   const auto listed = listed_.find(node_of(caller.from));
   return process.address != caller.address && listed != listed_.end() && listed->second == process.address;
 }
@@ -287,8 +287,8 @@ Task<std::optional<PeerNetwork::Process>> PeerNetwork::find_process(HostId host,
   for (const Instant deadline = Loop::now() + kTimeToAnswerForItself; Loop::now() < deadline;) {
     co_await sleep(env_, kRedialPause);
     if (!links_.contains(link) || link->peer() != host || !link->usable()) break;
-    if (!link->succession) continue;
-    const Process found{link->address, *link->succession};
+    if (!link->precedence) continue;
+    const Process found{link->address, *link->precedence};
     link->say_goodbye();
     co_return found;
   }
@@ -308,7 +308,7 @@ void PeerNetwork::link_up(const Hello& hello, Connection connection) {
   Link*& slot = hello.express ? peer.express : peer.main;
   // The other process would never again be answered on that link, and must dial anew.
   if (slot && slot->usable() &&
-      (slot->address != hello.address || slot->succession.value_or(hello.succession) != hello.succession))
+      (slot->address != hello.address || slot->precedence.value_or(hello.precedence) != hello.precedence))
     slot->abandon();
   if (!slot || !slot->usable()) slot = &link;
   link.accept(std::move(connection), hello);

@@ -14,7 +14,7 @@ class PeerNetwork;
 struct PeerContext {
   std::string cluster, address;
   NodeId node = 0;
-  uint64_t succession = 0;  // As in Identity.
+  uint64_t precedence = 0;  // As in Identity.
   std::string predecessor;  // The address of the process that this folder has replaced, if any.
   std::optional<Tls> tls;
   Duration idle = 30s;  // A link closes after one to two of these without a message.
@@ -30,8 +30,8 @@ struct PeerContext {
 // Messages to a peer keep their order, except that small ones take a second link while the first has a
 // long backlog, so that a snapshot in transit does not look like a dead node.
 //
-// Of two processes of one node, the later in succession stays. Of equals, the one at the listed address does,
-// if it still answers. The other is told to stop, and leaves no mark: once its rival is gone it may return.
+// Of two processes of one node, the higher in precedence stays. Of equals, the one at the listed address
+// does, if it still answers. The other is told to stop, and leaves no mark: without its rival it may return.
 class PeerNetwork final : public Network, Link::Owner {
  public:
   PeerNetwork(Env& env, Loop& loop, Metrics& metrics, const PeerContext& context, uint8_t lane);
@@ -57,7 +57,7 @@ class PeerNetwork final : public Network, Link::Owner {
   // An address is only a name, which a replacement may take over.
   struct Process {
     std::string address;
-    uint64_t succession = 0;
+    uint64_t precedence = 0;
     bool operator==(const Process&) const = default;
   };
 

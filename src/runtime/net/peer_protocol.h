@@ -21,9 +21,9 @@ struct Hello {
   // was down could not find each other otherwise.
   std::map<NodeId, std::string> moved;
   bool barred = false;      // The receiver is out of the cluster for good, and no frames follow.
-  uint64_t succession = 0;  // The sender's, as in Identity.
+  uint64_t precedence = 0;  // The sender's, as in Identity.
   std::string rival;        // The receiver is to stop, since its node runs at this address. No frames follow.
-  static constexpr std::tuple kAdded{Added{3, &Hello::succession}};
+  static constexpr std::tuple kAdded{Added{3, &Hello::precedence}};
 
   [[nodiscard]] bool refuses() const { return barred || !rival.empty(); }
 };

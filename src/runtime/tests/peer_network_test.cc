@@ -113,7 +113,7 @@ std::string call(TestNode& caller, TestNode& hub, TestNode& other, bool other_sp
 
 TEST(PeerNetwork, ASuccessorDisplacesItsPredecessorAndNotTheReverse) {
   TestNode hub(1), first(2), successor(2), returned(2);
-  successor.context.succession = 7;
+  successor.context.precedence = 7;
   hub.know(first);
   EXPECT_EQ(call(first, hub, successor, false), "");
   EXPECT_EQ(call(successor, hub, first, false), "");
@@ -122,7 +122,7 @@ TEST(PeerNetwork, ASuccessorDisplacesItsPredecessorAndNotTheReverse) {
 
 TEST(PeerNetwork, APredecessorThatKeepsStartingLeavesNoLinks) {
   TestNode hub(1), successor(2), idle(3);
-  successor.context.succession = 7;
+  successor.context.precedence = 7;
   ASSERT_EQ(call(successor, hub, idle, false), "");
   for (int start = 0; start < 3; ++start) {
     TestNode returned(2);
@@ -160,7 +160,7 @@ TEST(PeerNetwork, ASuccessorUnderTheNameOfItsHungPredecessorIsAnswered) {
   hub.know(first);
   ASSERT_EQ(call(first, hub, successor, false), "");
   const std::string name = first.context.address;
-  successor.context.succession = 7;
+  successor.context.precedence = 7;
   successor.context.address = name;
   successor.know(hub);
   successor.network().send(kOne, "successor");
@@ -251,18 +251,18 @@ TEST(PeerNetwork, BoundsABacklogAndLetsSmallMessagesPassIt) {
 }
 
 TEST(PeerNetwork, LearnsFromAThirdNodeWhereAPeerHasMoved) {
-  TestNode one(1), two(2), witness(3);
+  TestNode one(1), two(2), observer(3);
   const Fd vacated = *bind_socket("127.0.0.1:0");
-  for (TestNode* node : {&two, &witness})
+  for (TestNode* node : {&two, &observer})
     node->network().set_address(1, fmt::format("127.0.0.1:{}", bound_port(vacated)));
   size_t greetings = 0;
   for (TestNode* node : {&one, &two}) {
-    node->know(witness);
+    node->know(observer);
     node->network().send(host_id(3, 0), "hello");
     ++greetings;
-    run_until({node, &witness}, [&] { return witness.inboxes[0].messages.size() == greetings; });
+    run_until({node, &observer}, [&] { return observer.inboxes[0].messages.size() == greetings; });
   }
-  run_until({&one, &two, &witness}, [&] {
+  run_until({&one, &two, &observer}, [&] {
     two.network().send(kOne, "ping");
     return !one.inboxes[0].messages.empty();
   });

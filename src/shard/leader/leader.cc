@@ -8,7 +8,7 @@ Leader::Leader(ShardContext context, Group& group, ShardState& state)
       env_(context.env),
       clock_(context.clock),
       catalog_(context.catalog),
-      settler_(context.settler),
+      resolver_(context.resolver),
       compiler_(context.compiler),
       fence_(context.fence),
       group_(group),

@@ -11,7 +11,7 @@
 #include "shard/read/searcher.h"
 #include "shard/reshape/reshaper.h"
 #include "shard/vote/old_votes.h"
-#include "shard/vote/settler.h"
+#include "shard/vote/txn_resolver.h"
 #include "store/summary/survey.h"
 
 namespace varde {
@@ -22,7 +22,7 @@ struct ShardContext {
   ClusterClock& clock;
   Router& router;
   Catalog& catalog;
-  Settler& settler;
+  TxnResolver& resolver;
   Compiler& compiler;
   HostFence& fence;
 };
@@ -109,7 +109,7 @@ class Leader {
   struct Entrant;
   std::optional<Task<Status>> hindrance(Entrant& read);
   Task<Status> admit_after(Task<Status> wait, Entrant read);
-  Task<Status> next_slice(Key key, Judge& judge);
+  Task<Status> next_slice(Key key, Evaluator& evaluator);
   Status check_history(Timestamp at, std::optional<GridBox> area, std::optional<Layer> only = {});
   Status check_history_of(WorkspaceId space, Timestamp at);  // Wherever it has read or written.
   [[nodiscard]] Status check_open(WorkspaceId space) const;
@@ -148,7 +148,7 @@ class Leader {
   Env& env_;
   ClusterClock& clock_;
   Catalog& catalog_;
-  Settler& settler_;
+  TxnResolver& resolver_;
   Compiler& compiler_;
   HostFence& fence_;
   Group& group_;

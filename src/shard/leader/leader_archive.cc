@@ -42,18 +42,18 @@ Task<Result<ArchiveRequest::Reply>> Leader::serve(const ArchiveRequest& request)
   ArchiveRequest::Reply slice;
   JoinedPages joined;
   Duration used{};
-  for (Judge judge(env_, kRowsToFetch);;) {
+  for (Evaluator evaluator(env_, kRowsToFetch);;) {
     if (ledger().epoch != epoch) co_return Error{Errc::moved, "it split or merged"};
     const auto read = [&] { slice = archive_page(state_.store(), ledger().keys, rest, pinned, longer); };
     const Instant began = env_.now();
-    if (judge.attempt(state_.store(), read)) {
+    if (evaluator.attempt(state_.store(), read)) {
       joined.add(slice.versions);
       if (!slice.next || joined.bytes() >= kPageBytes || env_.now() >= enough) break;
       rest.from = *slice.next;
     }
-    const bool waits_for_the_disk = judge.missed();
+    const bool waits_for_the_disk = evaluator.missed();
     const Instant read_at = env_.now();
-    CO_TRY(co_await next_slice(request.key, judge));
+    CO_TRY(co_await next_slice(request.key, evaluator));
     used += (waits_for_the_disk ? env_.now() : read_at) - began;
     if (waits_for_the_disk || request.since > kNever || demand_.host_load() < kLoadOfAFewClients) continue;
     co_await sleep(env_, std::min(kRests * std::exchange(used, 0s), kPageTime));

@@ -47,7 +47,7 @@ Task<Result<SharedRowsRequest::Reply>> Leader::serve(const SharedRowsRequest& re
   const uint64_t epoch = ledger().epoch;
   SharedRowsRequest::Reply reply{ledger().keys};
   CO_TRY(co_await admit_to_layer(request.key, request.layer, request.at));
-  Judge judge(env_, SIZE_MAX);
+  Evaluator evaluator(env_, SIZE_MAX);
   Walk walk(kEverywhere, request.from);
   size_t examined = 0, bytes = 0;
   const auto visit = [&](const Version& row) {
@@ -60,9 +60,10 @@ Task<Result<SharedRowsRequest::Reply>> Leader::serve(const SharedRowsRequest& re
   };
   while (true) {
     CO_TRY(check_layer(epoch, request.layer, request.at));
-    if (walk.step(state_.store(), judge, request.layer, {Lifetimes::visible_at(request.at)}, kLookUp, visit))
+    if (walk.step(state_.store(), evaluator, request.layer, {Lifetimes::visible_at(request.at)}, kLookUp,
+                  visit))
       co_return reply;
-    CO_TRY(co_await next_slice(request.key, judge));
+    CO_TRY(co_await next_slice(request.key, evaluator));
   }
 }
 
@@ -72,7 +73,7 @@ Task<Result<CopiesRequest::Reply>> Leader::serve(const CopiesRequest& request) {
   CO_TRY(co_await admit_to_layer(request.key, request.layer, request.at));
   CO_TRY(check_layer(epoch, request.layer, request.at));
   CopiesRequest::Reply reply{keys.begin, keys.end};
-  Judge judge(env_, SIZE_MAX);
+  Evaluator evaluator(env_, SIZE_MAX);
   for (const CopiesRequest::Wanted& wanted : request.wanted) {
     CopiesRequest::Copy& copy = reply.copies.emplace_back();
     if (!keys.contains(wanted.id.home) && !touches(wanted.area, keys)) continue;
@@ -80,8 +81,8 @@ Task<Result<CopiesRequest::Reply>> Leader::serve(const CopiesRequest& request) {
       const auto found = state_.store().find(request.layer, wanted.id, request.at);
       copy = found ? CopiesRequest::Copy{found->begin, found->feature.is_stub()} : CopiesRequest::Copy{};
     };
-    while (judge.meter().spent() || !judge.attempt(state_.store(), find)) {
-      CO_TRY(co_await next_slice(request.key, judge));
+    while (evaluator.meter().spent() || !evaluator.attempt(state_.store(), find)) {
+      CO_TRY(co_await next_slice(request.key, evaluator));
       CO_TRY(check_layer(epoch, request.layer, request.at));
     }
   }

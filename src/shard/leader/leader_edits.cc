@@ -28,7 +28,7 @@ Task<Result<EditsRequest::Reply>> Leader::serve(const EditsRequest& request) {
   EditsRequest::Reply reply{.end = ledger().keys.end};
   std::vector<EditMark>& marks = reply.marks;
   const EditMark from = std::max(request.from, EditMark{{request.key}});
-  Judge judge(env_, request.limit);
+  Evaluator evaluator(env_, request.limit);
   for (const auto& [layer, info] : Overlay(state_.store(), request.space).layers()) {
     if (layer.kind != Layer::Kind::edits || fence_.definitions().is_deleted(layer.collection)) continue;
     if (request.only && !request.only->contains(layer.collection)) continue;
@@ -41,9 +41,9 @@ Task<Result<EditsRequest::Reply>> Leader::serve(const EditsRequest& request) {
     };
     for (Walk walk(kEverywhere, from.position, end);;) {
       const bool ended =
-          walk.step(state_.store(), judge, layer, {Lifetimes::visible_at(request.at)}, kMark, visit);
-      if (!ended || judge.meter().spent()) {
-        CO_TRY(co_await next_slice(request.key, judge));
+          walk.step(state_.store(), evaluator, layer, {Lifetimes::visible_at(request.at)}, kMark, visit);
+      if (!ended || evaluator.meter().spent()) {
+        CO_TRY(co_await next_slice(request.key, evaluator));
         CO_TRY(check());
       }
       if (ended) break;

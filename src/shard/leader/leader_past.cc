@@ -24,20 +24,20 @@ Task<Result<VersionsRequest::Reply>> Leader::serve(const VersionsRequest& reques
 
   VersionList list(request, std::min(request.before, at + 1ns));
   list.reply.at = at;
-  for (Judge judge(env_, SIZE_MAX);;) {
+  for (Evaluator evaluator(env_, SIZE_MAX);;) {
     list.reply.since = catalog_.view().horizon_of(request.collection);
     CO_TRY(check_history(list.reply.since, std::nullopt, row.layer));
     if (at < list.reply.since)
       co_return Error{Errc::unavailable, "the read took longer than versions are kept"};
     VersionList::Step step;
-    if (judge.attempt(state_.store(), [&] { step = list.look(state_.store(), list.reply.since); })) {
+    if (evaluator.attempt(state_.store(), [&] { step = list.look(state_.store(), list.reply.since); })) {
       if (step.stubs) co_return no_longer_whole();
       if (catalog_.format() < 4) {
         for (PastVersion& version : step.versions) version.pick.reset();
       }
       if (list.take(std::move(step))) co_return std::move(list.reply);
     }
-    if (judge.missed() || judge.meter().spent()) CO_TRY(co_await next_slice(request.key, judge));
+    if (evaluator.missed() || evaluator.meter().spent()) CO_TRY(co_await next_slice(request.key, evaluator));
   }
 }
 
@@ -48,7 +48,7 @@ Task<Result<CommitRequest::Reply>> Leader::serve(const CommitRequest& request) {
   const auto any = [](const Pending& /*pending*/) { return true; };
   CO_TRY(co_await admit(request.key, request.at, any, [&] { return state_.fold_some(); }));
 
-  Judge judge(env_, SIZE_MAX);
+  Evaluator evaluator(env_, SIZE_MAX);
   if (catalog_.view().edition < ledger().restored_edition)
     co_return co_await hear_of_collections(env_, catalog_);
   // A copy has the timestamps of its original's commits, but they did not write to it.
@@ -61,8 +61,8 @@ Task<Result<CommitRequest::Reply>> Leader::serve(const CommitRequest& request) {
   CommitScan scan(state_.store(), request, ledger().keys, arrival);
   while (true) {
     if (ledger().epoch != epoch) co_return Error{Errc::moved, "it split or merged"};
-    if (scan.step(state_.store(), judge)) break;
-    CO_TRY(co_await next_slice(request.key, judge));
+    if (scan.step(state_.store(), evaluator)) break;
+    CO_TRY(co_await next_slice(request.key, evaluator));
   }
   if (scan.stubs) co_return no_longer_whole();
   if (catalog_.format() < 4) scan.reply.replaced_bytes = 0;

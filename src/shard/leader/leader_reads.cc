@@ -105,8 +105,8 @@ std::optional<Task<Status>> Leader::hindrance(Entrant& read) {
   return give_up(covered ? describe(*blocker) : "a majority of its replicas does not answer");
 }
 
-Task<Status> Leader::next_slice(Key key, Judge& judge) {
-  CO_TRY(co_await judge.wait());
+Task<Status> Leader::next_slice(Key key, Evaluator& evaluator) {
+  CO_TRY(co_await evaluator.wait());
   co_return tenure_.owns(key);
 }
 
@@ -227,11 +227,11 @@ Task<Result<FetchRequest::Reply>> Leader::serve(const FetchRequest& request) {
   if (searcher_.turn_is_full()) CO_TRY(co_await tenure_.pause(request.key));
   size_t bytes = 0;
   reply.found.reserve(wanted.size());
-  Judge judge(env_, SIZE_MAX);
+  Evaluator evaluator(env_, SIZE_MAX);
   while (reply.found.size() < wanted.size()) {
     const auto rest = wanted.subspan(reply.found.size());
     const Wanted& one = rest.front();
-    if (judge.meter().spent()) CO_TRY(co_await next_slice(request.key, judge));
+    if (evaluator.meter().spent()) CO_TRY(co_await next_slice(request.key, evaluator));
     if (ledger().epoch != epoch) co_return Error{Errc::moved, "it split or merged"};
     const Timestamp at = one.at.value_or(reply.at);
     CO_TRY(check_open(one.row.layer.space));
@@ -241,11 +241,12 @@ Task<Result<FetchRequest::Reply>> Leader::serve(const FetchRequest& request) {
     const auto find = [&] {
       version = state_.store().find(one.row.layer, one.row.id, at);
       // The next few are likely on the disk too, which can fetch them side by side.
-      for (const Wanted& next : rest.subspan(1, judge.missed() ? std::min(kFetchAhead, rest.size() - 1) : 0))
+      for (const Wanted& next :
+           rest.subspan(1, evaluator.missed() ? std::min(kFetchAhead, rest.size() - 1) : 0))
         std::ignore = state_.store().find(next.row.layer, next.row.id, next.at.value_or(reply.at));
     };
-    if (!judge.attempt(state_.store(), find)) {
-      CO_TRY(co_await next_slice(request.key, judge));
+    if (!evaluator.attempt(state_.store(), find)) {
+      CO_TRY(co_await next_slice(request.key, evaluator));
       continue;
     }
     FetchRequest::Found& found = reply.found.emplace_back();
@@ -286,10 +287,10 @@ Task<Result<ReviewRequest::Reply>> Leader::serve(const ReviewRequest& request) {
   if (!knows_conversions(catalog_.view(), state_.store(), request.space) ||
       (request.search && !knows_conversions(catalog_.view(), *request.search)))
     co_return co_await hear_of_collections(env_, catalog_);
-  Judge judge(env_, SIZE_MAX);
-  Review review(concurrency_.tools(judge), ledger().keys, request);
+  Evaluator evaluator(env_, SIZE_MAX);
+  Review review(concurrency_.tools(evaluator), ledger().keys, request);
   while (true) {
-    CO_TRY(co_await next_slice(request.key, judge));
+    CO_TRY(co_await next_slice(request.key, evaluator));
     if (ledger().epoch != epoch) co_return Error{Errc::moved, "it split or merged"};
     CO_TRY(check_open(request.space));
     for (const Timestamp at : {request.since, request.up_to, request.overlay_at}) {
@@ -321,12 +322,12 @@ Task<Result<ChangesRequest::Reply>> Leader::serve(const ChangesRequest& request)
   const uint64_t epoch = ledger().epoch;
   const Key end = ledger().keys.end;
   FirstMarks marks(request.limit);
-  Judge judge(env_, SIZE_MAX);
+  Evaluator evaluator(env_, SIZE_MAX);
   for (const Query& query : request.queries) {
     if (!knows_conversions(catalog_.view(), query)) co_return co_await hear_of_collections(env_, catalog_);
     const Predicate read = CO_TRY(co_await compiler_.compile(query));
     for (const CollectionId collection : collections_of(query, request.alike)) {
-      if (judge.meter().spent()) CO_TRY(co_await judge.wait());
+      if (evaluator.meter().spent()) CO_TRY(co_await evaluator.wait());
       CO_TRY(tenure_.owns(request.key));
       const Region map = Region::of(live_layer(collection), read);
       const Blocks writes_map(map);
@@ -340,8 +341,8 @@ Task<Result<ChangesRequest::Reply>> Leader::serve(const ChangesRequest& request)
         if (!request.net && !history_kept(catalog_.view(), ledger(), request.since, read.area(),
                                           live_layer(collection), request.until))
           co_return history_gone();
-        if (changes_slice(state_.store(), request, collection, read, walk, judge, marks)) break;
-        CO_TRY(co_await next_slice(request.key, judge));
+        if (changes_slice(state_.store(), request, collection, read, walk, evaluator, marks)) break;
+        CO_TRY(co_await next_slice(request.key, evaluator));
       }
     }
   }

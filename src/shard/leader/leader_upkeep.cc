@@ -37,7 +37,7 @@ void Leader::tick(Timestamp long_ago) {
 
 Task<> Leader::recover(TxnId txn) {
   concurrency_.find(txn)->recovering = true;
-  const Status outcome = co_await settler_.recover(txn, *ledger().prepared.at(txn), catalog_.format());
+  const Status outcome = co_await resolver_.recover(txn, *ledger().prepared.at(txn), catalog_.format());
   if (Pending* pending = concurrency_.find(txn)) {
     pending->recovering = false;
     if (!outcome) concurrency_.set_trouble(*pending, outcome.error().detail);
@@ -60,8 +60,8 @@ Task<> Leader::forget_votes(Timestamp below) {
       if (!record.others.empty()) asked_about.insert(txn);
     });
   }
-  Settler::Survey oldest_prepared;
-  if (!others.empty()) oldest_prepared = co_await settler_.survey(others);
+  TxnResolver::Survey oldest_prepared;
+  if (!others.empty()) oldest_prepared = co_await resolver_.survey(others);
 
   // Whatever is undecided now, or was when we asked, may commit before this command is applied.
   command::Forget forget{below};

@@ -83,8 +83,8 @@ Task<Result<Leader::Cast>> Leader::deliberate(const VoteRequest& request, Instan
     logged = co_await with_coded_images(env_, logged);
     CO_TRY(tenure_.owns(key.key));
   }
-  Judge judge(env_);
-  Validation validation = concurrency_.validate(request.part, judge);
+  Evaluator evaluator(env_);
+  Validation validation = concurrency_.validate(request.part, evaluator);
   Concurrency::Impacts impacts;
   const auto can_judge = [&](const auto& hold) {
     return knows_conversions(catalog_.view(), state_.store(), hold.first.first);
@@ -122,7 +122,7 @@ Task<Result<Leader::Cast>> Leader::deliberate(const VoteRequest& request, Instan
     } else if (!fold_for(*request.part)) {
       until = env_.now();
     } else {
-      const std::optional<Duration> held = concurrency_.time_held(*request.part, impacts, judge);
+      const std::optional<Duration> held = concurrency_.time_held(*request.part, impacts, evaluator);
       std::optional<Concurrency::Obstacle> obstacle;
       if (held > 0ns) {
         obstacle = Concurrency::hold_for(*request.part, *held);
@@ -130,14 +130,14 @@ Task<Result<Leader::Cast>> Leader::deliberate(const VoteRequest& request, Instan
         co_return refuse(key, {aborted, {}, "it took too long to get a vote"});
       } else if (held && validation.step()) {
         Pending mine(state_.store(), request.txn, request.part, validation.regions());
-        obstacle = concurrency_.find_obstacle(mine, judge);
+        obstacle = concurrency_.find_obstacle(mine, evaluator);
         if (!obstacle) {
           Vote vote = concurrency_.evaluate(mine, validation);
           if (vote.kind != accepted) co_return refuse(key, std::move(vote));
           co_return accept(key, std::move(vote), mine, std::move(logged));
         }
       }
-      if (!obstacle || judge.missed()) {
+      if (!obstacle || evaluator.missed()) {
         if (const std::optional<Vote> refusal = validation.refusal(clock_.now()))
           co_return refuse(key, *refusal);
         CO_TRY(co_await validation.wait());
@@ -229,11 +229,11 @@ Task<Result<HoldRequest::Reply>> Leader::serve(const HoldRequest& request) {
     co_return co_await hear_of_collections(env_, catalog_);
   const uint64_t epoch = ledger().epoch;
   // Or else the first writes to meet the hold would wait for this.
-  Judge judge(env_);
+  Evaluator evaluator(env_);
   const Instant until = env_.now() + kVoteWait;
   while (request.lease > 0ns && env_.now() < until &&
-         !concurrency_.tools(judge).dependencies.prepare(state_.store(), request.space, judge))
-    CO_TRY(co_await next_slice(request.key, judge));
+         !concurrency_.tools(evaluator).dependencies.prepare(state_.store(), request.space, evaluator))
+    CO_TRY(co_await next_slice(request.key, evaluator));
   concurrency_.hold(request, env_.now());
   CO_TRY(co_await tenure_.replicate(command::SetHold{
       {request.key, request.space, request.taken, request.merges, request.lease}, clock_.now()}));
@@ -264,15 +264,15 @@ Task<Result<bool>> Leader::serve(const TurnRequest& request) {
 
 Task<Result<bool>> Leader::serve(const ClearanceRequest& request) {
   const Instant until = env_.now() + kLongestWait;
-  Judge judge(env_);
+  Evaluator evaluator(env_);
   Concurrency::Impacts impacts;
   while (request.part && request.part->keys == ledger().keys && fold_for(*request.part)) {
-    const std::optional<Duration> left = concurrency_.time_held(*request.part, impacts, judge);
+    const std::optional<Duration> left = concurrency_.time_held(*request.part, impacts, evaluator);
     if (left == 0ns) break;
     if (env_.now() >= until) co_return left == std::nullopt;  // The vote has more time to find out.
     if (left) impacts.clear();
     CO_TRY(co_await (left ? tenure_.wait(request.key, kRelease, std::min(until, env_.now() + *left))
-                          : next_slice(request.key, judge)));
+                          : next_slice(request.key, evaluator)));
   }
   co_return true;
 }

@@ -30,7 +30,7 @@ CommitScan::CommitScan(const Store& store, const CommitRequest& request, KeyRang
   std::ranges::reverse(walks_);
 }
 
-bool CommitScan::find_times(const Store& store, Judge& judge) {
+bool CommitScan::find_times(const Store& store, Evaluator& evaluator) {
   std::set<Timestamp> times;
   const auto read_notes = [&] {
     store.scan(kLandingsLayer, kEverywhere, {.begun_by = at_}, {}, [&](const Version& note) {
@@ -40,7 +40,7 @@ bool CommitScan::find_times(const Store& store, Judge& judge) {
   };
   if (batch_ == 0) {
     times_ = std::set{at_};
-  } else if (judge.attempt(store, read_notes)) {
+  } else if (evaluator.attempt(store, read_notes)) {
     times_ = std::move(times);
   }
   return times_.has_value();
@@ -64,24 +64,24 @@ std::optional<CommitScan::Changed> CommitScan::changed_by_the_batch(const Store&
   return Changed{*times.begin(), *times.rbegin()};
 }
 
-bool CommitScan::step(const Store& store, Judge& judge) {
-  if (!times_ && !find_times(store, judge)) return false;
+bool CommitScan::step(const Store& store, Evaluator& evaluator) {
+  if (!times_ && !find_times(store, evaluator)) return false;
   if (times_->empty()) return true;
   const Timestamp before = *times_->begin() - 1ns, last = *times_->rbegin();
   const Lifetimes begun{.begun_after = before, .begun_by = last},
       ended{.begun_by = before, .ended_after = before, .ended_by = last};
   for (; !walks_.empty() && !reply.next; walks_.pop_back()) {
     const CollectionId collection = walks_.back().first;
-    const auto each = [&](const Version& version) { return visit(store, judge, collection, version); };
-    if (judge.meter().spent() ||
-        !walks_.back().second.step(store, judge, live_layer(collection), {begun, ended}, 4 * kLookUp, each))
+    const auto each = [&](const Version& version) { return visit(store, evaluator, collection, version); };
+    if (evaluator.meter().spent() || !walks_.back().second.step(store, evaluator, live_layer(collection),
+                                                                {begun, ended}, 4 * kLookUp, each))
       return false;
   }
-  return only_ || batch_ != 0 || trace_landings(store, judge);
+  return only_ || batch_ != 0 || trace_landings(store, evaluator);
 }
 
 // A feature counts at its new version, or at its old one if it was deleted.
-bool CommitScan::visit(const Store& store, const Judge& judge, CollectionId collection,
+bool CommitScan::visit(const Store& store, const Evaluator& evaluator, CollectionId collection,
                        const Version& version) {
   const FeatureId id = version.feature.id();
   if (!homes_.contains(id.home)) return true;
@@ -99,7 +99,7 @@ bool CommitScan::visit(const Store& store, const Judge& judge, CollectionId coll
   (deleted ? before : after) = version;
   if (only_ == commit && !deleted) before = store.find(layer, id, first - 1ns);
   if (only_ == commit && last != first) after = store.find(layer, id, last);
-  if (judge.missed()) return true;
+  if (evaluator.missed()) return true;
 
   if (only_ == commit) {
     if (reply.changes.size() == kPageChanges || bytes_ > kPageBytes) {
@@ -132,8 +132,8 @@ bool CommitScan::visit(const Store& store, const Judge& judge, CollectionId coll
   return true;
 }
 
-bool CommitScan::trace_landings(const Store& store, Judge& judge) {
-  return judge.attempt(store, [&] {
+bool CommitScan::trace_landings(const Store& store, Evaluator& evaluator) {
+  return evaluator.attempt(store, [&] {
     store.scan(kLandingsLayer, kEverywhere, {.begun_after = at_ - 1ns, .begun_by = at_}, {},
                [&](const Version& note) {
                  const auto stamp = decode_trusted<Stamp>(note.feature.payload());

@@ -12,7 +12,7 @@ class CommitScan {
   // collection.
   CommitScan(const Store& store, const CommitRequest& request, KeyRange keys,
              FunctionRef<Timestamp(CollectionId)> arrival);
-  bool step(const Store& store, Judge& judge);  // True once the reply is complete.
+  bool step(const Store& store, Evaluator& evaluator);  // True once the reply is complete.
 
   CommitRequest::Reply reply;
   bool stubs = false;  // A version is no longer whole, so the reply is void.
@@ -24,9 +24,9 @@ class CommitScan {
   };
   [[nodiscard]] std::optional<Changed> changed_by_the_batch(const Store& store, CollectionId collection,
                                                             FeatureId id) const;
-  bool find_times(const Store& store, Judge& judge);
-  bool visit(const Store& store, const Judge& judge, CollectionId collection, const Version& version);
-  bool trace_landings(const Store& store, Judge& judge);
+  bool find_times(const Store& store, Evaluator& evaluator);
+  bool visit(const Store& store, const Evaluator& evaluator, CollectionId collection, const Version& version);
+  bool trace_landings(const Store& store, Evaluator& evaluator);
 
   Timestamp at_;
   uint64_t batch_;

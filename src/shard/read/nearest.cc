@@ -54,16 +54,17 @@ bool Nearest::is_passed(const GridBox& box) const {
   return from_.key > 0 && steps_in(ruler_.at_most(box)) < from_.key;
 }
 
-std::optional<Key> Nearest::sift(const Stack& stack, Judge& judge, const Version& row, size_t level) {
+std::optional<Key> Nearest::sift(const Stack& stack, Evaluator& evaluator, const Version& row, size_t level) {
   const Feature feature = row.feature;
   if (!feature.has_geometry() || is_passed(feature.box())) return std::nullopt;
   charge(kBox);
   const Key at_least = steps_at_least(ruler_, feature, before_.key);
   if (at_least > before_.key || !feature.resides_in(keys_)) return std::nullopt;
   const bool expand = row.dictionary != nullptr && read_.filter() != nullptr;
-  if (!judge.matches(read_, expand ? expander_.expand(feature, *row.dictionary) : feature))
+  if (!evaluator.matches(read_, expand ? expander_.expand(feature, *row.dictionary) : feature))
     return std::nullopt;
-  if ((!stack.flat() && stack.is_edited_above(feature.id(), level)) || judge.missed()) return std::nullopt;
+  if ((!stack.flat() && stack.is_edited_above(feature.id(), level)) || evaluator.missed())
+    return std::nullopt;
   return at_least;
 }
 
@@ -94,9 +95,9 @@ void Nearest::measure(const Env& env, Feature feature, Key at_least, uint32_t in
 
 // A descent that had no limit could spend all its time in a far subtree whose box happens to hold the point.
 // False if it missed something, or gave up.
-bool Nearest::descend(const Stack& stack, const Store& store, Judge& judge) {
+bool Nearest::descend(const Stack& stack, const Store& store, Evaluator& evaluator) {
   constexpr double kSpacing = 50, kGrowth = 6, kWidest = 60'000;
-  give_up_at_ = effort.total + kSlicesForADescent * judge.env().slice();
+  give_up_at_ = effort.total + kSlicesForADescent * evaluator.env().slice();
   const double start = metres_up_to(from_.key);
   for (double beyond = kSpacing * std::sqrt(request_.limit);; beyond *= kGrowth) {
     start_over();
@@ -104,8 +105,9 @@ bool Nearest::descend(const Stack& stack, const Store& store, Judge& judge) {
     const bool limited = beyond < kWidest && radius_ < metres_;
     if (limited) narrow_to({steps_in(radius_)});
     bool enough = false;
-    if (!judge.attempt(store, [&] { enough = sift_by_boxes(stack, judge); }) && in_time()) return false;
-    if (enough && !judge.missed()) {
+    if (!evaluator.attempt(store, [&] { enough = sift_by_boxes(stack, evaluator); }) && in_time())
+      return false;
+    if (enough && !evaluator.missed()) {
       bound_ = before_;
       bounded_ = true;
     }
@@ -117,7 +119,7 @@ bool Nearest::descend(const Stack& stack, const Store& store, Judge& judge) {
                                   [](const auto& a, const auto& b) { return a.first < b.first; });
   for (const auto& [at_least, index] : sifted_) {
     if (at_least > before_.key || !in_time()) break;
-    measure(judge.env(), rows_[index].feature, at_least, index);
+    measure(evaluator.env(), rows_[index].feature, at_least, index);
   }
   return stage_ == Stage::descent;
 }
@@ -128,7 +130,7 @@ bool Nearest::in_time() {
 }
 
 // Returns whether enough rows lie wholly within reach.
-bool Nearest::sift_by_boxes(const Stack& stack, Judge& judge) {
+bool Nearest::sift_by_boxes(const Stack& stack, Evaluator& evaluator) {
   // Many boxes hold the point itself, if only because of some long river. The smallest have its neighbours.
   const auto rank = [&](const GridBox& box) {
     const Key steps = in_time() ? rank_of(box) : kEndKey;
@@ -146,7 +148,7 @@ bool Nearest::sift_by_boxes(const Stack& stack, Judge& judge) {
   };
   std::vector<Key> at_most;  // A heap of the lowest.
   const auto visit = [&](const Version& row, size_t level) {
-    const std::optional<Key> at_least = in_time() ? sift(stack, judge, row, level) : std::nullopt;
+    const std::optional<Key> at_least = in_time() ? sift(stack, evaluator, row, level) : std::nullopt;
     if (!at_least) return;
     sifted_.emplace_back(*at_least, rows_.size());
     rows_.push_back(row);
@@ -171,7 +173,7 @@ bool Nearest::sift_by_boxes(const Stack& stack, Judge& judge) {
   return at_most.size() == request_.limit;
 }
 
-bool Nearest::walk_circles(const ShardState& state, const Stack& stack, Judge& judge,
+bool Nearest::walk_circles(const ShardState& state, const Stack& stack, Evaluator& evaluator,
                            const SearchReply& reply) {
   if (!walk_) {
     start_over();
@@ -196,13 +198,13 @@ bool Nearest::walk_circles(const ShardState& state, const Stack& stack, Judge& j
     circle.scan(circle_, keys, offer, &ranking);
   };
   const auto visit = [&](const Version& row, size_t level) {
-    if (const auto at_least = sift(circle, judge, row, level))
-      measure(judge.env(), row.feature, *at_least, 0);
+    if (const auto at_least = sift(circle, evaluator, row, level))
+      measure(evaluator.env(), row.feature, *at_least, 0);
     return true;
   };
   // Folding moves rows between the layers of a stack.
   const std::optional<Layer> layer = circle.flat() ? std::optional(circle.bottom()) : std::nullopt;
-  if (!walk_->step(state.store(), judge, {scan, layer, read_.cost() + 300ns}, visit)) return false;
+  if (!walk_->step(state.store(), evaluator, {scan, layer, read_.cost() + 300ns}, visit)) return false;
   if (last_circle_ || metres_ <= radius_) return true;
   if (best_.size() == request_.limit) {
     bound_ = before_;
@@ -235,16 +237,17 @@ void Nearest::add(const Candidate& candidate, const Version& version, SearchRepl
   ++reply.count;
 }
 
-bool Nearest::step(const ShardState& state, Judge& judge, SearchReply& reply) {
+bool Nearest::step(const ShardState& state, Evaluator& evaluator, SearchReply& reply) {
   const Store& store = state.store();
   keys_.begin = reply.begin = state.ledger().keys.begin;
   std::optional<Stack> stack;
-  if (!judge.attempt(store, [&] { stack.emplace(state, request_, read_.area(), reply.at, sought_); }))
+  if (!evaluator.attempt(store, [&] { stack.emplace(state, request_, read_.area(), reply.at, sought_); }))
     return false;
 
   const bool at_hand = stage_ == Stage::descent;
   if (stage_ != Stage::rows) {
-    if (!(at_hand ? descend(*stack, store, judge) : walk_circles(state, *stack, judge, reply))) return false;
+    if (!(at_hand ? descend(*stack, store, evaluator) : walk_circles(state, *stack, evaluator, reply)))
+      return false;
     end_search(reply);
   }
   for (const size_t first = added_; added_ < best_.size(); ++added_) {
@@ -259,8 +262,8 @@ bool Nearest::step(const ShardState& state, Judge& judge, SearchReply& reply) {
       continue;
     }
     std::optional<Version> version = at_hand ? std::optional(rows_[candidate.index]) : std::nullopt;
-    if (!at_hand && ((added_ > first && judge.meter().spent()) ||
-                     !judge.attempt(store, [&] { version = stack->find(candidate.rank.id); })))
+    if (!at_hand && ((added_ > first && evaluator.meter().spent()) ||
+                     !evaluator.attempt(store, [&] { version = stack->find(candidate.rank.id); })))
       return false;
     // It can only have gone where history is not kept, and the reply says so.
     if (version) add(candidate, *version, reply);

@@ -15,7 +15,7 @@ class Nearest {
           const Chart& chart);
 
   // Does a slice of the work, and returns true once the reply is filled.
-  bool step(const ShardState& state, Judge& judge, SearchReply& reply);
+  bool step(const ShardState& state, Evaluator& evaluator, SearchReply& reply);
 
  private:
   struct Candidate {
@@ -24,12 +24,13 @@ class Nearest {
     bool unsure = false;
   };
 
-  bool descend(const Stack& stack, const Store& store, Judge& judge);
+  bool descend(const Stack& stack, const Store& store, Evaluator& evaluator);
   bool in_time();  // If not, the descent has given up.
-  bool sift_by_boxes(const Stack& stack, Judge& judge);
-  bool walk_circles(const ShardState& state, const Stack& stack, Judge& judge, const SearchReply& reply);
+  bool sift_by_boxes(const Stack& stack, Evaluator& evaluator);
+  bool walk_circles(const ShardState& state, const Stack& stack, Evaluator& evaluator,
+                    const SearchReply& reply);
   // The fewest steps that it may be away, if it is wanted apart from its exact distance.
-  std::optional<Key> sift(const Stack& stack, Judge& judge, const Version& row, size_t level);
+  std::optional<Key> sift(const Stack& stack, Evaluator& evaluator, const Version& row, size_t level);
   void measure(const Env& env, Feature feature, Key at_least, uint32_t index);
   void narrow_to(Position before);
   // Of a box: the fewest steps that a wanted row in it can have, or kEndKey if none can be wanted.

@@ -58,7 +58,7 @@ bool add_rows(const SearchRequest& request, const Predicate& read, std::span<con
 
 // Nearly every row that it meets is a match, so the page's limit bounds its work, and one pass will do.
 bool search_at_once(const Store& store, const Stack& stack, const SearchRequest& request,
-                    const Predicate& read, Judge& judge, SearchReply& reply) {
+                    const Predicate& read, Evaluator& evaluator, SearchReply& reply) {
   Lowest lowest(read, {request.key, request.first_id}, reply.end, request.limit, request.max_bytes);
   const auto find_hits = [&] {
     stack.scan_in_batches(lowest.keys(), lowest.batch(), [&](const VersionBatch& found) {
@@ -67,7 +67,7 @@ bool search_at_once(const Store& store, const Stack& stack, const SearchRequest&
       return true;
     });
   };
-  if (!judge.attempt(store, find_hits)) return false;
+  if (!evaluator.attempt(store, find_hits)) return false;
   const bool sorted = request.ordered || !lowest.fits();
   if (sorted) lowest.sort();
   if (request.compact && !sorted) reply.last = lowest.highest();
@@ -78,13 +78,13 @@ bool search_at_once(const Store& store, const Stack& stack, const SearchRequest&
 }  // namespace
 
 bool search_slice(const ShardState& state, const SearchRequest& request, const Predicate& read,
-                  const Sought& sought, Walk& walk, Judge& judge, SearchReply& reply) {
+                  const Sought& sought, Walk& walk, Evaluator& evaluator, SearchReply& reply) {
   const Store& store = state.store();
   std::optional<Stack> stack;
-  if (!judge.attempt(store, [&] { stack.emplace(state, request, read.area(), reply.at, sought); }))
+  if (!evaluator.attempt(store, [&] { stack.emplace(state, request, read.area(), reply.at, sought); }))
     return false;
   if (read.is_plain() && stack->flat() && !walk.begun())
-    return search_at_once(store, *stack, request, read, judge, reply);
+    return search_at_once(store, *stack, request, read, evaluator, reply);
 
   // Leaves that are cached for a search of everything had better stay as small as they are stored.
   const bool takes_coded = stack->form() == Form::coded, sifts = Stride::sifts(read);
@@ -102,7 +102,7 @@ bool search_slice(const ShardState& state, const SearchRequest& request, const P
     if (stack->hides(row.feature.id(), level)) return true;
     const bool expand = row.dictionary != nullptr && read.filter() != nullptr;
     const Feature plain = expand ? expander.expand(row.feature, *row.dictionary) : row.feature;
-    if (!judge.matches(read, plain) || judge.missed()) return true;
+    if (!evaluator.matches(read, plain) || evaluator.missed()) return true;
     if (expand && !takes_coded)
       row = {Feature(expanded.emplace_back(plain.bytes())), row.begin, row.end, row.hash};
     hits.push_back(row);
@@ -112,12 +112,12 @@ bool search_slice(const ShardState& state, const SearchRequest& request, const P
   };
   // Folding moves rows between the layers of a stack.
   const std::optional<Layer> layer = stack->flat() ? std::optional(stack->bottom()) : std::nullopt;
-  const bool ended = walk.step(store, judge, {scan, layer, read.cost(), sifts ? &read : nullptr}, visit);
+  const bool ended = walk.step(store, evaluator, {scan, layer, read.cost(), sifts ? &read : nullptr}, visit);
   return !add_rows(request, read, hits, /*sorted=*/true, reply) || ended;
 }
 
 bool changes_slice(const Store& store, const ChangesRequest& request, CollectionId collection,
-                   const Predicate& read, Walk& walk, Judge& judge, FirstMarks& marks) {
+                   const Predicate& read, Walk& walk, Evaluator& evaluator, FirstMarks& marks) {
   const Timestamp since = request.since, until = request.until, last = std::min(until, marks.bound().at);
   const auto visit = [&](const Version& version) {
     const auto mark_at = [&](Timestamp at) -> std::optional<ChangeMark> {
@@ -126,7 +126,7 @@ bool changes_slice(const Store& store, const ChangesRequest& request, Collection
       return wanted ? std::optional(mark) : std::nullopt;
     };
     const std::optional<ChangeMark> begun = mark_at(version.begin), ended = mark_at(version.end);
-    if ((!begun && !ended) || !judge.matches(read, version.feature)) return true;
+    if ((!begun && !ended) || !evaluator.matches(read, version.feature)) return true;
     for (const std::optional<ChangeMark>& mark : {begun, ended}) {
       if (mark) marks.add(*mark, version.feature.client_id());
     }
@@ -134,7 +134,7 @@ bool changes_slice(const Store& store, const ChangesRequest& request, Collection
   };
   const Lifetimes begun{.begun_after = since, .begun_by = last, .ended_after = request.net ? until : kNever};
   const Lifetimes ended{.begun_by = since, .ended_after = since, .ended_by = last};
-  return walk.step(store, judge, live_layer(collection), {begun, ended}, read.cost() + kMarkedRow, visit);
+  return walk.step(store, evaluator, live_layer(collection), {begun, ended}, read.cost() + kMarkedRow, visit);
 }
 
 }  // namespace varde

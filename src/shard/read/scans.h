@@ -13,10 +13,10 @@ namespace varde {
 
 // Adds the matches at reply.at, up to reply.end and the request's limits.
 bool search_slice(const ShardState& state, const SearchRequest& request, const Predicate& read,
-                  const Sought& sought, Walk& walk, Judge& judge, SearchReply& reply);
+                  const Sought& sought, Walk& walk, Evaluator& evaluator, SearchReply& reply);
 
 // Adds the changes to the answer of `read` in one collection.
 bool changes_slice(const Store& store, const ChangesRequest& request, CollectionId collection,
-                   const Predicate& read, Walk& walk, Judge& judge, FirstMarks& marks);
+                   const Predicate& read, Walk& walk, Evaluator& evaluator, FirstMarks& marks);
 
 }  // namespace varde

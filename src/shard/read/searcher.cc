@@ -17,8 +17,8 @@ class ByPosition {
         sought_(sought),
         walk_(read.area(), {request.key, request.first_id}, reply.end) {}
 
-  bool step(const ShardState& state, Judge& judge, SearchReply& reply) {
-    return search_slice(state, request_, read_, sought_, walk_, judge, reply);
+  bool step(const ShardState& state, Evaluator& evaluator, SearchReply& reply) {
+    return search_slice(state, request_, read_, sought_, walk_, evaluator, reply);
   }
 
  private:
@@ -42,12 +42,12 @@ template <class Work, class... More>
 Task<Status> Searcher::in_steps(const SearchRequest& request, const Predicate& read, SearchReply& reply,
                                 FunctionRef<Status()> check, More... more) {
   if (turn_is_full()) co_await give_way(env_);
-  Judge judge(env_, 2 * request.limit);
+  Evaluator evaluator(env_, 2 * request.limit);
   const Sought sought = Indexes(state_.store()).sought_by(request.query.collection, read.filter());
   for (Work work(request, read, reply, sought, more...);;) {
     CO_TRY(check());
-    if (work.step(state_, judge, reply)) break;
-    CO_TRY(co_await judge.wait());
+    if (work.step(state_, evaluator, reply)) break;
+    CO_TRY(co_await evaluator.wait());
     if constexpr (requires { work.prepare(env_); }) co_await work.prepare(env_);
   }
   count(reply.rows.size());

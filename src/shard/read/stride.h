@@ -3,7 +3,7 @@
 #pragma once
 
 #include "map/feature/index_keys.h"
-#include "shard/protocol/judge.h"
+#include "shard/protocol/evaluator.h"
 
 namespace varde {
 

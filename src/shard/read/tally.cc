@@ -8,12 +8,13 @@ constexpr size_t kMostUnsure = 1024;
 
 }  // namespace
 
-void Tally::consider(Judge& judge, const Version& row, SearchReply& reply) {
+void Tally::consider(Evaluator& evaluator, const Version& row, SearchReply& reply) {
   const Feature feature = row.feature;
   const bool expand = row.dictionary != nullptr && read_.filter() != nullptr;
   const Predicate* test = interior_.test_for(feature);
   if (test == nullptr) return;
-  if (!judge.matches(*test, expand ? expander_.expand(feature, *row.dictionary) : feature) || judge.missed())
+  if (!evaluator.matches(*test, expand ? expander_.expand(feature, *row.dictionary) : feature) ||
+      evaluator.missed())
     return;
   if (feature.is_stub() && !test->box_decides(feature)) return reply.unsure.push_back({0, feature.id()});
   if (++reply.count <= kRosterFeatures) reply.roster.push_back(read_.seen(feature));
@@ -24,7 +25,7 @@ bool Tally::has_done_enough(const SearchReply& reply) const {
   return spent_ > kLongestRequest || reply.unsure.size() >= kMostUnsure;
 }
 
-bool Tally::stride(const Store& store, const Stack& stack, Judge& judge, SearchReply& reply) {
+bool Tally::stride(const Store& store, const Stack& stack, Evaluator& evaluator, SearchReply& reply) {
   do {
     from_ = next_key_in(read_.area(), from_).value_or(kEndKey);
     if (from_ >= reply.end) return true;
@@ -38,22 +39,23 @@ bool Tally::stride(const Store& store, const Stack& stack, Judge& judge, SearchR
       stack.scan(bounds_of(stretch).clipped(read_.area()), stretch, offer, nullptr);
     };
     SearchReply part;
-    const auto take = [&](const Version& row, size_t /*level*/) { consider(judge, row, part); };
+    const auto take = [&](const Version& row, size_t /*level*/) { consider(evaluator, row, part); };
     bool in_time = false;
-    if (!judge.attempt(store, [&] { in_time = stride_.pass(judge.env(), read_, keys, scan, take); }) ||
+    if (!evaluator.attempt(store,
+                           [&] { in_time = stride_.pass(evaluator.env(), read_, keys, scan, take); }) ||
         !in_time)
       return false;
     reply.count += part.count;
     reply.digest += part.digest;
     if (reply.count <= kRosterFeatures) std::ranges::move(part.roster, std::back_inserter(reply.roster));
     std::ranges::move(part.unsure, std::back_inserter(reply.unsure));
-    stride_.succeed(judge.env());
+    stride_.succeed(evaluator.env());
     from_ = keys.end;
-  } while (!judge.meter().spent());
+  } while (!evaluator.meter().spent());
   return false;
 }
 
-bool Tally::walk(const Store& store, Stack& stack, Judge& judge, SearchReply& reply) {
+bool Tally::walk(const Store& store, Stack& stack, Evaluator& evaluator, SearchReply& reply) {
   if (!walk_) walk_.emplace(read_.area(), Position{from_}, reply.end);
   bool knows_hidden = false;
   const auto scan = [&](const KeyRange& keys, Walk::Offer offer) {
@@ -72,23 +74,23 @@ bool Tally::walk(const Store& store, Stack& stack, Judge& judge, SearchReply& re
     from_ = *key;
     stride_.passed_over -= stride_.passed_over > 0 ? 1 : 0;
     if (!std::exchange(knows_hidden, true)) stack.find_hidden(walk_->keys_at_hand());
-    if (!stack.hides(row.feature.id(), level)) consider(judge, row, reply);
+    if (!stack.hides(row.feature.id(), level)) consider(evaluator, row, reply);
     return true;
   };
   const std::optional<Layer> layer = stack.flat() ? std::optional(stack.bottom()) : std::nullopt;
-  return walk_->step(store, judge, {scan, layer, read_.cost()}, visit);
+  return walk_->step(store, evaluator, {scan, layer, read_.cost()}, visit);
 }
 
-bool Tally::sweep(const Store& store, Judge& judge, SearchReply& reply) {
+bool Tally::sweep(const Store& store, Evaluator& evaluator, SearchReply& reply) {
   for (std::vector<Bytes>& features = sweep_->features(); !features.empty();) {
     const Version row{Feature(features.back()), kNever, kForever};
     const std::optional<Key> key = row.feature.first_key_in(read_.area());
     charge(kSweptRow);
     if (key && KeyRange{request_.key, reply.end}.contains(*key) &&
-        !judge.attempt(store, [&] { consider(judge, row, reply); }))
+        !evaluator.attempt(store, [&] { consider(evaluator, row, reply); }))
       return false;
     features.pop_back();
-    if (judge.meter().spent()) break;
+    if (evaluator.meter().spent()) break;
   }
   return sweep_->ended();
 }
@@ -97,11 +99,11 @@ Task<> Tally::prepare(Env& env) {
   if (sweep_) co_await sweep_->refill(env);
 }
 
-bool Tally::step(const ShardState& state, Judge& judge, SearchReply& reply) {
+bool Tally::step(const ShardState& state, Evaluator& evaluator, SearchReply& reply) {
   const Store& store = state.store();
-  if (sweep_) return sweep(store, judge, reply);
+  if (sweep_) return sweep(store, evaluator, reply);
   std::optional<Stack> stack;
-  if (!judge.attempt(store, [&] { stack.emplace(state, request_, read_.area(), reply.at, sought_); }))
+  if (!evaluator.attempt(store, [&] { stack.emplace(state, request_, read_.area(), reply.at, sought_); }))
     return false;
   if (const auto layer = store.layers().find(stack->bottom());
       stack->flat() && layer != store.layers().end() &&
@@ -112,15 +114,15 @@ bool Tally::step(const ShardState& state, Judge& judge, SearchReply& reply) {
     reply.unsure.clear();
     return false;
   }
-  if (missed_at_) spent_ += judge.env().now() - *missed_at_;
+  if (missed_at_) spent_ += evaluator.env().now() - *missed_at_;
   const Duration before = effort.total;
   const uint64_t passed_over = stride_.passed_over;
   const bool walks = walk_ || !stack->flat() || stride_.is_stuck();
-  const bool ended = walks ? walk(store, *stack, judge, reply) : stride(store, *stack, judge, reply);
+  const bool ended = walks ? walk(store, *stack, evaluator, reply) : stride(store, *stack, evaluator, reply);
   spent_ += effort.total - before;
   // A filter that sends every row to another thread always waits, and loses much by starting again.
-  const bool waits = judge.missed() && !is_too_long(judge.env(), read_.cost());
-  missed_at_ = waits ? std::optional(judge.env().now()) : std::nullopt;
+  const bool waits = evaluator.missed() && !is_too_long(evaluator.env(), read_.cost());
+  missed_at_ = waits ? std::optional(evaluator.env().now()) : std::nullopt;
   if (missed_at_)
     stride_.passed_over = passed_over;  // They will be met again, which says nothing about their width.
   return ended;

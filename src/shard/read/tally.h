@@ -19,15 +19,15 @@ class Tally {
 
   // Does a slice of the work, and returns true once the reply is filled. After much work or waiting it lowers
   // the reply's end instead of going on.
-  bool step(const ShardState& state, Judge& judge, SearchReply& reply);
+  bool step(const ShardState& state, Evaluator& evaluator, SearchReply& reply);
   Task<> prepare(Env& env);  // Before any further step.
 
  private:
-  bool stride(const Store& store, const Stack& stack, Judge& judge, SearchReply& reply);
-  bool walk(const Store& store, Stack& stack, Judge& judge, SearchReply& reply);
-  bool sweep(const Store& store, Judge& judge, SearchReply& reply);
+  bool stride(const Store& store, const Stack& stack, Evaluator& evaluator, SearchReply& reply);
+  bool walk(const Store& store, Stack& stack, Evaluator& evaluator, SearchReply& reply);
+  bool sweep(const Store& store, Evaluator& evaluator, SearchReply& reply);
   [[nodiscard]] bool has_done_enough(const SearchReply& reply) const;
-  void consider(Judge& judge, const Version& row, SearchReply& reply);
+  void consider(Evaluator& evaluator, const Version& row, SearchReply& reply);
 
   const SearchRequest& request_;
   const Predicate& read_;

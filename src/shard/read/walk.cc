@@ -10,7 +10,7 @@ constexpr size_t kLargestBatch = 8192;
 
 }  // namespace
 
-void Walk::select(Judge& judge, const Rows& rows, size_t count) {
+void Walk::select(Evaluator& evaluator, const Rows& rows, size_t count) {
   KeyRange keys{from_.first.key, end_};
   // Among many wide features, each stretch meets mostly the same ones.
   const bool is_futile = stride_.passed_over > kLargestBatch + stride_.met / 8 * 7;
@@ -42,10 +42,10 @@ void Walk::select(Judge& judge, const Rows& rows, size_t count) {
   };
   if (!strides) {
     rows.scan(keys, offer);
-  } else if (!stride_.pass(judge.env(), *rows.sifted, keys, rows.scan, offer)) {
+  } else if (!stride_.pass(evaluator.env(), *rows.sifted, keys, rows.scan, offer)) {
     return batch_.clear();
-  } else if (!judge.missed()) {
-    stride_.succeed(judge.env());
+  } else if (!evaluator.missed()) {
+    stride_.succeed(evaluator.env());
   }
   if (batch_.size() > count) trim();
   boost::sort::pdqsort(batch_.begin(), batch_.end(),
@@ -57,30 +57,30 @@ void Walk::select(Judge& judge, const Rows& rows, size_t count) {
   if (rows.layer) least_batch_ = std::clamp<size_t>(offered / 16, 4, kLargestBatch);
 }
 
-bool Walk::step(const Store& store, Judge& judge, const Rows& rows, Visit visit) {
+bool Walk::step(const Store& store, Evaluator& evaluator, const Rows& rows, Visit visit) {
   const bool fresh = batch_.empty();
   if (fresh) {
-    const size_t count = std::max(least_batch_, Meter(judge.env()).affords(rows.cost_each + kSorting));
+    const size_t count = std::max(least_batch_, Meter(evaluator.env()).affords(rows.cost_each + kSorting));
     const Duration before = effort.total;
-    if (!judge.attempt(store, [&] { select(judge, rows, count); })) {
+    if (!evaluator.attempt(store, [&] { select(evaluator, rows, count); })) {
       batch_.clear();
       return false;
     }
     // Passing over a pile is enough for one step.
-    if (rows.layer && !batch_.empty() && is_too_long(judge.env(), effort.total - before)) {
+    if (rows.layer && !batch_.empty() && is_too_long(evaluator.env(), effort.total - before)) {
       begun_ = true;
       return false;
     }
   }
-  for (Meter meter(judge.env()); !batch_.empty();) {
+  for (Meter meter(evaluator.env()); !batch_.empty();) {
     const Row& row = batch_.back();
     bool going = true;
     const auto examine = [&] {
       const std::optional<Version> version =
           fresh ? row.version : store.find(*rows.layer, row.place.first.id, row.place.second);
-      if (version && !judge.missed()) going = visit(*version, row.tag);
+      if (version && !evaluator.missed()) going = visit(*version, row.tag);
     };
-    const bool done = judge.attempt(store, examine);
+    const bool done = evaluator.attempt(store, examine);
     if (done) {
       if (!going) return true;
       begun_ = true;
@@ -97,8 +97,9 @@ bool Walk::step(const Store& store, Judge& judge, const Rows& rows, Visit visit)
   return last_batch_;
 }
 
-bool Walk::step(const Store& store, Judge& judge, Layer layer, std::initializer_list<Lifetimes> selections,
-                Duration cost_each, FunctionRef<bool(const Version&)> visit) {
+bool Walk::step(const Store& store, Evaluator& evaluator, Layer layer,
+                std::initializer_list<Lifetimes> selections, Duration cost_each,
+                FunctionRef<bool(const Version&)> visit) {
   const auto scan = [&](const KeyRange& keys, Offer offer) {
     for (const Lifetimes& lifetimes : selections) {
       store.scan(layer, area_, lifetimes, keys, [&](const Version& version) {
@@ -107,7 +108,7 @@ bool Walk::step(const Store& store, Judge& judge, Layer layer, std::initializer_
       });
     }
   };
-  return step(store, judge, {scan, layer, cost_each},
+  return step(store, evaluator, {scan, layer, cost_each},
               [&](const Version& version, size_t /*tag*/) { return visit(version); });
 }
 

@@ -19,17 +19,18 @@ class Walk {
     // If there is one, Stride::sifts() it, and rows that its filter rejects need not be visited.
     const Predicate* sifted = nullptr;
   };
-  // Returns whether to go on. If the judge has missed something, it must have had no effect, and comes again.
+  // Returns whether to go on. After a miss of the evaluator's it must have had no effect, and comes again.
   using Visit = FunctionRef<bool(const Version&, size_t tag)>;
 
   explicit Walk(const GridBox& area, Position from = {}, Key end = kEndKey)
       : area_(area), from_{from, kNever}, end_(end) {}
 
   // True once it has ended.
-  bool step(const Store& store, Judge& judge, const Rows& rows, Visit visit);
+  bool step(const Store& store, Evaluator& evaluator, const Rows& rows, Visit visit);
   // For the versions of one layer that either selection has. None may be in both.
-  bool step(const Store& store, Judge& judge, Layer layer, std::initializer_list<Lifetimes> selections,
-            Duration cost_each, FunctionRef<bool(const Version&)> visit);
+  bool step(const Store& store, Evaluator& evaluator, Layer layer,
+            std::initializer_list<Lifetimes> selections, Duration cost_each,
+            FunctionRef<bool(const Version&)> visit);
 
   [[nodiscard]] bool begun() const { return begun_; }
   [[nodiscard]] KeyRange keys_at_hand() const;  // During a visit: those of the rest of the step.
@@ -44,7 +45,7 @@ class Walk {
     Version version;  // Good only during the step that found it.
     size_t tag;
   };
-  void select(Judge& judge, const Rows& rows, size_t count);
+  void select(Evaluator& evaluator, const Rows& rows, size_t count);
 
   GridBox area_;
   Place from_;

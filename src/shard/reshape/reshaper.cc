@@ -95,7 +95,7 @@ void Reshaper::applied(const Command& command) {
 }
 
 void Reshaper::look_for_successors() {
-  superseded_ = catalog_.format() >= kSuccessionFormat && !ledger().frozen &&
+  superseded_ = catalog_.format() >= kSupersessionFormat && !ledger().frozen &&
                 !successors_of({group_.id(), ledger().keys, ledger().epoch}, router_.map()).empty();
   if (!superseded_) lost_area_.reset();
 }

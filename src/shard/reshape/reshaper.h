@@ -10,7 +10,7 @@
 #include "catalog/routing/router.h"
 #include "shard/leader/tenure.h"
 #include "shard/reshape/demand.h"
-#include "shard/reshape/succession.h"
+#include "shard/reshape/supersession.h"
 #include "shard/vote/concurrency.h"
 
 namespace varde {
@@ -30,7 +30,7 @@ class Reshaper {
   explicit Reshaper(Context context);
 
   void consider();  // Begins a split or a merge if one is due.
-  // The map has successors for it, and it must serve nothing: see succession.h.
+  // The map has successors for it, and it must serve nothing: see supersession.h.
   [[nodiscard]] bool superseded() const { return superseded_; }
   void applied(const Command& command);
   Task<> prepare_handover();

@@ -175,7 +175,7 @@ struct DropCollections {
 };
 
 // Outranks successors that were lost with their disks, and takes on the keys up to `end`: see
-// shard/reshape/succession.h.
+// shard/reshape/supersession.h.
 struct Reclaim {
   uint64_t epoch = 0;
   Key end = 0;

@@ -26,9 +26,9 @@ class BacklogTest : public testing::Test, protected TestHost {
     EXPECT_EQ(concurrency_.blocker(kForever, Blocks(read)), nullptr);
     EXPECT_EQ(concurrency_.blocker(kForever, Blocks(Region::of(row_of(house)))), nullptr);
     Pending mine = part_for(row_of(house), {read});
-    Judge judge(env);
-    EXPECT_FALSE(concurrency_.find_obstacle(mine, judge) || concurrency_.contended_row(*mine.part));
-    const Vote vote = concurrency_.evaluate(mine, concurrency_.validate(mine.part, judge));
+    Evaluator evaluator(env);
+    EXPECT_FALSE(concurrency_.find_obstacle(mine, evaluator) || concurrency_.contended_row(*mine.part));
+    const Vote vote = concurrency_.evaluate(mine, concurrency_.validate(mine.part, evaluator));
     const TxnId txn = mine.txn;
     concurrency_.accept(std::move(mine), vote.window, env.now());
     return txn;

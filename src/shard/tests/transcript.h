@@ -250,7 +250,7 @@ class Transcript : public testing::Test, protected TestHost {
 
   std::shared_ptr<Leader> lead() {
     return std::make_shared<Leader>(
-        ShardContext{rpc_, env, rpc_.clock(), router_, catalog_, settler_, compiler_, fence_}, log_, state_);
+        ShardContext{rpc_, env, rpc_.clock(), router_, catalog_, resolver_, compiler_, fence_}, log_, state_);
   }
   void note(const Command& command) {
     const std::string type =
@@ -260,7 +260,7 @@ class Transcript : public testing::Test, protected TestHost {
 
   Rpc rpc_{env, host_id(1, 0)};
   Router router_{rpc_};
-  Settler settler_{env, router_};
+  TxnResolver resolver_{env, router_};
   Compiler compiler_{env};
   testing::NiceMock<QuietCatalog> catalog_;
   replica::BulletinRecord posted_;

@@ -55,16 +55,17 @@ class Concurrency {
   [[nodiscard]] bool drained() const {
     return pending_.all_alone();
   }  // No pending part waits for another shard.
-  Tools tools(Judge& judge) { return {state_.store(), dependencies_, judge}; }
-  Validation validate(std::shared_ptr<const Part> part, Judge& judge) {
-    return {tools(judge), std::move(part), validations_};
+  Tools tools(Evaluator& evaluator) { return {state_.store(), dependencies_, evaluator}; }
+  Validation validate(std::shared_ptr<const Part> part, Evaluator& evaluator) {
+    return {tools(evaluator), std::move(part), validations_};
   }
 
   // What delays a part (obstacles.cc).
-  std::optional<Obstacle> find_obstacle(const Pending& mine, Judge& judge);  // Void if that missed something.
+  std::optional<Obstacle> find_obstacle(const Pending& mine,
+                                        Evaluator& evaluator);  // Void if that missed something.
   // How long holds stop it, which is zero if they do not. Nothing while that takes more steps, which go on
   // from `impacts`.
-  std::optional<Duration> time_held(const Part& part, Impacts& impacts, Judge& judge);
+  std::optional<Duration> time_held(const Part& part, Impacts& impacts, Evaluator& evaluator);
   static Obstacle hold_for(const Part& part, Duration time_held);
   [[nodiscard]] std::optional<RowKey> contended_row(const Part& part) const;
   void hold(const HoldRequest& request, Instant now);  // Before it is logged.

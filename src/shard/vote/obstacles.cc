@@ -34,7 +34,7 @@ bool may_affect(Tools tools, const Part& part, WorkspaceId space) {
   Impact impact(tools, part, space);
   do {
     if (const std::optional<Effect> effect = impact.step()) return effect != Effect::none;
-  } while (!tools.judge.missed() && effort.total < enough);
+  } while (!tools.evaluator.missed() && effort.total < enough);
   return true;
 }
 
@@ -60,14 +60,14 @@ std::string describe(const Pending& obstacle) {
   return "a commit to the same area cannot be finished: " + obstacle.trouble;
 }
 
-std::optional<Duration> Concurrency::time_held(const Part& part, Impacts& impacts, Judge& judge) {
+std::optional<Duration> Concurrency::time_held(const Part& part, Impacts& impacts, Evaluator& evaluator) {
   if (!zone_holds_.empty()) {
     if (const Duration held = zone_holds_.time_held(part, state_.store(), clock_.now()); held > 0ns)
       return held;
   }
   const WorkspaceId own = part.landing ? part.landing->space : kLiveMap;
   if (ledger().holds.empty() && leases_.empty()) return 0ns;
-  const Instant now = judge.env().now();
+  const Instant now = evaluator.env().now();
   const Leases holds = holds_in_force(now);
   std::optional<Rank> seniority;
   for (const bool merges : {true, false}) {
@@ -82,7 +82,7 @@ std::optional<Duration> Concurrency::time_held(const Part& part, Impacts& impact
     const bool passes = seniority && *seniority < rank_of(space, merges, hold.taken);
     if (!enforced("holds") || space == own || left == 0ns || passes) continue;
     const std::optional<Effect> effect =
-        impacts.try_emplace(space, tools(judge), part, space, /*unreviewed=*/!is_staging(space))
+        impacts.try_emplace(space, tools(evaluator), part, space, /*unreviewed=*/!is_staging(space))
             .first->second.step();
     if (!effect) return std::nullopt;
     const bool stops =
@@ -130,13 +130,13 @@ Concurrency::Obstacle Concurrency::hold_for(const Part& part, Duration time_held
           /*hold=*/true, /*stuck=*/false, kRelease};
 }
 
-std::optional<Concurrency::Obstacle> Concurrency::find_obstacle(const Pending& mine, Judge& judge) {
+std::optional<Concurrency::Obstacle> Concurrency::find_obstacle(const Pending& mine, Evaluator& evaluator) {
   for (const RowWrite& write : mine.part->writes) {
     if (takes_turns(*mine.part, write.row) && turns_.is_behind(write.row, mine.part->first_tried))
       return Obstacle{0ns, "older commits are waiting for the same feature"};
   }
   const Pending* theirs = pending_.first_rival(
-      mine, [&](const Pending& rival) { return must_follow(tools(judge), mine, rival); });
+      mine, [&](const Pending& rival) { return must_follow(tools(evaluator), mine, rival); });
   if (theirs == nullptr) return std::nullopt;
   return Obstacle{patience_of(mine, *theirs), describe(*theirs), /*hold=*/false, !theirs->trouble.empty(),
                   way_past(*theirs)};

@@ -20,7 +20,7 @@ bool Validation::step() {
     scan_again();
     first_ = kForever;
   }
-  tools_.judge.meter().restart();
+  tools_.evaluator.meter().restart();
   if (advance()) return true;
   if (!noted_) {
     noted_.emplace();
@@ -32,7 +32,7 @@ bool Validation::step() {
 bool Validation::advance() {
   if (const std::optional<Landing>& landing = part_->landing) {
     if (reviews_.empty()) {
-      if (!tools_.dependencies.prepare(tools_.store, landing->space, tools_.judge)) return false;
+      if (!tools_.dependencies.prepare(tools_.store, landing->space, tools_.evaluator)) return false;
       for (const WorkspaceId space : part_->overlays())
         reviews_.emplace_back(tools_, part_->keys,
                               ReviewRequest{0, space, kLatest, landing->reviewed, kLatest});
@@ -45,9 +45,9 @@ bool Validation::advance() {
 }
 
 Task<Status> Validation::wait() {
-  const Instant began = tools_.judge.env().now();
-  CO_TRY(co_await tools_.judge.wait());
-  waited_ += tools_.judge.env().now() - began + tools_.judge.env().slice();
+  const Instant began = tools_.evaluator.env().now();
+  CO_TRY(co_await tools_.evaluator.wait());
+  waited_ += tools_.evaluator.env().now() - began + tools_.evaluator.env().slice();
   co_return Done{};
 }
 
@@ -62,7 +62,7 @@ std::optional<Vote> Validation::refusal(Timestamp now) const {
 
 bool Validation::list_changes() {
   for (; listed_ < part_->premises.size(); ++listed_) {
-    if (tools_.judge.meter().spent()) return false;
+    if (tools_.evaluator.meter().spent()) return false;
     const Premise& premise = part_->premises[listed_];
     if (regions_.size() == listed_) regions_.push_back(Region::of(premise.query));
     const Region& region = regions_[listed_];
@@ -75,7 +75,7 @@ bool Validation::list_changes() {
 // False if there are more than a few, which is rare.
 bool Validation::list_few_changes(const Premise& premise, const Region& region) {
   const Store& store = tools_.store;
-  size_t room = std::min<size_t>(Meter(tools_.judge.env()).affords(2 * kLookUp), 32);
+  size_t room = std::min<size_t>(Meter(tools_.evaluator.env()).affords(2 * kLookUp), 32);
   const auto list = [&](FeatureId id, Timestamp at) {
     charge(kListing);
     if (region.id.value_or(id) == id) changes_.insert({at, premise.query.collection, id});
@@ -111,7 +111,8 @@ bool Validation::walk_crowds() {
   for (; !crowds_.empty(); crowds_.pop_back()) {
     Crowd& crowd = crowds_.back();
     std::shared_ptr<const QuerySet> premises;
-    if (tools_.judge.meter().spent() || !tools_.judge.attempt(tools_.store, [&] { premises = reads(); }))
+    if (tools_.evaluator.meter().spent() ||
+        !tools_.evaluator.attempt(tools_.store, [&] { premises = reads(); }))
       return false;
     const auto visit = [&](const Version& version) {
       if (premises->candidates(crowd.collection, std::nullopt, version.feature).empty()) return true;
@@ -124,8 +125,8 @@ bool Validation::walk_crowds() {
     const Lifetimes begun{.begun_after = crowd.since, .begun_by = last};
     const Lifetimes ended{.begun_by = crowd.since, .ended_after = crowd.since, .ended_by = last};
     if (!crowd.walk) crowd.walk.emplace(crowd.area);
-    if (!crowd.walk->step(tools_.store, tools_.judge, live_layer(crowd.collection), {begun, ended}, kLookUp,
-                          visit))
+    if (!crowd.walk->step(tools_.store, tools_.evaluator, live_layer(crowd.collection), {begun, ended},
+                          kLookUp, visit))
       return false;
   }
   return true;
@@ -133,7 +134,7 @@ bool Validation::walk_crowds() {
 
 bool Validation::catch_up() {
   for (; noted_ && !noted_->empty(); noted_->pop_front()) {
-    if (tools_.judge.meter().spent()) return false;
+    if (tools_.evaluator.meter().spent()) return false;
     const auto& [touch, at] = noted_->front();
     const CollectionId collection = touch.row.layer.collection;
     for (Review& review : reviews_) {
@@ -148,8 +149,8 @@ bool Validation::catch_up() {
 
 bool Validation::compare_changes() {
   for (; !changes_.empty() && changes_.begin()->at < first_; changes_.erase(changes_.begin())) {
-    if (tools_.judge.meter().spent() ||
-        !tools_.judge.attempt(tools_.store, [&] { compare(*changes_.begin()); }))
+    if (tools_.evaluator.meter().spent() ||
+        !tools_.evaluator.attempt(tools_.store, [&] { compare(*changes_.begin()); }))
       return false;
   }
   return true;
@@ -163,21 +164,21 @@ void Validation::compare(const Change& change) {
   const std::optional<Feature> after = feature_of(tools_.store.find(layer, change.id, change.at));
   QuerySet::Members candidates = premises->candidates(change.collection, before, after);
   std::erase_if(candidates, [&](uint32_t member) { return part_->premises[member].at >= change.at; });
-  if (!tools_.judge.affected(premises, candidates, before, after).empty()) first_ = change.at;
+  if (!tools_.evaluator.affected(premises, candidates, before, after).empty()) first_ = change.at;
 }
 
 std::shared_ptr<const QuerySet> Validation::reads() {
   if (!reads_) {
     Duration cost{};
     for (const Premise& premise : part_->premises) cost += Predicate::cost_to_compile(premise.query);
-    reads_.emplace(tools_.judge.env(), cost, [part = part_] {
+    reads_.emplace(tools_.evaluator.env(), cost, [part = part_] {
       std::vector<Query> queries;
       queries.reserve(part->premises.size());
       for (const Premise& premise : part->premises) queries.push_back(premise.query);
       return QuerySet(std::move(queries));
     });
   }
-  return tools_.judge.need(*reads_);
+  return tools_.evaluator.need(*reads_);
 }
 
 void Validation::scan_again() {

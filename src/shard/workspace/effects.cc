@@ -10,11 +10,11 @@ constexpr Duration kIdleLifetime = 10s;
 }  // namespace
 
 std::optional<Deferred<QuerySet>> Dependencies::of(const Store& store, Layer layer, Timestamp at,
-                                                   Judge& judge) {
+                                                   Evaluator& evaluator) {
   const auto info = store.layers().find(layer);
   const bool latest = info == store.layers().end() || info->second.newest <= at;
   if (const auto kept = latest_.find(layer); latest && kept != latest_.end()) {
-    kept->second.used = judge.env().now();
+    kept->second.used = evaluator.env().now();
     return kept->second.searches;
   }
   const auto notes = std::make_shared<std::vector<Bytes>>();
@@ -23,22 +23,22 @@ std::optional<Deferred<QuerySet>> Dependencies::of(const Store& store, Layer lay
     cost += 500ns + kCompilingAByte * notes->emplace_back(note.feature.payload()).size();
     return true;
   });
-  if (judge.missed()) return std::nullopt;
-  Deferred<QuerySet> searches(judge.env(), cost, [notes] {
+  if (evaluator.missed()) return std::nullopt;
+  Deferred<QuerySet> searches(evaluator.env(), cost, [notes] {
     std::vector<Query> queries;
     queries.reserve(notes->size());
     for (Bytes& note : *notes) queries.push_back(decode_trusted<Query>(std::exchange(note, {})));
     return QuerySet(std::move(queries));
   });
-  if (latest) latest_.emplace(layer, Kept{searches, judge.env().now()});
+  if (latest) latest_.emplace(layer, Kept{searches, evaluator.env().now()});
   return searches;
 }
 
-bool Dependencies::prepare(const Store& store, WorkspaceId space, Judge& judge) {
-  return judge.attempt(store, [&] {
+bool Dependencies::prepare(const Store& store, WorkspaceId space, Evaluator& evaluator) {
+  return evaluator.attempt(store, [&] {
     for (const auto& [layer, info] : Overlay(store, space).layers()) {
       if (layer.kind != Layer::Kind::dependencies) continue;
-      if (const auto searches = of(store, layer, kLatest, judge)) judge.need(*searches);
+      if (const auto searches = of(store, layer, kLatest, evaluator)) evaluator.need(*searches);
     }
   });
 }
@@ -55,7 +55,7 @@ void Dependencies::expire(Instant now) {
 
 void Effects::assume(const Query& search) {
   searches_.emplace(search.collection,
-                    Deferred<QuerySet>(tools_.judge.env(), Predicate::cost_to_compile(search),
+                    Deferred<QuerySet>(tools_.evaluator.env(), Predicate::cost_to_compile(search),
                                        [search] { return QuerySet(std::vector{search}); }));
 }
 
@@ -115,19 +115,19 @@ bool Effects::reads_any(CollectionId collection, Feature image, const FieldSet& 
 
 bool Effects::alters(CollectionId collection, std::optional<Feature> before, std::optional<Feature> after,
                      std::optional<Found> found) {
-  Judge& judge = tools_.judge;
+  Evaluator& evaluator = tools_.evaluator;
   const FeatureId id = (before ? before : after)->id();
   if (const auto lookup = tools_.store.find({space_, Layer::Kind::lookups, collection}, id, at_)) {
     const Predicate read = *Predicate::compile(decode_trusted<Query>(lookup->feature.payload()));
-    if (judge.affects(read, before, after)) {
+    if (evaluator.affects(read, before, after)) {
       if (!found) return true;
       (*found)(read.query());
     }
   }
   const std::shared_ptr<const QuerySet> searches = searches_of(collection);
   if (!searches) return false;
-  const QuerySet::Members altered = judge.affected(searches, searches->candidates(collection, before, after),
-                                                   before, after, found ? SIZE_MAX : 1);
+  const QuerySet::Members altered = evaluator.affected(
+      searches, searches->candidates(collection, before, after), before, after, found ? SIZE_MAX : 1);
   if (found) {
     for (const uint32_t member : altered) (*found)(searches->query(member));
   }
@@ -139,11 +139,11 @@ std::shared_ptr<const QuerySet> Effects::searches_of(CollectionId collection) {
   if (known == searches_.end()) {
     const Layer layer{space_, Layer::Kind::dependencies, collection};
     if (!tools_.store.layers().contains(layer)) return nullptr;
-    const auto searches = tools_.dependencies.of(tools_.store, layer, at_, tools_.judge);
+    const auto searches = tools_.dependencies.of(tools_.store, layer, at_, tools_.evaluator);
     if (!searches) return nullptr;
     known = searches_.emplace(collection, *searches).first;
   }
-  return tools_.judge.need(known->second);
+  return tools_.evaluator.need(known->second);
 }
 
 Impact::Impact(Tools tools, const Part& part, WorkspaceId space, bool unreviewed)
@@ -174,18 +174,18 @@ void Impact::consider(CollectionId collection, FeatureId id, std::optional<Featu
       effect != Effect::none && altered != part_.altered.end() && after &&
       !effects_.reads_any(collection, *after, altered->second))
     effect = Effect::unclear;
-  if (!tools_.judge.missed()) worst_ = std::max(worst_, effect);
+  if (!tools_.evaluator.missed()) worst_ = std::max(worst_, effect);
 }
 
 std::optional<Effect> Impact::step() {
-  const auto& [store, dependencies, judge] = tools_;
-  Meter meter(judge.env());
+  const auto& [store, dependencies, evaluator] = tools_;
+  Meter meter(evaluator.env());
   for (; next_write_ < part_.writes.size() && worst_ != Effect::clash; ++next_write_) {
     const RowWrite& write = part_.writes[next_write_];
     if (write.row.layer != live_layer(write.row.layer.collection)) continue;
     const auto after = write.image ? std::optional(Feature(*write.image)) : std::nullopt;
     if (meter.spent() ||
-        !judge.attempt(store, [&] { consider(write.row.layer.collection, write.row.id, after); }))
+        !evaluator.attempt(store, [&] { consider(write.row.layer.collection, write.row.id, after); }))
       return std::nullopt;
   }
   for (; !walks_.empty() && worst_ != Effect::clash; walks_.pop_back()) {
@@ -208,8 +208,8 @@ std::optional<Effect> Impact::step() {
                feature_of(tools_.store.find(image_layer(landing, layer.collection), id)));
       return worst_ != Effect::clash;
     };
-    if (meter.spent() ||
-        !walks_.back().second.step(store, judge, layer, {Lifetimes::visible_at(kLatest)}, 5 * kLookUp, visit))
+    if (meter.spent() || !walks_.back().second.step(store, evaluator, layer, {Lifetimes::visible_at(kLatest)},
+                                                    5 * kLookUp, visit))
       return std::nullopt;
   }
   return worst_;

@@ -19,10 +19,10 @@ enum class Effect : uint8_t {
 // Its owner calls note() for each commit, and forget() when rows arrive in any other way.
 class Dependencies {
  public:
-  // Nothing if the judge has missed something.
-  std::optional<Deferred<QuerySet>> of(const Store& store, Layer layer, Timestamp at, Judge& judge);
+  // Nothing if the evaluator has missed something.
+  std::optional<Deferred<QuerySet>> of(const Store& store, Layer layer, Timestamp at, Evaluator& evaluator);
   // Whether all of a workspace's are indexed, so that no vote will have to wait for that.
-  bool prepare(const Store& store, WorkspaceId space, Judge& judge);
+  bool prepare(const Store& store, WorkspaceId space, Evaluator& evaluator);
 
   void note(std::span<const Touch> committed);
   void forget() { latest_.clear(); }
@@ -40,10 +40,10 @@ class Dependencies {
 struct Tools {
   const Store& store;
   Dependencies& dependencies;
-  Judge& judge;
+  Evaluator& evaluator;
 };
 
-// For a workspace as of one time. Answers are void if the judge has missed something.
+// For a workspace as of one time. Answers are void if the evaluator has missed something.
 class Effects {
  public:
   Effects(Tools tools, WorkspaceId space, Timestamp at = kLatest) : tools_(tools), space_(space), at_(at) {}

@@ -32,12 +32,12 @@ void Review::examine(CollectionId collection, const Version& version) {
       feature_of(tools_.store.find(live_layer(collection), id, is_last ? since_ : up_to_));
   if (is_last) std::swap(before, after);
   const Effect effect = effects_.of(collection, id, before, after, keys_.contains(id.home));
-  if (effect == Effect::none || tools_.judge.missed()) return;
+  if (effect == Effect::none || tools_.evaluator.missed()) return;
   const bool stubs = (before && before->is_stub()) || (after && after->is_stub());
   // Away from its home, a feature that seems to come or go may only have moved. That alters no count.
   if (stubs || (!(before && after) && !keys_.contains(id.home))) {
     Doubt doubt{collection, id, effects_.reads_of(collection, version.feature)};
-    if (tools_.judge.missed()) return;
+    if (tools_.evaluator.missed()) return;
     if (stubs || std::ranges::all_of(doubt.reads, &Query::ids_only))
       return reply_.doubts.push_back(std::move(doubt));
   }
@@ -54,11 +54,11 @@ bool Review::step() {
       examine(collection, version);
       return true;
     };
-    if (!walks_.back().second.step(tools_.store, tools_.judge, live_layer(collection), {begun, ended},
+    if (!walks_.back().second.step(tools_.store, tools_.evaluator, live_layer(collection), {begun, ended},
                                    3 * kLookUp, visit))
       return false;
     walks_.pop_back();
-    if (tools_.judge.meter().spent()) break;
+    if (tools_.evaluator.meter().spent()) break;
   }
   return walks_.empty() && find_older_edits();
 }
@@ -73,16 +73,16 @@ bool Review::find_older_edits() {
         reply_.findings.push_back({layer.collection, id, true});
       return true;
     };
-    if (tools_.judge.meter().spent() ||
-        !edits_.back().second.step(tools_.store, tools_.judge, layer, {Lifetimes::visible_at(overlay_at_)},
-                                   kLookUp, visit))
+    if (tools_.evaluator.meter().spent() ||
+        !edits_.back().second.step(tools_.store, tools_.evaluator, layer,
+                                   {Lifetimes::visible_at(overlay_at_)}, kLookUp, visit))
       return false;
   }
   return true;
 }
 
 bool Review::recheck(CollectionId collection, FeatureId id) {
-  return tools_.judge.attempt(tools_.store, [&] {
+  return tools_.evaluator.attempt(tools_.store, [&] {
     for (const Timestamp at : {since_, up_to_}) {
       const std::optional<Version> version = tools_.store.find(live_layer(collection), id, at);
       if (version && (version->begin > since_ || version->end <= up_to_)) examine(collection, *version);

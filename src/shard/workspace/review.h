@@ -10,7 +10,7 @@ class Review {
  public:
   Review(Tools tools, KeyRange keys, const ReviewRequest& request);
   bool step();                                          // True once it is complete.
-  bool recheck(CollectionId collection, FeatureId id);  // False if the judge has missed something.
+  bool recheck(CollectionId collection, FeatureId id);  // False if the evaluator has missed something.
 
   [[nodiscard]] bool clean() const { return reply_.findings.empty() && reply_.doubts.empty(); }
   ReviewRequest::Reply reply() && { return std::move(reply_); }  // It may name a feature twice.

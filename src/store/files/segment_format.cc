@@ -97,7 +97,7 @@ void read_subtree(const File& file, const Entry& entry, uint32_t height) {
 Status verify_file(const File& file) {
   try {
     const storage::Directory directory = storage::read_directory(file);
-    for (Bytes buffer; const auto& [layer, extent] : directory.witnesses) read_block(file, extent, buffer);
+    for (Bytes buffer; const auto& [layer, extent] : directory.examples) read_block(file, extent, buffer);
     for (const storage::Tree& tree : directory.trees) {
       storage::read_subtree(file, tree.root, tree.height);
       storage::read_subtree(file, tree.id_root, tree.id_height);

@@ -1,5 +1,5 @@
 // The layout of a segment file: blocks back to back, each followed by its checksum. For each layer come
-// its leaves, its branches from the bottom up, its id index likewise, and perhaps its witnesses; last come
+// its leaves, its branches from the bottom up, its id index likewise, and perhaps its examples; last come
 // the directory and the footer. Rows are numbered in file order. Integers are little-endian.
 #pragma once
 
@@ -11,7 +11,7 @@ namespace varde::storage {
 // In format 2, the leaves of Kind::features are coded (coded_leaf.h). A file without any has format 1.
 inline constexpr uint32_t kPlainFormat = 1, kCodedFormat = 2;
 
-inline constexpr Format kWitnessesFormat = 4;  // Of the cluster.
+inline constexpr Format kExamplesFormat = 4;  // Of the cluster.
 
 inline constexpr size_t kLeafBytes = 4096;  // Of features. One that is larger has a leaf to itself.
 inline constexpr size_t kLeafRows = 32;
@@ -129,9 +129,9 @@ struct Directory {
   std::vector<Tree> trees;  // By layer.
   std::vector<Outline> outlines;
   std::map<RowNumber, Dictionary::Entries> dictionaries;  // Each serves the leaves from that row on.
-  std::map<Layer, Extent> witnesses;                      // See summary/witnesses.h.
+  std::map<Layer, Extent> examples;                       // See summary/examples.h.
   static constexpr std::tuple kAdded{Added{2, &Directory::dictionaries},
-                                     Added{kWitnessesFormat, &Directory::witnesses}};
+                                     Added{kExamplesFormat, &Directory::examples}};
 };
 
 // The last block, at a fixed distance from the end.

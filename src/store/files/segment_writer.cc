@@ -7,7 +7,7 @@ namespace {
 
 // Each is synced by itself. Syncing 100 MB at once held up the log's syncs for 50 ms.
 constexpr size_t kBufferBytes = size_t{1} << 20;
-// A tree that is not this many times as large as its witnesses is cheap enough to read.
+// A tree that is not this many times as large as its examples is cheap enough to read.
 constexpr size_t kLeastSaving = 32;
 
 template <class Array>
@@ -63,19 +63,19 @@ RowNumber SegmentWriter::add(const Layer& layer, const Version& version, uint32_
 void SegmentWriter::begin_tree(const Layer& layer) {
   tree_ = Tree{.layer = layer, .first_row = summary_.rows};
   tree_offset_ = written_ + buffer_.size();
-  if (layer.kind == Layer::Kind::features && format_ >= kWitnessesFormat) witnesses_.emplace();
+  if (layer.kind == Layer::Kind::features && format_ >= kExamplesFormat) examples_.emplace();
 }
 
 void SegmentWriter::add_coded(const Version& version, size_t plain_bytes) {
   if (leaf_rows_ == 0) coder_.renew_if_crowded();
   dictionary_starts_.resize(coder_.dictionaries().size(), summary_.rows);
   const Feature coded = coded_leaf_.add(version, plain_bytes, coder_);
-  if (witnesses_)
-    witnesses_->add_coded({summary_.rows,
-                           {.feature = coded,
-                            .begin = version.begin,
-                            .end = version.end,
-                            .dictionary = &coder_.dictionaries().back()}});
+  if (examples_)
+    examples_->add_coded({summary_.rows,
+                          {.feature = coded,
+                           .begin = version.begin,
+                           .end = version.end,
+                           .dictionary = &coder_.dictionaries().back()}});
 }
 
 void SegmentWriter::add_plain(const Version& version) {
@@ -124,11 +124,11 @@ void SegmentWriter::finish_tree() {
   for (; id_level.size() > 1; ++tree.id_height) id_level = pack_level(id_level, kIdFanout, write_ids);
   tree.id_root = id_level.front();
 
-  if (const std::optional<Witnesses> witnesses = std::exchange(witnesses_, std::nullopt);
-      witnesses && !witnesses->overflowed()) {
-    const Bytes packed = witnesses->pack();
+  if (const std::optional<Examples> examples = std::exchange(examples_, std::nullopt);
+      examples && !examples->overflowed()) {
+    const Bytes packed = examples->pack();
     if (packed.size() * kLeastSaving <= written_ + buffer_.size() - tree_offset_)
-      directory_.witnesses[tree.layer] = write_block(packed);
+      directory_.examples[tree.layer] = write_block(packed);
   }
 
   summary_.add(tree.layer, tree.root.bounds);

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "store/files/coded_leaf.h"
-#include "store/summary/witnesses.h"
+#include "store/summary/examples.h"
 
 namespace varde::storage {
 
@@ -42,7 +42,7 @@ class SegmentWriter {
   std::vector<Child> leaves_;
   std::vector<IdEntry> ids_;
   uint64_t tree_offset_ = 0;
-  std::optional<Witnesses> witnesses_;
+  std::optional<Examples> examples_;
 
   Bounds leaf_bounds_;  // The leaf under way.
   uint32_t leaf_rows_ = 0;

@@ -3,17 +3,17 @@
 #include <thread>
 
 #include "store/merge/extract.h"
-#include "store/summary/witnesses.h"
+#include "store/summary/examples.h"
 
 namespace varde {
 
+using storage::Examples;
 using storage::Extract;
 using storage::IdSet;
 using storage::Memtable;
 using storage::Row;
 using storage::Run;
 using storage::Sight;
-using storage::Witnesses;
 
 namespace {
 
@@ -55,12 +55,12 @@ Task<> walk(Env& env, const Extract& extract, size_t& next, std::function<void(c
 
 // What is known of one layer of one run. It leaves out rows that were dead, and those stay dead.
 struct Record {
-  std::shared_ptr<Witnesses> witnesses;
+  std::shared_ptr<Examples> examples;
   size_t slots = 0;
 };
 
 Task<> extend(Env& env, const Extract& extract, const Sight& sight, Record& record) {
-  auto add = [witnesses = record.witnesses, sight](const Row& row) { witnesses->add(row, sight); };
+  auto add = [examples = record.examples, sight](const Row& row) { examples->add(row, sight); };
   co_await walk(env, extract, record.slots, std::move(add));
 }
 
@@ -71,12 +71,12 @@ Task<> load_if_stored(Env& env, const Extract& extract, Record& record) {
   const auto loaded = std::make_shared<Record>();
   auto job = [loaded, file = segment->file(), layer = extract.layer] {
     const storage::Directory directory = storage::read_directory(*file->file);
-    if (!directory.witnesses.contains(layer)) return;
+    if (!directory.examples.contains(layer)) return;
     Bytes buffer;
-    Result<Witnesses> witnesses =
-        Witnesses::unpack(read_block(*file->file, directory.witnesses.at(layer), buffer));
-    if (!witnesses) throw Damaged("a data file has a malformed summary");
-    loaded->witnesses = std::make_shared<Witnesses>(*std::move(witnesses));
+    Result<Examples> examples =
+        Examples::unpack(read_block(*file->file, directory.examples.at(layer), buffer));
+    if (!examples) throw Damaged("a data file has a malformed summary");
+    loaded->examples = std::make_shared<Examples>(*std::move(examples));
   };
   co_await read_aside(env, std::move(job));
   record = *loaded;
@@ -84,7 +84,7 @@ Task<> load_if_stored(Env& env, const Extract& extract, Record& record) {
 
 // The record is replaced only when the new one is whole, since the task may be cancelled.
 Task<> renew(Env& env, const Extract& extract, const Sight& sight, Record& record) {
-  Record fresh{std::make_shared<Witnesses>()};
+  Record fresh{std::make_shared<Examples>()};
   co_await extend(env, extract, sight, fresh);
   record = std::move(fresh);
 }
@@ -136,23 +136,23 @@ Task<Status> Surveyor::add_traits(const Source& source, Traits& traits) {
   std::vector<const Extract*> doubtful;
   for (const Extract& extract : source.extracts) {
     Record& record = memory_->of(extract);
-    if (!record.witnesses) co_await load_if_stored(env_, extract, record);
-    const bool unread = !record.witnesses || record.witnesses->overflowed();
+    if (!record.examples) co_await load_if_stored(env_, extract, record);
+    const bool unread = !record.examples || record.examples->overflowed();
     if (unread) {
       co_await renew(env_, extract, source.sight, record);
     } else if (extract.memtable() != nullptr) {
       co_await extend(env_, extract, source.sight, record);
     }
-    if (record.witnesses->overflowed()) co_return too_many_fields();
-    if (!record.witnesses->testify(source.sight, extract.part.dead, traits) && !unread)
+    if (record.examples->overflowed()) co_return too_many_fields();
+    if (!record.examples->testify(source.sight, extract.part.dead, traits) && !unread)
       doubtful.push_back(&extract);
     CO_TRY(traits.check_size());
   }
   for (const Extract* extract : doubtful) {
     Record& record = memory_->of(*extract);
-    if (record.witnesses->testify(source.sight, extract->part.dead, traits)) continue;
+    if (record.examples->testify(source.sight, extract->part.dead, traits)) continue;
     co_await renew(env_, *extract, source.sight, record);
-    record.witnesses->testify(source.sight, extract->part.dead, traits);
+    record.examples->testify(source.sight, extract->part.dead, traits);
   }
   co_return traits.check_size();
 }

@@ -1,8 +1,8 @@
 // Finds exactly which traits the features of a view have, mostly without reading one.
 //
-// For each run it remembers a few rows that have each trait: its witnesses. A trait is there if a witness is
+// For each run it remembers a few rows that have each trait: its examples. A trait is there if an example is
 // still in the view, and gone if they were all its rows. Only otherwise is the run read again. Commits do
-// nothing for it. A file has its first witnesses stored, unless it is small.
+// nothing for it. A file has its first examples stored, unless it is small.
 #pragma once
 
 #include "map/feature/traits.h"

@@ -48,7 +48,7 @@ class Life {
   }
   static FeatureId id_of(uint64_t number) { return {Feature(shape_of(number, "null")).birthplace(), number}; }
 
-  // Most of a stretch is replaced, so that a trait often survives in a few rows that are not its witnesses.
+  // Most of a stretch is replaced, so that a trait often survives in a few rows that are not its examples.
   void write_stretch() {
     constexpr std::array kValues{"1", "2.5", "null", R"("a")"};
     const Layer layer = std::array{kMap, kMap, kMap, kOther, kImages}[random_.below(5)];

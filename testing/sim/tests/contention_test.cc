@@ -189,12 +189,12 @@ TEST_F(Contention, AQueueThatWaitsForAMajorityDoesNotPassForOverload) {
 
 TEST_F(Contention, TheQueueMovesOnWhenACoordinatorDies) {
   const HttpRequest request = change_of(river());
-  const NodeId victim = stage_.shard_of(0).leader % kNodes + 1, witness = victim % kNodes + 1;
+  const NodeId victim = stage_.shard_of(0).leader % kNodes + 1, observer = victim % kNodes + 1;
   for (int client = 0; client < 20; ++client) start_client(victim, request, 2s);
   stage_.world.run_for(2s);
   stage_.cluster.node(victim).crash(Crash::power);
   const Duration struck = stage_.world.now();
-  EXPECT_EQ(stage_.ask(witness, request).status, 204);
+  EXPECT_EQ(stage_.ask(observer, request).status, 204);
   EXPECT_LT(stage_.world.now() - struck, 4s);
 }
 

@@ -118,15 +118,15 @@ struct MissedLeap {
   }
 
   void leap_and_build(int32_t place, Duration leap = 1h) {
-    const NodeId witness = survey.shards.at(place).leader;
+    const NodeId observer = survey.shards.at(place).leader;
     stage.world.run_for(2s);
     for (const Duration error : {leap, Duration()}) {
-      set_wall_clock(stage.cluster.node(witness), error);
+      set_wall_clock(stage.cluster.node(observer), error);
       if (drags_cluster_time)
-        stage.cluster.node(witness).for_each_env([&](SimEnv& env) { set_both_clocks(env, error); });
+        stage.cluster.node(observer).for_each_env([&](SimEnv& env) { set_both_clocks(env, error); });
       stage.world.run_for(1s);
     }
-    ASSERT_EQ(stage.commit(witness, {house_in(town(place))}).status, 200);
+    ASSERT_EQ(stage.commit(observer, {house_in(town(place))}).status, 200);
     stage.world.run_for(3s);
     date = today();
   }
@@ -206,7 +206,7 @@ TEST(Dates, AreRefusedWhereAllClocksLeaptWhileTheCatalogueWasDown) {
   EXPECT_THAT(leap.stage.search(1, town(place), leap.today()).document.features, SizeIs(1));
 }
 
-TEST(Dates, AreTrueOrRefusedAfterALeapWhoseWitnessesHaveRestarted) {
+TEST(Dates, AreTrueOrRefusedAfterALeapWhoseObserversHaveRestarted) {
   for (const bool drags : {false, true}) {
     MissedLeap leap;
     leap.drags_cluster_time = drags;

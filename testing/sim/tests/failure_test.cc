@@ -22,15 +22,15 @@ TEST_P(LeaderDeath, ItsShardsServeAgainSoonAndOthersDoNotNotice) {
   for (uint64_t seed = 1; seed <= 50; ++seed) {
     Stage stage({.nodes = 5}, seed);
     const std::vector<ShardState> shards = stage.cluster.shards(1);
-    const NodeId dead = shards[0].leader, witness = after(dead, 5);
-    stage.time_until_writable(witness, kValley);
+    const NodeId dead = shards[0].leader, observer = after(dead, 5);
+    stage.time_until_writable(observer, kValley);
     stage.cluster.node(dead).crash(GetParam());
     const Duration died = stage.world.now();
     for (int32_t index = 1; index < kTowns; ++index) {
       if (shards[index].leader != dead)
-        EXPECT_LT(stage.time_until_writable(witness, town(index)), 20ms) << seed;
+        EXPECT_LT(stage.time_until_writable(observer, town(index)), 20ms) << seed;
     }
-    stage.time_until_writable(witness, town(0));
+    stage.time_until_writable(observer, town(0));
     longest = std::max(longest, stage.world.now() - died);
   }
   EXPECT_LT(longest, 1500ms);

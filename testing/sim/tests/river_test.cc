@@ -38,7 +38,7 @@ TEST_P(River, IsAllOrNothingAndSoonOutOfTheWay) {
     SCOPED_TRACE(fmt::format("after {} events", step));
     Stage stage({.nodes = 5, .settings = {.replicas = with_a_leader ? 5U : 3U}});
     const NodeId leader = stage.shard_of(2).leader, coordinator = leader % 5 + 1,
-                 witness = coordinator % 5 + 1;
+                 observer = coordinator % 5 + 1;
     const std::string receipt = stage.search(coordinator, kValley).document.receipt;
     Scope scope;
     const auto reply = start(
@@ -54,10 +54,10 @@ TEST_P(River, IsAllOrNothingAndSoonOutOfTheWay) {
     if (with_a_leader) strike(stage, fault, leader);
 
     const Duration struck = stage.world.now();
-    for (int32_t index = 0; index < kTowns; ++index) stage.time_until_writable(witness, town(index));
+    for (int32_t index = 0; index < kTowns; ++index) stage.time_until_writable(observer, town(index));
     waits.push_back(stage.world.now() - struck);
     ASSERT_LT(waits.back(), 10s);
-    const size_t visible = count_markers(stage.search(witness, kValley));
+    const size_t visible = count_markers(stage.search(observer, kValley));
     ASSERT_TRUE(visible == writes.size() || (visible == 0 && !acknowledged)) << visible;
     outcomes.insert(visible);
 
@@ -65,7 +65,7 @@ TEST_P(River, IsAllOrNothingAndSoonOutOfTheWay) {
     stage.world.heal();
     for (const NodeId node : {coordinator, leader}) stage.cluster.node(node).pause(false);
     stage.world.run_for(3s);
-    const size_t later = count_markers(stage.search(witness, kValley));
+    const size_t later = count_markers(stage.search(observer, kValley));
     ASSERT_EQ(later, visible);
   }
   EXPECT_EQ(outcomes.size(), 2);

@@ -26,11 +26,11 @@ int main(int argc, char** argv) try {
   options.load.traffic.edits = 0;
 
   const Map map(spec);
-  const auto trial = [&](const LoadOptions& offered) -> Result<Judged> {
+  const auto trial = [&](const LoadOptions& offered) -> Result<Verified> {
     Record record = TRY(drive(map, offered, postgis::targets(map, server)));
-    Verdict verdict = unedited ? judge(record, {}, offered.threads)
+    Verdict verdict = unedited ? verify(record, {}, offered.threads)
                                : Verdict{.unchecked = "PostgreSQL gives no commit timestamps"};
-    return Judged{std::move(record), std::move(verdict)};
+    return Verified{std::move(record), std::move(verdict)};
   };
   const Status done =
       load ? postgis::copy_map(map, server.address, options.load.threads) : run_benchmark(options, trial);

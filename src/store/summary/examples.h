@@ -12,7 +12,7 @@ namespace varde::storage {
 
 using IdSet = boost::unordered_flat_set<FeatureId, FeatureIdHash>;
 
-struct Witness {
+struct Example {
   RowNumber row = 0;
   Timestamp begin{}, end{};
   FeatureId id;
@@ -23,23 +23,23 @@ struct Sight {
   Timestamp at{};
   std::shared_ptr<const IdSet> hidden;
 
-  [[nodiscard]] bool sees(const Witness& row) const {
+  [[nodiscard]] bool sees(const Example& row) const {
     return row.begin <= at && at < row.end && !(hidden && hidden->contains(row.id));
   }
 };
 
-class Witnesses {
+class Examples {
  public:
   // If all rows are added under one sight, they settle every trait for that sight.
   void add(const Row& row, const Sight& sight);
   void add_coded(const Row& row);  // For a file, whose readers may have any sight.
   [[nodiscard]] bool overflowed() const { return bytes_ > Traits::kMostBytes; }
 
-  // Adds the traits that a witness vouches for. False if other rows may have one that `traits` still lacks.
+  // Adds the traits that an example vouches for. False if other rows may have one that `traits` still lacks.
   bool testify(const Sight& sight, const Bitmap& dead, Traits& traits) const;
 
   [[nodiscard]] Bytes pack() const;
-  static Result<Witnesses> unpack(BytesView packed);
+  static Result<Examples> unpack(BytesView packed);
 
  private:
   struct Trait {
@@ -50,10 +50,10 @@ class Witnesses {
     Timestamp first_begin = kForever, last_end = kNever;
     // Every stride-th of its rows, so that they lie far apart and seldom all go.
     uint32_t stride = 1;
-    std::vector<Witness> spread;
-    std::optional<Witness> seen;
+    std::vector<Example> spread;
+    std::optional<Example> seen;
 
-    void add(const Witness& row);
+    void add(const Example& row);
   };
 
   struct KeyHash {

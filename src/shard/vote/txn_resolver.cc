@@ -1,4 +1,4 @@
-#include "shard/vote/settler.h"
+#include "shard/vote/txn_resolver.h"
 
 #include "base/env/fan_out.h"
 #include "base/rules.h"
@@ -19,13 +19,13 @@ Result<Vote> outcome_by(const Result<Vote>& anchor) {
 
 }  // namespace
 
-Settler::Settler(Env& env, Router& router) : env_(env), router_(router) {
+TxnResolver::TxnResolver(Env& env, Router& router) : env_(env), router_(router) {
   router.serve<RelayedInquiry>([this](const RelayedInquiry& request) {
     return router_.call(VoteRequest{request.key, request.txn}, env_.now() + kRelayTime);
   });
 }
 
-Future<Status> Settler::recover(TxnId txn, const Part& part, Format format) {
+Future<Status> TxnResolver::recover(TxnId txn, const Part& part, Format format) {
   const auto [recovery, is_new] = recoveries_.try_emplace({txn, part.anchored});
   recovery->second.askers.push_back(part.keys.begin);
   Future<Status> done = recovery->second.waiters.emplace_back(env_);
@@ -37,7 +37,7 @@ Future<Status> Settler::recover(TxnId txn, const Part& part, Format format) {
 }
 
 // A leader that has its majority is reached by some of its followers.
-Task<Result<Vote>> Settler::inquire(Key key, TxnId txn, bool may_relay) {
+Task<Result<Vote>> TxnResolver::inquire(Key key, TxnId txn, bool may_relay) {
   Result<Vote> vote = co_await router_.call(VoteRequest{key, txn}, env_.now() + kInquiryTime);
   if (vote || !may_relay) co_return vote;
   std::vector<Task<Result<Vote>>> relays;
@@ -52,7 +52,7 @@ Task<Result<Vote>> Settler::inquire(Key key, TxnId txn, bool may_relay) {
   co_return vote;
 }
 
-Task<> Settler::finish(Errand errand, std::vector<Key> parts, bool may_relay) {
+Task<> TxnResolver::finish(Errand errand, std::vector<Key> parts, bool may_relay) {
   const auto [txn, anchored] = errand;
   const std::vector<Result<Vote>> votes = co_await fan_out(
       env_, parts.size(), [&](size_t index) { return inquire(parts[index], errand.first, may_relay); });
@@ -70,14 +70,14 @@ Task<> Settler::finish(Errand errand, std::vector<Key> parts, bool may_relay) {
   for (const Future<Status>& done : recovery.waiters) done.set(outcome ? Status(Done{}) : outcome.error());
 }
 
-Future<Settler::Survey> Settler::survey(const std::set<Key>& keys) {
+Future<TxnResolver::Survey> TxnResolver::survey(const std::set<Key>& keys) {
   wanted_.insert(keys.begin(), keys.end());
   Future<Survey> done = surveyors_.emplace_back(env_);
   if (!std::exchange(surveying_, true)) scope_->spawn(run_surveys());
   return done;
 }
 
-Task<> Settler::run_surveys() {
+Task<> TxnResolver::run_surveys() {
   constexpr size_t kWave = 64;
   while (!surveyors_.empty()) {
     co_await give_way(env_);  // The other leaders are about to ask too.

@@ -12,9 +12,9 @@ class Replica;
 // Decides whether a host's lone voters may go on after a restart. They have no peer in their group to ask,
 // but the disk may be an image from before the group grew. It also looks out for nodes that other groups may
 // have gone to. replication/README.md has the argument.
-class Solitude {
+class LoneVoters {
  public:
-  explicit Solitude(Hub& hub);
+  explicit LoneVoters(Hub& hub);
 
   // Fails if an earlier life diverged. Call it before anything else is read.
   [[nodiscard]] Status check_mark() const;

@@ -13,10 +13,10 @@
 
 namespace varde {
 
-class Judge {
+class Evaluator {
  public:
   // Without `rows_wanted` (see PatientRead) the store waits for the disk by itself.
-  explicit Judge(Env& env, std::optional<size_t> rows_wanted = {}) : env_(env), meter_(env) {
+  explicit Evaluator(Env& env, std::optional<size_t> rows_wanted = {}) : env_(env), meter_(env) {
     if (rows_wanted) patient_.emplace(env, *rows_wanted);
   }
 

@@ -1,4 +1,4 @@
-#include "catalog/leader/steward.h"
+#include "catalog/leader/controller.h"
 
 #include "base/codec.h"
 #include "base/hash.h"
@@ -12,7 +12,7 @@ namespace {
 constexpr Duration kWatchPeriod = 500ms;
 constexpr Duration kLongestTick = 10s;
 constexpr size_t kShardsPerCommand = 4096, kDismissalsPerRound = 32;
-constexpr size_t kMostDirectHosts = 128;  // So few cost the leader little, and deputies would only add delay.
+constexpr size_t kMostDirectHosts = 128;  // So few cost the leader little, and relays would only add delay.
 
 // Work that grows with the cluster is done less often in a large one, so that its share of the core is flat.
 Duration batching_time(const CatalogState& state) {
@@ -39,7 +39,7 @@ bool describes(const NodeInfo& known, const NodeInfo& heard) {
 
 }  // namespace
 
-Steward::Steward(Rpc& rpc, Group& group, const Editions& editions, Propose propose)
+Controller::Controller(Rpc& rpc, Group& group, const Editions& editions, Propose propose)
     : rpc_(rpc),
       env_(rpc.env()),
       group_(group),
@@ -57,7 +57,7 @@ Steward::Steward(Rpc& rpc, Group& group, const Editions& editions, Propose propo
   scope_.spawn(place_replicas());
 }
 
-Result<Heartbeat::Reply> Steward::record(HostId from, Heartbeat& heartbeat) {
+Result<Heartbeat::Reply> Controller::record(HostId from, Heartbeat& heartbeat) {
   if (heartbeat.cluster != 0 && heartbeat.cluster != cluster_digest(state_.view)) {
     return fail(Errc::forbidden, "node {} has the data of another cluster", node_of(from));
   }
@@ -91,12 +91,12 @@ Result<Heartbeat::Reply> Steward::record(HostId from, Heartbeat& heartbeat) {
                          .load = census_.load()};
   if (heartbeat.clocks) reply.clocks = rpc_.clock().reading();
   if (census_.hosts().size() > kMostDirectHosts && state_.view.format >= 2 && from != rpc_.self())
-    reply.deputy = census_.relay_for(from);
-  if (state_.view.format >= 4) reply.relay = reply.deputy;
+    reply.parent = census_.relay_for(from);
+  if (state_.view.format >= 4) reply.relay = reply.parent;
   return reply;
 }
 
-Branch::Reply Steward::hear(HostId from, Branch batch) {
+Branch::Reply Controller::hear(HostId from, Branch batch) {
   Branch::Reply reply{.update = editions_.since(batch.edition)};
   for (const auto& [host, bytes] : batch.beats) {
     Result<Heartbeat> heartbeat = decode<Heartbeat>(bytes);
@@ -108,7 +108,7 @@ Branch::Reply Steward::hear(HostId from, Branch batch) {
   return reply;
 }
 
-Result<Heartbeat::Reply> Steward::hear(HostId from, Heartbeat heartbeat) {
+Result<Heartbeat::Reply> Controller::hear(HostId from, Heartbeat heartbeat) {
   Heartbeat::Reply reply = TRY(record(from, heartbeat));
   branches_.erase(from);
   const HostId relay = from == rpc_.self() || heartbeat.relay_failed ? kNoHost : census_.relay_for(from);
@@ -121,7 +121,7 @@ Result<Heartbeat::Reply> Steward::hear(HostId from, Heartbeat heartbeat) {
   return reply;
 }
 
-Status Steward::vet(Command& command) {
+Status Controller::vet(Command& command) {
   if (auto* drain = std::get_if<command::DrainNode>(&command); drain != nullptr && drain->drain) {
     drain->down = state_.view.format >= 3 && census_.is_down(drain->node) && !keeps_five(state_);
     return check_successors(state_, census_, drain->node);
@@ -130,7 +130,7 @@ Status Steward::vet(Command& command) {
   return remove != nullptr ? check_removal(remove->node) : Done{};
 }
 
-Status Steward::check_removal(NodeId node) {
+Status Controller::check_removal(NodeId node) {
   if (!state_.nodes.contains(node)) return fail(Errc::not_found, "there is no node {}", node);
   if (const size_t held = replicas_on(state_, node); held > 0 || !is_draining(state_, node))
     return fail(Errc::conflict, "node {} still has {} replicas; drain it first", node, held);
@@ -146,26 +146,26 @@ Status Steward::check_removal(NodeId node) {
               *shard, node);
 }
 
-void Steward::call_the_roll() {
+void Controller::call_the_roll() {
   if (env_.now() < next_roll_call_) return;
   next_roll_call_ = env_.now() + 2 * census_.heartbeat_period();
   ++roll_calls_;
   rouse_hosts();
 }
 
-void Steward::rouse_hosts() {
-  std::set<HostId> deputies;
+void Controller::rouse_hosts() {
+  std::set<HostId> relays;
   for (const HostId host : census_.to_rouse()) {
     if (const auto branch = branches_.find(host); branch != branches_.end()) {
-      deputies.insert(branch->second);
+      relays.insert(branch->second);
     } else if (host != rpc_.self()) {
       rpc_.send(host, Rouse{});
     }
   }
-  for (const HostId deputy : deputies) rpc_.send(deputy, RouseBranch{});
+  for (const HostId relay : relays) rpc_.send(relay, RouseBranch{});
 }
 
-void Steward::applied(const Command& command) {
+void Controller::applied(const Command& command) {
   if (const auto* tick = std::get_if<command::Tick>(&command); tick == nullptr || tick->era) rouse_hosts();
   std::erase_if(drained_in_, [&](const auto& node) { return !is_draining(state_, node.first); });
   if (std::holds_alternative<command::Observe>(command) ||
@@ -175,19 +175,19 @@ void Steward::applied(const Command& command) {
   }
 }
 
-void Steward::look_again() {
+void Controller::look_again() {
   replan_ = true;
   disturbed_.notify();
 }
 
-ClusterStatus Steward::status() const {
+ClusterStatus Controller::status() const {
   ClusterStatus status = describe_cluster(state_, state_.shards, census_);
   status.catalog_leader = rpc_.self();
   status.moves = dispatcher_.moves();
   return status;
 }
 
-Task<> Steward::log_observations() {
+Task<> Controller::log_observations() {
   for (;;) {
     if (new_nodes_.empty() && new_shards_.empty()) co_await observed_.wait_until(env_.now() + kWatchPeriod);
     command::Observe observe;
@@ -214,7 +214,7 @@ Task<> Steward::log_observations() {
   }
 }
 
-std::optional<Era> Steward::next_era() {
+std::optional<Era> Controller::next_era() {
   if (state_.view.format < kHistoryFormat) return std::nullopt;
   set_clock_by(state_, rpc_.clock());
   std::optional<Era> era = state_.view.history.next_era(rpc_.clock(), state_.recent.newest());
@@ -227,7 +227,7 @@ std::optional<Era> Steward::next_era() {
   return era;
 }
 
-Task<> Steward::keep_time() {
+Task<> Controller::keep_time() {
   constexpr Duration kNap = 250ms;
   while (!rpc_.clock().try_to_reach(kNever)) co_await sleep(env_, kNap / 10);
   for (Instant ticked_at = env_.now();; co_await sleep(env_, std::min(kNap, tick_period(state_)))) {
@@ -246,7 +246,7 @@ Task<> Steward::keep_time() {
 // A node may come back with a disk that knows none of the present nodes, or only addresses that they have
 // left, and so will never call by itself. An old disk of the founder or of a drained node must be found out
 // soonest.
-void Steward::call_the_silent() {
+void Controller::call_the_silent() {
   for (const auto& [id, host] : census_.hosts()) {
     const bool watched = lane_of(id) == 0 && (node_of(id) == 1 || is_draining(state_, node_of(id)));
     if (id != rpc_.self() && (!host.up || (watched && host.silence > kWatchPeriod * 3 / 2)))
@@ -255,7 +255,7 @@ void Steward::call_the_silent() {
 }
 
 // Old images of removed nodes know only each other, and would revive the groups that they once had.
-void Steward::dismiss_the_removed() {
+void Controller::dismiss_the_removed() {
   const auto& places = state_.view.barred.places;
   auto next = places.upper_bound(last_dismissed_);
   for (size_t left = std::min(places.size(), kDismissalsPerRound); left > 0; --left, ++next) {
@@ -265,7 +265,7 @@ void Steward::dismiss_the_removed() {
   }
 }
 
-Task<> Steward::place_replicas() {
+Task<> Controller::place_replicas() {
   for (Instant watched_at = env_.now();;) {
     const Instant due = env_.now() + batching_time(state_) * (dispatcher_.moves() > 0 ? 1 : 3);
     co_await sleep(env_, batching_time(state_) / 2);

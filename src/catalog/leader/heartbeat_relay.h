@@ -1,5 +1,5 @@
 // In a large cluster, heartbeats go up the tree of relays in batches, and the catalogue's news comes down
-// with the replies, so that its leader talks to a few hosts only. A host whose deputy fails goes to the
+// with the replies, so that its leader talks to a few hosts only. A host whose relay fails goes to the
 // leader.
 #pragma once
 
@@ -7,14 +7,14 @@
 
 namespace varde::catalog {
 
-class Deputy {
+class HeartbeatRelay {
  public:
   struct Listener {
     std::function<void(const CatalogUpdate&)> accept;
     std::function<void()> roused;
   };
 
-  Deputy(Rpc& rpc, LeaderLink& link, const Editions& cache, Listener listener);
+  HeartbeatRelay(Rpc& rpc, LeaderLink& link, const Editions& cache, Listener listener);
 
   // This host's own heartbeat. One that is not urgent may wait briefly for others.
   Task<Result<Heartbeat::Reply>> send(Heartbeat heartbeat, bool urgent, Instant deadline);

@@ -8,10 +8,10 @@
 
 namespace varde::catalog {
 
-class Steward {
+class Controller {
  public:
   using Propose = std::function<Future<Status>(Command)>;
-  Steward(Rpc& rpc, Group& group, const Editions& editions, Propose propose);
+  Controller(Rpc& rpc, Group& group, const Editions& editions, Propose propose);
 
   Result<Heartbeat::Reply> hear(HostId from, Heartbeat heartbeat);
   Branch::Reply hear(HostId from, Branch batch);

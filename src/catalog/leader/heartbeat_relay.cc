@@ -1,4 +1,4 @@
-#include "catalog/leader/deputy.h"
+#include "catalog/leader/heartbeat_relay.h"
 
 namespace varde::catalog {
 namespace {
@@ -9,7 +9,7 @@ constexpr Duration kChildLifetime = 30s;
 
 }  // namespace
 
-Deputy::Deputy(Rpc& rpc, LeaderLink& link, const Editions& cache, Listener listener)
+HeartbeatRelay::HeartbeatRelay(Rpc& rpc, LeaderLink& link, const Editions& cache, Listener listener)
     : rpc_(rpc), env_(rpc.env()), link_(link), cache_(cache), listener_(std::move(listener)), timer_(env_) {
   rpc_.serve<PassHeartbeats>(
       [this](HostId from, PassHeartbeats request) { return serve(from, std::move(request.batch)); });
@@ -24,7 +24,7 @@ Deputy::Deputy(Rpc& rpc, LeaderLink& link, const Editions& cache, Listener liste
   });
 }
 
-Task<Result<Heartbeat::Reply>> Deputy::send(Heartbeat heartbeat, bool urgent, Instant deadline) {
+Task<Result<Heartbeat::Reply>> HeartbeatRelay::send(Heartbeat heartbeat, bool urgent, Instant deadline) {
   std::erase_if(children_,
                 [&](const auto& each) { return env_.now() > each.second.heard_at + kChildLifetime; });
   Result<Heartbeat::Reply> reply = Error{Errc::unavailable};
@@ -34,21 +34,21 @@ Task<Result<Heartbeat::Reply>> Deputy::send(Heartbeat heartbeat, bool urgent, In
     if (answers && answers->front()) reply = decode<Heartbeat::Reply>(*answers->front());
   }
   if (!reply) reply = co_await link_.call(std::move(heartbeat), deadline);
-  const bool takes_deputy = reply && reply->deputy < rpc_.self() &&
-                            cache_.state().nodes.contains(node_of(reply->deputy)) &&
+  const bool takes_parent = reply && reply->parent < rpc_.self() &&
+                            cache_.state().nodes.contains(node_of(reply->parent)) &&
                             env_.now() >= shun_parent_until_;
-  parent_ = takes_deputy ? reply->deputy : kNoHost;
+  parent_ = takes_parent ? reply->parent : kNoHost;
   co_return reply;
 }
 
-Task<Result<Branch::Reply>> Deputy::serve(HostId from, Branch batch) {
+Task<Result<Branch::Reply>> HeartbeatRelay::serve(HostId from, Branch batch) {
   children_[from] = {env_.now()};
   const uint64_t edition = batch.edition;
   Answers answers = CO_TRY(co_await carry(std::move(batch)));
   co_return Branch::Reply{std::move(answers), cache_.since(edition)};
 }
 
-Task<Result<Deputy::Answers>> Deputy::carry(Branch batch) {
+Task<Result<HeartbeatRelay::Answers>> HeartbeatRelay::carry(Branch batch) {
   const Future<Result<Answers>> answers = callers_.emplace_back(env_);
   counts_.push_back(batch.beats.size());
   std::ranges::move(batch.beats, std::back_inserter(gathered_.beats));
@@ -62,15 +62,15 @@ Task<Result<Deputy::Answers>> Deputy::carry(Branch batch) {
   co_return co_await answers;
 }
 
-void Deputy::flush() {
+void HeartbeatRelay::flush() {
   timer_.cancel();
   gathered_.edition = cache_.edition();
   scope_.spawn(
       pass_up(std::exchange(gathered_, {}), std::exchange(callers_, {}), std::exchange(counts_, {})));
 }
 
-Task<> Deputy::pass_up(Branch batch, std::vector<Future<Result<Answers>>> callers,
-                       std::vector<size_t> counts) {
+Task<> HeartbeatRelay::pass_up(Branch batch, std::vector<Future<Result<Answers>>> callers,
+                               std::vector<size_t> counts) {
   const size_t beats = batch.beats.size();
   const HostId parent = parent_;
   Result<Branch::Reply> reply = Error{Errc::unavailable};
@@ -93,7 +93,7 @@ Task<> Deputy::pass_up(Branch batch, std::vector<Future<Result<Answers>>> caller
   }
 }
 
-void Deputy::rouse_children() {
+void HeartbeatRelay::rouse_children() {
   for (auto& [host, child] : children_) {
     if (!std::exchange(child.roused, true)) rpc_.send(host, RouseBranch{});
   }

@@ -15,12 +15,12 @@ struct RelayedInquiry {
   TxnId txn;
 };
 
-class Settler {
+class TxnResolver {
  public:
   // When the oldest transaction that is prepared at each key began. A key that did not answer is absent.
   using Survey = std::shared_ptr<const std::map<Key, Timestamp>>;
 
-  Settler(Env& env, Router& router);
+  TxnResolver(Env& env, Router& router);
   void stop() { scope_.reset(); }
 
   // Finishes a transaction for its coordinator, or joins the attempt that is under way.

@@ -1,4 +1,4 @@
-#include "shard/reshape/succession.h"
+#include "shard/reshape/supersession.h"
 
 namespace varde {
 namespace {

@@ -1,4 +1,4 @@
-#include "shard/protocol/judge.h"
+#include "shard/protocol/evaluator.h"
 
 #include <atomic>
 
@@ -48,7 +48,7 @@ QuerySet::Members first_affected(const QuerySet& reads, std::span<const uint32_t
 
 }  // namespace
 
-bool Judge::attempt(const Store& store, FunctionRef<void()> step) {
+bool Evaluator::attempt(const Store& store, FunctionRef<void()> step) {
   awaited_ = nullptr;
   if (patient_) {
     patient_->attempt(store, step);
@@ -58,7 +58,7 @@ bool Judge::attempt(const Store& store, FunctionRef<void()> step) {
   return !missed();
 }
 
-Task<Status> Judge::wait() {
+Task<Status> Evaluator::wait() {
   if (failure_) co_return *failure_;
   const std::function<Task<>()> awaited = std::exchange(awaited_, nullptr);
   if (missed()) {
@@ -72,8 +72,8 @@ Task<Status> Judge::wait() {
   co_return Done{};
 }
 
-std::optional<bool> Judge::try_here(std::optional<Feature> before, std::optional<Feature> after,
-                                    FunctionRef<bool()> test) {
+std::optional<bool> Evaluator::try_here(std::optional<Feature> before, std::optional<Feature> after,
+                                        FunctionRef<bool()> test) {
   const FeatureId id = after ? after->id() : before ? before->id() : FeatureId();
   if (intricate_.contains(id)) return std::nullopt;
   const Duration earlier = spent_so_far();
@@ -83,7 +83,7 @@ std::optional<bool> Judge::try_here(std::optional<Feature> before, std::optional
   return answer;
 }
 
-bool Judge::matches_within_limit(const Predicate& read, Feature feature) {
+bool Evaluator::matches_within_limit(const Predicate& read, Feature feature) {
   if (!is_too_long(env_, read.cost(feature))) {
     if (const auto answer = try_here(std::nullopt, feature, [&] { return read.matches(feature); }))
       return *answer;
@@ -107,7 +107,7 @@ bool Judge::matches_within_limit(const Predicate& read, Feature feature) {
   return !answer.empty();
 }
 
-bool Judge::affects(const Predicate& read, std::optional<Feature> before, std::optional<Feature> after) {
+bool Evaluator::affects(const Predicate& read, std::optional<Feature> before, std::optional<Feature> after) {
   if (!is_too_long(env_, cost_of_both(before, after, [&](Feature image) { return read.cost(image); }))) {
     if (const auto answer = try_here(before, after, [&] { return read.affected_by(before, after); }))
       return *answer;
@@ -118,9 +118,9 @@ bool Judge::affects(const Predicate& read, std::optional<Feature> before, std::o
   return !ask_aside({nullptr, hash64(encode(read.query()))}, before, after, question).empty();
 }
 
-QuerySet::Members Judge::affected(const std::shared_ptr<const QuerySet>& reads,
-                                  const QuerySet::Members& candidates, std::optional<Feature> before,
-                                  std::optional<Feature> after, size_t most) {
+QuerySet::Members Evaluator::affected(const std::shared_ptr<const QuerySet>& reads,
+                                      const QuerySet::Members& candidates, std::optional<Feature> before,
+                                      std::optional<Feature> after, size_t most) {
   for (const uint32_t member : candidates) {
     if (const Error* failure = reads->failure_of(member)) failure_ = *failure;
   }
@@ -148,8 +148,8 @@ QuerySet::Members Judge::affected(const std::shared_ptr<const QuerySet>& reads,
   return found;
 }
 
-QuerySet::Members Judge::ask_aside(Asked asked, std::optional<Feature> before, std::optional<Feature> after,
-                                   FunctionRef<Question()> question) {
+QuerySet::Members Evaluator::ask_aside(Asked asked, std::optional<Feature> before,
+                                       std::optional<Feature> after, FunctionRef<Question()> question) {
   if (missed()) return {};
   for (const std::optional<Feature>& image : {before, after}) {
     const BytesView bytes = image ? image->bytes() : "";

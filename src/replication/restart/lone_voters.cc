@@ -1,4 +1,4 @@
-#include "replication/restart/solitude.h"
+#include "replication/restart/lone_voters.h"
 
 #include <spdlog/spdlog.h>
 
@@ -17,24 +17,24 @@ constexpr std::string_view kAdvice =
 
 }  // namespace
 
-Solitude::Solitude(Hub& hub) : hub_(hub), nonce_(hub.env.random().next()) {
+LoneVoters::LoneVoters(Hub& hub) : hub_(hub), nonce_(hub.env.random().next()) {
   hub.rpc.on<RollCall>([this](HostId from, const RollCall& call) { receive(from, call); });
   hub.rpc.on<RollAnswer>([this](HostId from, const RollAnswer& answer) { receive(from, answer); });
   hub.rpc.on<Diverged>([this](HostId from, const Diverged& diverged) { receive(from, diverged); });
   hub.rpc.on<Newcomer>([this](HostId, Newcomer) { meet_newcomer(); });
 }
 
-Status Solitude::check_mark() const {
+Status LoneVoters::check_mark() const {
   if (!TRY(hub_.env.disk().has(kDivergedMark))) return Done{};
   return fail(Errc::invalid, "node {} has diverged from its cluster. {}", node_of(hub_.self), kAdvice);
 }
 
-bool Solitude::is_outsider(HostId host) const { return node_of(host) != node_of(hub_.self); }
+bool LoneVoters::is_outsider(HostId host) const { return node_of(host) != node_of(hub_.self); }
 
 // A cluster that has shrunk to one node again has nobody to wait for. A disk that knows of no other node may
 // be from before the growth. A joiner's never is, though this thread may have shared no group with another
 // node.
-bool Solitude::knows_only_the_removed() const {
+bool LoneVoters::knows_only_the_removed() const {
   const Directory* directory = hub_.options.directory;
   if (directory == nullptr) return false;
   std::set<NodeId> others = hub_.lives.nodes_met();
@@ -44,7 +44,7 @@ bool Solitude::knows_only_the_removed() const {
          std::ranges::all_of(others, [&](NodeId node) { return directory->is_removed(node); });
 }
 
-void Solitude::start() {
+void LoneVoters::start() {
   started_at_ = hub_.env.now();
   has_shrunk_ = knows_only_the_removed();
   awaits_peers_ =
@@ -59,11 +59,11 @@ void Solitude::start() {
   }
 }
 
-void Solitude::note_caller(HostId from) {
+void LoneVoters::note_caller(HostId from) {
   if (is_outsider(from) && !told_.contains(from)) callers_.insert(from);
 }
 
-void Solitude::ask_the_callers() {
+void LoneVoters::ask_the_callers() {
   for (const HostId host : std::exchange(callers_, {})) {
     RollCall call{nonce_ + 1};
     for (const auto& [id, replica] : hub_.replicas()) {
@@ -79,11 +79,11 @@ void Solitude::ask_the_callers() {
   }
 }
 
-void Solitude::begin_screening() {
+void LoneVoters::begin_screening() {
   hub_.rpc.screen([this](HostId from, Verb verb) { return admits(from, verb); });
 }
 
-bool Solitude::admits(HostId from, Verb verb) {
+bool LoneVoters::admits(HostId from, Verb verb) {
   if (!divergence_.empty()) {
     if (is_outsider(from) && verb != Diverged::kVerb) hub_.rpc.send(from, Diverged{divergence_});
     return false;
@@ -100,7 +100,7 @@ bool Solitude::admits(HostId from, Verb verb) {
   return verb == RollCall::kVerb;
 }
 
-RollCall Solitude::roll_call() const {
+RollCall LoneVoters::roll_call() const {
   RollCall call{nonce_};
   for (const auto& [id, replica] : hub_.replicas()) {
     if (replica->lone())
@@ -110,7 +110,7 @@ RollCall Solitude::roll_call() const {
 }
 
 // The other threads of a node also ask its first, which is the one that a cluster calls.
-std::set<HostId> Solitude::unanswered() const {
+std::set<HostId> LoneVoters::unanswered() const {
   std::set<HostId> hosts = met_;
   if (const Directory* directory = hub_.options.directory) {
     for (const HostId host : directory->acquaintances()) hosts.insert(host);
@@ -120,19 +120,19 @@ std::set<HostId> Solitude::unanswered() const {
   return hosts;
 }
 
-void Solitude::ask() {
+void LoneVoters::ask() {
   if (phase_ != Phase::unasked) return;
   phase_ = Phase::asking;
   listen_until_ = hub_.env.now() + kListeningTime;
   if (!enforced("lone-voter-asks")) finish();
 }
 
-void Solitude::write_mark() {
+void LoneVoters::write_mark() {
   Disk& disk = hub_.env.disk();
   marked_ = disk.create(kDivergedMark) && disk.sync();
 }
 
-void Solitude::tick() {
+void LoneVoters::tick() {
   if (!divergence_.empty() && !marked_) write_mark();
   ask_the_callers();
   if (listening_ && hub_.env.now() >= started_at_ + kListeningTime) {
@@ -150,21 +150,21 @@ void Solitude::tick() {
   consider();
 }
 
-void Solitude::meet_newcomer() {
+void LoneVoters::meet_newcomer() {
   if (lane_of(hub_.self) != 0) return hub_.rpc.send(host_id(node_of(hub_.self), 0), Newcomer{});
   awaits_peers_ = false;
 }
 
-bool Solitude::needs_company() const {
+bool LoneVoters::needs_company() const {
   return lane_of(hub_.self) == 0 &&
          (hub_.lives.has_had_company() || (hub_.options.node.has_grown && !has_shrunk_) || awaits_peers_);
 }
 
-bool Solitude::has_heard_an_outsider() const {
+bool LoneVoters::has_heard_an_outsider() const {
   return std::ranges::any_of(answered_, [&](HostId host) { return is_outsider(host); });
 }
 
-Status Solitude::check_override(const Replica& replica) const {
+Status LoneVoters::check_override(const Replica& replica) const {
   if (!replica.lone() || replica.core().sound()) return Done{};
   const auto refuse = [](const std::string& advice) {
     return fail(Errc::conflict, "this copy is from before the cluster grew, and may replace no later one: {}",
@@ -191,7 +191,7 @@ Status Solitude::check_override(const Replica& replica) const {
   return Done{};
 }
 
-void Solitude::consider() {
+void LoneVoters::consider() {
   if (phase_ != Phase::asking || !unanswered().empty()) return;
   const bool heard = has_heard_an_outsider();
   // A stranger may know as little as this disk does, so those who know better get their time to call.
@@ -200,12 +200,12 @@ void Solitude::consider() {
   if ((heard && acquainted) || (hub_.env.now() >= listen_until_ && (heard || !needs_company()))) finish();
 }
 
-void Solitude::finish() {
+void LoneVoters::finish() {
   phase_ = Phase::cleared;
   hub_.reconsider_doubts();
 }
 
-std::string Solitude::waiting_for() const {
+std::string LoneVoters::waiting_for() const {
   std::set<NodeId> nodes;
   for (const HostId host : unanswered()) {
     if (is_outsider(host)) nodes.insert(node_of(host));
@@ -216,7 +216,7 @@ std::string Solitude::waiting_for() const {
              : "another node to call";
 }
 
-void Solitude::receive(HostId from, const RollCall& call) {
+void LoneVoters::receive(HostId from, const RollCall& call) {
   RollAnswer answer{call.nonce};
   if (!is_outsider(from)) {
     answer.old_disk = old_disk_;
@@ -238,7 +238,7 @@ void Solitude::receive(HostId from, const RollCall& call) {
   hub_.rpc.send(from, answer);
 }
 
-void Solitude::receive(HostId from, const RollAnswer& answer) {
+void LoneVoters::receive(HostId from, const RollAnswer& answer) {
   if (answer.nonce == nonce_ + 1) {
     told_.insert(from);
     for (const auto& [group, version] : answer.newer) {
@@ -263,13 +263,13 @@ void Solitude::receive(HostId from, const RollAnswer& answer) {
   consider();
 }
 
-void Solitude::refute(const Replica& replica) {
+void LoneVoters::refute(const Replica& replica) {
   if (!replica.core().sound()) return know_disk_is_old();
   diverge(
       fmt::format("node {} was started from an old copy of its disk, and went on alone", node_of(hub_.self)));
 }
 
-void Solitude::know_disk_is_old() {
+void LoneVoters::know_disk_is_old() {
   if (std::exchange(old_disk_, true)) return;
   spdlog::warn("this disk is from before the cluster grew: its replicas will be repaired from the others");
   // An earlier life may have found that out. Another new name would undo the repairs made since.
@@ -280,16 +280,16 @@ void Solitude::know_disk_is_old() {
   }
 }
 
-void Solitude::receive(HostId from, const Diverged& diverged) {
+void LoneVoters::receive(HostId from, const Diverged& diverged) {
   if (!is_outsider(from)) return diverge(diverged.why);
   if (reported_.insert(from).second) spdlog::error("{}", diverged.why);
   report_ = diverged.why;
   reported_at_ = hub_.env.now();
 }
 
-std::string Solitude::report() const { return hub_.env.now() < reported_at_ + kReportTime ? report_ : ""; }
+std::string LoneVoters::report() const { return hub_.env.now() < reported_at_ + kReportTime ? report_ : ""; }
 
-void Solitude::diverge(std::string why) {
+void LoneVoters::diverge(std::string why) {
   if (!divergence_.empty()) return;
   divergence_ = why.ends_with(kAdvice) ? std::move(why) : fmt::format("{}. {}", why, kAdvice);
   spdlog::error("{}", divergence_);

@@ -17,7 +17,7 @@
 
 namespace varde {
 
-inline constexpr Format kSuccessionFormat = 3;
+inline constexpr Format kSupersessionFormat = 3;
 
 // To a shard's leader, which confirms that it leads.
 struct OwnerRequest {
