@@ -1,5 +1,4 @@
-// Coming back from the loss of a majority of disks, as docs/operating/operations.md describes it, and from
-// lost touch.
+// Coming back from the loss of a majority of disks, and from lost touch. See docs/operating/operations.md.
 #include <gmock/gmock.h>
 #include <gtest/gtest-spi.h>
 #include <simdjson.h>
