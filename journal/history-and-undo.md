@@ -2,7 +2,7 @@
 
 **Problem.** A bad edit could not be undone after five minutes, and nobody could see who had changed a feature. The store already ends versions into files that live
 searches never open, and a feature's home has each of them whole. So history needed no new copy of anything. It needed answers to four questions.
-[docs/guides/undo.md](../docs/guides/undo.md#figures) has the figures.
+[past-figures.md](past-figures.md#history-and-undo-020) has the figures.
 
 ## Who promises what, when hosts cache the catalogue
 

@@ -4,7 +4,7 @@ A review of 0.2.0 listed nine places where a test had been made to accept more, 
 
 | The check | Now |
 | --- | --- |
-| The simulator steered around old disks and lost nodes | See [the restart rule](restart-rule.md) and [testing.md](../docs/internals/simulator.md) for what it plays |
+| The simulator steered around old disks and lost nodes | See [the restart rule](restart-rule.md) and [simulator.md](../docs/internals/simulator.md) for what it plays |
 | "Sent a new field too early" could not fire, and upgrade seeds were never calm | It judges format 3. Without faults, three or more nodes are upgraded by planned stops, and no request may fail. Those seeds also count, search by distance, review and approve |
 | Any 429 was accepted | In calm seeds with 64 MB a node, which are a third of them, only after a wait of 5 s. With less memory a node rightly says at once that its disk is behind. `varde check --calm` on real processes still takes any |
 | A 410 was excused after half the window | Only after the whole window, or two thirds of it between a cursor's pages |

@@ -5,7 +5,7 @@
 Nobody but its owner could look at a long edit, an admin who did became its dependencies, and nothing told how it differed from the map.
 An agency needs a second person's approval, and needs to know that what lands is what that person saw.
 
-The options that were not built were ruled out by argument, and have no figures. [long-edits.md](../docs/guides/review.md#what-review-costs) has those of what was built.
+The options that were not built were ruled out by argument, and have no figures. [past-figures.md](past-figures.md#review-020) has those of what was built.
 
 ## Listing
 
