@@ -1,6 +1,6 @@
 # The journal
 
-One file for each key decision: the problem, the options with their figures, and what went wrong. Figures are of their day; [the manual](../README.md#documentation) has the current ones.
+One file for each key decision: the problem, the options with their figures, and what went wrong. Figures are of their day; [the manual](../docs/README.md) has the current ones.
 [bugs/](bugs) has one file for each bug that was fixed.
 
 ## Transactions
@@ -146,3 +146,15 @@ One file for each key decision: the problem, the options with their figures, and
 - [What the fixes of 0.3.0 cost on the mix](cost-of-the-fixes.md)
 - [What 0.4.0 costs, and what a fault costs it](cost-of-0.4.0.md)
 - [What outside input could do to a node](outside-input.md)
+- [Past runs of the tests](past-test-runs.md)
+- [Figures of earlier versions](past-figures.md)
+
+## Words that have changed
+
+| In older entries | In the code |
+| --- | --- |
+| Steward, deputy, solitude | Controller, heartbeat relay, lone voters |
+| Judge, settler | Evaluator, transaction resolver |
+| The succession of a data folder; of a shard | Precedence; supersession |
+| The run of a disk; of a geometry; of a tile | Incarnation; subpath; span |
+| A schema's witnesses | Examples |
