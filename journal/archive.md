@@ -27,6 +27,9 @@
 
 ## What went wrong
 
+- A restored workspace showed an older version than its base had, in 2 of about 3,400 seeds with `--archive` (7003238 and 7029943 at `798afb31`). Shards merged while a part was being loaded, so a feature's third version came before the end
+  of its first. The first was taken to last until then, and the second was dropped as known already. The present map was right. `Store::adopt` now shortens such a version, which makes the order within a link irrelevant.
+  Forbidding merges during a restore was rejected, since one collection can arrive in a busy cluster for a day.
 - An undeleted collection came back without its description after a restart, since a catalogue's pieces held only those of live collections. Looking into that showed an older fault: after a deletion, a large catalogue's checkpoint reused a file with one description too many.
 - A revert was first given 0.2 s for each MB. With 80 ms round trips and one shard, 120 MB ran out of time.
 - The simulator first demanded that there be no gap under a long hold. Three seeds of 500 had one, all where a disk filled, which is when the archive must let go.

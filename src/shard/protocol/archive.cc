@@ -134,8 +134,14 @@ void restore_page(Store& store, KeyRange keys, BytesView page, uint64_t copy_byt
   for (const LayerVersion& version : versions) {
     if (!is_an_end(version)) continue;
     const FeatureId id = Feature(version.feature).id();
-    if (const auto live = store.find(version.layer, id); live && live->begin < version.end)
+    const std::optional<Version> last = store.find(version.layer, id, version.end - 1ns);
+    if (!last || last->end == version.end) continue;
+    if (last->end == kForever) {
       store.erase(version.layer, id, version.end);
+    } else {  // By a merge, a later version has come first.
+      const Bytes row(last->feature.bytes());
+      store.adopt(std::array{LayerVersion{version.layer, last->begin, version.end, row}});
+    }
   }
   std::erase_if(versions, is_an_end);
   std::deque<Bytes> stubs;

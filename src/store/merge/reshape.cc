@@ -91,8 +91,20 @@ void Store::absorb(BytesView dump) {
 }
 
 void Store::adopt(std::span<const LayerVersion> versions, bool replaces_retries) {
+  const auto end_sooner = [&](const Layer& layer, const Tier::Found& ended, Timestamp at) {
+    const Bytes bytes(ended.row.version.feature.bytes());
+    impl_->history.parts[ended.part].dead.add(ended.row.number);
+    impl_->add(layer, {Feature(bytes), ended.row.version.begin, at});
+  };
   for (auto [layer, begin, end, bytes] : versions) {
     const Feature feature(bytes);
+    // A version is taken to last until the next one that is known. So one in between, or its own end, can
+    // come later and shorten it.
+    for (std::optional<Tier::Found> ended; (ended = impl_->history.find(layer, feature.id(), begin));) {
+      const Timestamp by = ended->row.version.begin < begin ? begin : end;
+      if (ended->row.version.end <= by) break;
+      end_sooner(layer, *ended, by);
+    }
     // Of two copies of a version, the whole one stays.
     for (Tier* tier : impl_->tiers()) {
       const auto stub = tier->find(layer, feature.id(), begin);
