@@ -42,10 +42,13 @@ Task<Status> Archives::start(ArchiveTerms terms, Instant deadline) {
   if (!view.archive || view.archive->terms.destination.location == terms.destination.location) {
     // An empty folder in its place, such as a bare mount point, must not pass for the archive.
     const bool goes_on = view.archive.has_value();
+    const Duration time = std::min(kDestinationTime, deadline - context_.env.now());
     const Status claimed = co_await outside_.run(
-        terms.destination, kDestinationTime, [goes_on, identity = identity_of(view)](ObjectStore& objects) {
+        terms.destination, time, [goes_on, identity = identity_of(view)](ObjectStore& objects) {
           return goes_on ? check_identity(objects, identity) : claim(objects, identity);
         });
+    if (!claimed && context_.env.now() >= deadline)
+      co_return Error{Errc::unavailable, "the catalogue left too little time to reach the destination"};
     if (!claimed)
       co_return fail(Errc::unprocessable, "cannot archive to {}: {}", terms.destination.location,
                      claimed.error().detail);

@@ -68,9 +68,13 @@ class Counter {
       if (answer_.count <= kRosterFeatures)
         std::ranges::move(reply.roster, std::back_inserter(answer_.roster));
       for (const Position& stub : reply.unsure) unsure_.push_back({read_.query().collection, stub.id});
+      // The shard has much to test or to read from its disk, or others wait their turn. One that was only
+      // late, as after an election, earns no time.
+      if (reply.end < std::min(keys.end, context_.router.cell_of(*key).end) ||
+          next_key_in(read_.area(), keys_, next_))
+        reader_.allow_more_time();
       key = next_key_in(read_.area(), reply.end);
       if (!key) break;
-      reader_.allow_more_time();  // The shard is at work, and has much to test or to read from its disk.
       CO_TRY(co_await reader_.pause());
     }
     co_return Done{};
