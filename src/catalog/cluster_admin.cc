@@ -48,12 +48,45 @@ Task<RollCall::Reply> answer_the_roll(Rpc& rpc) {
   co_return reply;
 }
 
+// As a shard's leader, 0.3.0 answers before the copies have been compared, and empties a lost area unasked.
+Task<Status> check_upgraded(Rpc& rpc, const Catalog& catalog, std::vector<HostId> hosts) {
+  constexpr Format kClosedShardsFormat = 4;
+  if (catalog.format() >= kClosedShardsFormat || catalog.release().format < kClosedShardsFormat)
+    co_return Done{};
+  std::vector<Task<Result<WhatWaits::Reply>>> calls;
+  calls.reserve(hosts.size());
+  for (const HostId host : hosts) calls.push_back(rpc.call(host, WhatWaits{}, kRollCallTime));
+  const auto replies = co_await all(rpc.env(), std::move(calls));
+  for (size_t i = 0; i < hosts.size(); ++i) {
+    if (!replies[i] || replies[i]->format >= kClosedShardsFormat) continue;
+    co_return fail(Errc::conflict,
+                   "upgrade node {} first: after an override, its version would answer from copies that "
+                   "may disagree",
+                   node_of(hosts[i]));
+  }
+  co_return Done{};
+}
+
+Task<Result<uint64_t>> overrule(Rpc& rpc, const CatalogClient& catalog, Replicas& replicas) {
+  const std::vector<GroupId> waiting = replicas.waiting();
+  std::set<HostId> voters;
+  const auto add = [&](GroupId group, const auto& hosts) {
+    if (std::ranges::binary_search(waiting, group)) voters.insert(hosts.begin(), hosts.end());
+  };
+  replicas.for_each([&](Group& group, Machine* /*machine*/) { add(group.id(), group.members().voters); });
+  // An empty replica knows of no members.
+  add(kCatalogGroup, catalog.state().catalog_replicas);
+  for (const auto& [end, cell] : catalog.state().shards.cells()) add(cell.shard.id, cell.shard.replicas);
+  CO_TRY(co_await check_upgraded(rpc, catalog, {voters.begin(), voters.end()}));
+  co_return co_await replicas.overrule();
+}
+
 }  // namespace
 
 ClusterAdmin::ClusterAdmin(Rpc& rpc, CatalogClient& catalog, Router& router, Replicas& replicas,
                            SplitAt split_at)
     : rpc_(rpc), catalog_(catalog), router_(router), replicas_(replicas), split_at_(std::move(split_at)) {
-  rpc_.serve<TrustDisk>([this](HostId /*from*/, TrustDisk /*trust*/) { return replicas_.overrule(); });
+  rpc_.serve<TrustDisk>([this](HostId /*from*/, TrustDisk /*trust*/) { return overrule(rpc_, catalog_, replicas_); });
   router_.hosts().serve<RollCall>([this](const RollCall& /*call*/) { return answer_the_roll(rpc_); });
   rpc_.serve<WhatIsLost>(
       [this](HostId /*from*/, WhatIsLost request) { return answer(router_.lost_areas(), request); });
@@ -245,6 +278,7 @@ Task<Result<uint64_t>> ClusterAdmin::trust_disk(NodeId node, Instant deadline) {
     }
     rpc_.learn_format(kResumeFormat);
   }
+  CO_TRY(co_await check_upgraded(rpc_, catalog_, {host_id(node, 0)}));
   // If the first thread refuses, the others may not yet know that their disk is old.
   uint64_t resumed = CO_TRY(co_await rpc_.call(host_id(node, 0), TrustDisk{}, deadline - rpc_.env().now()));
   std::vector<HostId> others;

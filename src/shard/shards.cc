@@ -240,7 +240,10 @@ Task<Result<typename Request::Reply>> Shards::dispatch(const Request& request) {
 
 Task<Result<SearchReply>> Shards::search(const SearchRequest& request) {
   Shard* shard = request.replica != 0 ? replica_of(request.replica) : nullptr;
-  return shard != nullptr && !shard->leader() ? serve(shard->follower(), request) : dispatch(request);
+  // It may have split since the search began, and this host may lead the other half.
+  const bool follows = shard != nullptr && !shard->leader() && !shard->ledger().frozen &&
+                       shard->ledger().keys.contains(request.key);
+  return follows ? serve(shard->follower(), request) : dispatch(request);
 }
 
 template <class Role, class Request>

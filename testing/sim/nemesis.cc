@@ -4,6 +4,7 @@
 
 #include "check/user.h"
 #include "sim/leaps.h"
+#include "sim/rolling_upgrade.h"
 
 namespace varde::sim {
 namespace {
@@ -92,8 +93,10 @@ Task<> Nemesis::trust_the_survivors() {
     for (NodeId id = 1; id <= cluster_.nodes(); ++id) {
       if (!cluster_.node(id).doubts_its_disk()) continue;
       emergencies_.push_back({world_.now(), world_.now() + 5s});
-      std::ignore = co_await cluster_.send(
-          id - 1, check::post(fmt::format("/cluster/nodes/{}/trust-disk", id), R"({"acceptLoss":true})"), 5s);
+      const HttpRequest trust =
+          check::post(fmt::format("/cluster/nodes/{}/trust-disk", id), R"({"acceptLoss":true})");
+      while (upgrade_as_told(cluster_, co_await cluster_.send(id - 1, trust, 5s)))
+        co_await cluster_.sleep(10ms);
     }
   }
 }

@@ -44,6 +44,21 @@ void RollingUpgrade::check_sent(HostId from, BytesView message) {
                                 used, Decoder(message).read<FrameHead>().verb)});
 }
 
+bool upgrade_as_told(Cluster& cluster, const Result<HttpResponse>& reply) {
+  for (NodeId id = 1; reply && id <= cluster.nodes(); ++id) {
+    if (reply->body.find(fmt::format("upgrade node {} ", id)) == Bytes::npos) continue;
+    SimNode& node = cluster.node(id);
+    node.install(kNewRelease);
+    cluster.world().after(0ns, [&node] {
+      if (!node.up()) return;
+      node.crash(Crash::process);
+      node.start();
+    });
+    return true;
+  }
+  return false;
+}
+
 RollingUpgrade::RollingUpgrade(Cluster& cluster, uint64_t seed, Duration duration, bool planned)
     : cluster_(cluster), random_(seed), other_watch_(cluster.world().watch) {
   cluster.world().watch = [this](HostId from, HostId to, BytesView message) {
@@ -87,6 +102,7 @@ Task<> RollingUpgrade::upgrade_in_turn(Duration duration, bool planned) {
 Task<std::optional<Versions>> RollingUpgrade::inspect() {
   std::optional<Versions> versions = co_await ask_versions(cluster_, 1 + random_.below(cluster_.nodes()));
   for (const NodeId id : behind_) {
+    if (cluster_.node(id).installed() != kOldRelease) continue;  // For the sake of an override.
     if (versions && versions->cluster > kOldRelease.format && versions->nodes.contains(id))
       violations_.push_back({"upgrade", fmt::format("the format rose before node {} was upgraded", id)});
   }

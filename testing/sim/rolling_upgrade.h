@@ -21,6 +21,9 @@ Task<std::optional<Versions>> ask_versions(Cluster& cluster, NodeId asking);
 // beyond `last`, so that is damage in a data file, which is sent as it is and checked on arrival.
 Format newest_format_in(BytesView message, Format last = kFormat);
 
+// Restarts the node that a refused override names with the new program. False if it names none.
+bool upgrade_as_told(Cluster& cluster, const Result<HttpResponse>& reply);
+
 class RollingUpgrade {
  public:
   // The cluster's first nodes run kOldRelease. Most upgrades end within `duration`; some leave a node behind.

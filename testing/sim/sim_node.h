@@ -33,6 +33,7 @@ class SimNode {
   ~SimNode() { crash(Crash::process); }
 
   [[nodiscard]] NodeId id() const { return node_of(config_.id); }
+  [[nodiscard]] const Release& installed() const { return config_.release; }
   [[nodiscard]] bool up() const { return up_; }
   // Each does nothing where it does not apply.
   void start();

@@ -1,6 +1,7 @@
 """Nodes with different PROJ files convert a collection alike, or refuse."""
 
 import shutil
+import sqlite3
 import struct
 from pathlib import Path
 
@@ -31,6 +32,12 @@ def install(tmp_path, monkeypatch):
             if which == "other-grid":  # After two headers come the cells, each with its shift north first.
                 for at in range(352, len(grid) - 16, 16):
                     struct.pack_into("<f", grid, at, struct.unpack_from("<f", grid, at)[0] + 0.001)
+            if which == "other-register":  # It puts UTM zone 33 two metres further east.
+                with sqlite3.connect(folder / "proj.db") as register:
+                    register.execute(
+                        "UPDATE conversion_table SET param4_value = param4_value - 2"
+                        " WHERE auth_name = 'EPSG' AND code = 16033"
+                    )
             if which != "no-grid":
                 (folder / f"{GRID}.gsb").write_bytes(grid)
         for name in ("PROJ_DATA", "PROJ_LIB"):
@@ -173,6 +180,22 @@ def test_only_grids_widen_a_tracked_area_without_a_recipe(own_map, crs, area, in
     edit.search("roads")
     ids = own_map.add("roads", point(*inside), point(*beside))
     assert set(clashes(edit)) == set(ids[:1] if exact else ids)
+
+
+def test_a_leader_with_another_register_misses_no_clash_in_a_tracked_area(make_cluster, install):
+    install("grid")
+    cluster = make_cluster(nodes=2, replicas=1)
+    service = Service(cluster.url)
+    service.collection(id="roads")
+    body = {"name": "edit", "track": {"area": [500_000, 6_650_000, 501_000, 6_652_000]}}
+    opened = service.post("/workspaces", body, 201, params={"bbox-crs": "EPSG:25833"})
+    edit = Service(f"{service.url}/workspaces/{opened['id']}")
+    edit.search("roads")
+    inside, _ = service.add("roads", point(15.00002, 60), point(14.99998, 60))  # A metre from the west edge.
+    assert set(clashes(edit)) == {inside}
+    install("other-register")
+    lead_with_a_restarted_node(cluster)
+    assert inside in clashes(edit)
 
 
 def test_a_restore_keeps_the_conversion(make_cluster, install, tmp_path):

@@ -1,13 +1,31 @@
 """Known issues of import. Only `pytest.fail` is excused."""
 
+import shutil
+
 import pytest
 from gis_clients.test_open_qgis import known
 
-from bulk import test_bulk_repeats
+from bulk import test_bulk_edited_exports, test_bulk_repeats
 from bulk.test_bulk import load, point
 from bulk.test_bulk_markup import gml, line
 
 crowded = test_bulk_repeats.crowded
+district = test_bulk_edited_exports.district
+
+
+@known("the second copy has the very bytes that a second round of edits in the first would have")
+def test_two_copies_of_an_export_clash_over_the_same_field(district, tmp_path):
+    houses = district("ndjson")
+    shutil.copy(houses.path, tmp_path / "tablet")
+    houses.edit(1, state="first")
+    assert houses.send().returncode == 0
+    houses.edit(1, state="second")
+    second_round = houses.path.read_bytes()
+    shutil.copy(tmp_path / "tablet", houses.path)
+    houses.edit(1, state="second")
+    assert houses.path.read_bytes() == second_round
+    if houses.send().returncode == 0:
+        pytest.fail("the later one won")
 
 
 @known("no index leads from a feature's content to it, and one that has lost its geometry may lie anywhere")

@@ -1,5 +1,7 @@
 """A map whose shards went on from different moments, after an override."""
 
+import re
+
 import pytest
 import requests
 from cluster import Node, varde, wait_until
@@ -55,7 +57,10 @@ def tear_and_overrule(cluster, start=Node.start, amid_splits=True):
 
     def overrule():
         for node in (1, 2, 3, 4):
-            varde("admin", "trust-disk", node, "--accept-loss", "--url", url, check=False)
+            done = varde("admin", "trust-disk", node, "--accept-loss", "--url", url, check=False)
+            if old := re.search(r"upgrade node (\d+) first", done.stderr):
+                cluster.node(int(old[1])).stop()
+                cluster.node(int(old[1])).start()
         return is_well(url) and requests.get(url + ITEMS).ok
 
     wait_until(overrule, timeout=60)

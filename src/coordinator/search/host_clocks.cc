@@ -67,7 +67,8 @@ HostClocks::HostClocks(Rpc& rpc, Router& router, const Catalog& catalog)
 }
 
 Task<Result<Timestamp>> HostClocks::fresh_time(Instant deadline) {
-  if (catalog_.format() < kHostCeilingFormat) co_return Error{Errc::unavailable};
+  // The hosts that an old disk lists may all be as far behind as this one.
+  if (catalog_.format() < kHostCeilingFormat || !catalog_.has_answered()) co_return Error{Errc::unavailable};
   const auto round = [this] { return ask_all(); };
   co_return co_await round_.join(deadline, round);
 }

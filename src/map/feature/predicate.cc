@@ -74,7 +74,13 @@ Status Predicate::complete(Query query) {
       tracked && tracked->frame.epsg == kWgs84) {
     tracked_area_ = std::make_shared<const Area>(TRY(Area::of(tracked->box, tracked->frame)));
   } else if (tracked) {
-    TRY(Chart::of(tracked->frame.epsg));
+    const Chart chart = TRY(Chart::of(tracked->frame.epsg));
+    if (const std::optional<Box>& theirs = query.around_tracked_area) {
+      constexpr double kRounding = 1e-9;  // Degrees.
+      const std::optional<Box> ours = chart.around(tracked->box);
+      knows_tracked_edges_ =
+          ours && ours->grown(kRounding).contains(*theirs) && theirs->grown(kRounding).contains(*ours);
+    }
   }
   if (query.near) {
     const auto& [longitude, latitude, storage, before] = *query.near;
@@ -91,7 +97,7 @@ Duration Predicate::cost_to_compile(const Query& query) {
       query.filter_frame && query.filter_frame->coordinates.epsg != query.filter_frame->coordinates.storage;
   return 200ns + (projects ? 3 : 1) * kCompilingAByte * query.filter.size() +
          Duration(200ns) * (query.fields ? query.fields->size() : 0) + (query.foreign_bbox ? 100us : 0ns) +
-         (query.tracked_area ? 100us : 0ns) + (query.near && query.near->storage != kWgs84 ? 20us : 0ns);
+         (query.tracked_area ? 100us : 0ns) + (query.around_tracked_area ? 200us : 0ns) + (query.near && query.near->storage != kWgs84 ? 20us : 0ns);
 }
 
 GridBox Predicate::area_of(const Query& query) {
@@ -157,7 +163,7 @@ bool Predicate::is_in_tracked_area(Feature feature) const {
   if (feature.bytes().size() - feature.properties().size() > kLargestShape) return true;
   const auto& [box, frame] = *query_.tracked_area;
   // The query also has a box around the area, which one node worked out for all.
-  if (!is_converted_alike(frame.epsg)) return true;
+  if (!knows_tracked_edges_ || !is_converted_alike(frame.epsg)) return true;
   // The two change roles: the feature is an area, and the box is stored in its own projection.
   const Result<Area> shape = Area::of(feature.geometry(), {.epsg = frame.storage, .storage = frame.epsg});
   return !shape || shape->touches(Geometry::rectangle(box));

@@ -64,7 +64,10 @@ struct Query {
   // A match touches this too, which is a workspace's tracked area. It may be in any projection, if the
   // collection is in WGS 84 or Web Mercator.
   std::optional<FramedBox> tracked_area;
-  static constexpr std::tuple kAdded{Added{2, &Query::filter_frame}, Added{3, &Query::tracked_area}};
+  // Of one in a projection: Chart::around() it, by the PROJ of the node that opened the workspace.
+  std::optional<Box> around_tracked_area;
+  static constexpr std::tuple kAdded{Added{2, &Query::filter_frame}, Added{3, &Query::tracked_area},
+                                     Added{4, &Query::around_tracked_area}};
   bool operator==(const Query&) const = default;
 };
 
@@ -145,6 +148,7 @@ class Predicate {
   GridBox area_;
   std::shared_ptr<const Filter> filter_;
   std::shared_ptr<const Area> foreign_bbox_, tracked_area_;
+  bool knows_tracked_edges_ = true;  // This node converts them as the one that opened the workspace did.
   std::shared_ptr<const Ruler> ruler_;
   std::shared_ptr<const std::vector<std::string>> fields_read_;  // The query's and the filter's, sorted.
 };

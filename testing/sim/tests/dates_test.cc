@@ -1,6 +1,7 @@
 // Dates are right to a second while the wall clocks of a majority of the nodes are.
 #include <fmt/chrono.h>
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "sim/backup.h"
 #include "sim/leaps.h"
@@ -177,6 +178,36 @@ TEST(Dates, AreTrueAfterALeapThatTheCatalogueWasDownFor) {
   leap.stage.world.run_for(20s);
   const Answered found = leap.stage.search(1, town(place), leap.date);
   EXPECT_THAT(found.document.features, SizeIs(1)) << found.body;
+}
+
+// To those nodes it looks as if they had been off for an hour.
+TEST(OpenDates, AreTrueWhereAShardsNodesStartApartWithFastClocks) {
+  MissedLeap leap;
+  Stage& stage = leap.stage;
+  const int32_t place = leap.place_apart();
+  ASSERT_LT(place, kTowns);
+  const std::vector<NodeId> team = leap.survey.shards[place].replicas;
+  for (const NodeId id : team) {
+    stage.cluster.node(id).crash(Crash::process);
+    set_wall_clock(stage.cluster.node(id), 1h);
+    for (NodeId other = 1; other <= stage.cluster.nodes(); ++other) {
+      if (std::ranges::count(team, other) > 0) continue;
+      stage.world.cut(id, other);
+      stage.world.cut(other, id);
+    }
+  }
+  for (const NodeId id : team) stage.cluster.node(id).start();
+  stage.world.run_for(10s);
+  ASSERT_EQ(stage.commit(team[0], {house_in(town(place))}).status, 200);
+  stage.world.run_for(3s);
+  const std::string date = leap.today();
+  stage.world.run_for(3s);
+  for (const NodeId id : team) set_wall_clock(stage.cluster.node(id), 0s);
+  stage.world.heal();
+  stage.world.run_for(20s);
+  const Answered found = stage.search(team[0], town(place), date);
+  ASSERT_EQ(found.status, 200) << found.body;
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(found.document.features, SizeIs(1)), "");
 }
 
 TEST(Dates, AreRefusedAfterALeapThatTheCatalogueWasDownForDuringAnUpgrade) {

@@ -1,5 +1,6 @@
 // A node without the catalogue describes collections only where that cannot take a client backwards.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "sim/stage.h"
 
@@ -73,6 +74,17 @@ TEST_F(CutOff, GivesNoListThatLacksANewCollection) {
   EXPECT_EQ(ask_inside("/collections", made).status, 503);
   EXPECT_EQ(ask_inside("/collections", ask_outside(check::get("/collections"))).status, 503);
   EXPECT_EQ(ask_inside("/collections", ask_inside("/conformance", made)).status, 503);
+}
+
+using OpenCutOff = CutOff;
+
+TEST_F(OpenCutOff, GivesAGisClientNoListThatLacksANewCollection) {
+  cut_off();
+  wait();
+  ASSERT_EQ(ask_outside(check::post("/collections", R"({"id":"pumps"})")).status, 201);
+  const HttpResponse listed = ask_inside("/gdal/collections");
+  ASSERT_EQ(listed.status, 200);
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(listed.body, testing::HasSubstr("pumps")), "wells");
 }
 
 TEST_F(CutOff, CannotMissAChangeThatCameWithCallingOffACheck) {

@@ -80,6 +80,35 @@ TEST_F(Followers, ShareOneGrantAmongManySearches) {
   EXPECT_EQ(grant_messages_, 1);
 }
 
+// A search that begins at a leader names that shard, which may have split by the time that it is answered.
+TEST_F(Followers, OfItsFormerShardKeepNoSearchFromItsLeader) {
+  std::vector<int> statuses;
+  const auto search_at = [&](int32_t x) -> Task<> {
+    HttpRequest request = check::get(check::items_target({.area = check::Area{x, 1, x, 1}}, 100));
+    request.headers.emplace_back("varde-read", "here");
+    statuses.push_back((co_await stage_.cluster.send(shard_.leader - 1, request, 11s))->status);
+  };
+  stage_.world.isolate(shard_.leader);
+  Scope clients;
+  std::vector<Key> keys;
+  for (int32_t x = 1; x <= 6; ++x) {
+    clients.spawn(search_at(x));
+    keys.push_back(key_at({x, 1}));
+  }
+  stage_.world.run_for(2s);
+  ASSERT_EQ(stage_.ask(follower_, split_request(keys)).status, 204);
+  stage_.world.run_for(1s);
+  SimNode& successor = stage_.cluster.node(stage_.shard_of(0, follower_).leader);
+  successor.crash(Crash::process);
+  successor.start();
+  stage_.world.run_for(2s);
+  const std::vector<ShardState> shards = stage_.cluster.shards(follower_);
+  ASSERT_LT(std::ranges::count(std::span(shards).subspan(1, 6), shards[0].leader, &ShardState::leader), 6);
+  stage_.world.heal();
+  stage_.world.run_for(6s);
+  EXPECT_EQ(statuses, std::vector(6, 200));
+}
+
 TEST_F(Followers, CostNothingWhileTheLeaderIsPromptOrTheShardIdle) {
   for (const NodeId node : {follower_, stranger_}) {
     for (int i = 0; i < 10; ++i) EXPECT_EQ(search(node, token_).status, 200);

@@ -260,6 +260,18 @@ class NarrowDisksOfAFounder : public NarrowDisksOfOne {
   SimDisk::Image::mapped_type later_cache_;
 };
 
+// A wide search asks every host for the time, and this one knows of no other.
+TEST_F(NarrowDisksOfAFounder, DoesNotTakeItsOwnClockForThePresent) {
+  node(1).brief({.seeds = node(1).image().briefing.seeds, .has_grown = true});
+  machine(1).wall_clock_error = -20s;
+  world_.isolate(1);
+  node(1).start();
+  world_.after(1s, [&] { world_.heal(); });
+  const Answered found = stage_.ask(1, check::get(check::items_target({}, 100)));
+  ASSERT_EQ(found.status, 200) << found.body;
+  EXPECT_EQ(found.document.features.size(), 1);
+}
+
 // As after damage to its log alone.
 TEST_F(NarrowDisksOfAFounder, AnOverrideIsRefusedIfItsCacheShowsTheGrowth) {
   SimDisk::Image image = machine(1).disk().image();

@@ -3,6 +3,7 @@
 #include <gtest/gtest-spi.h>
 #include <simdjson.h>
 
+#include "check/timeline.h"
 #include "shard/protocol/copies.h"
 #include "sim/backup.h"
 #include "sim/rolling_upgrade.h"
@@ -278,6 +279,22 @@ TEST_F(RecoveryInAnUpgrade, TheCacheOfAnOldNodeThatWasAwayIsReplaced) {
   node(4).start();
   world_.run_for(10s);
   expect_one_map("not-found");
+}
+
+// It would serve before its copies have been compared.
+TEST_F(RecoveryInAnUpgrade, WaitsUntilNoOldNodeCanLeadWhatItOverrules) {
+  node(1).install(kOldRelease);
+  for (const NodeId id : {1, 2, 3}) node(id).start();
+  world_.run_for(10s);
+  for (const NodeId id : {1, 2, 3}) {
+    const Answered refused = stage_.ask(
+        2, check::post(fmt::format("/cluster/nodes/{}/trust-disk", id), R"({"acceptLoss":true})"));
+    EXPECT_EQ(refused.status, 409);
+    EXPECT_THAT(refused.body, HasSubstr("upgrade node 1 "));
+  }
+  upgrade(1);
+  start_and_overrule({1, 2, 3});
+  expect_houses(kTowns);
 }
 
 class RecoveryOfAnOldFolder : public RecoveryOfThree {
@@ -778,6 +795,28 @@ TEST_F(RecoveryOfThree, AnOverrideThatLostNothingWritesNothing) {
   EXPECT_EQ(feed.document.commits.size(), 1) << feed.body;
 }
 
+// The mirror has a commit that is now on no disk, and no feed will take it back.
+TEST_F(RecoveryOfThree, AMirrorFromBeforeAnOverrideMustLoadTheMapAgain) {
+  const auto poll = [&](const std::string& since) {
+    return stage_.ask(4, check::get("/changes?collections=" + check::collection_name("roads") + "&since=" + since));
+  };
+  const auto token_of = [](const Answered& page) {
+    simdjson::dom::parser parser;
+    return std::string(std::string_view(parser.parse(page.body)["resume"]));
+  };
+  node(1).crash(Crash::process);
+  build_in_every_town();
+  const std::string before = token_of(poll("now"));
+  ASSERT_EQ(poll(before).status, 200);
+  lose_disks({2, 3});
+  start_and_overrule({1, 2, 3});
+  expect_houses(kTowns);
+  const Answered refused = poll(before);
+  EXPECT_EQ(refused.status, 410);
+  EXPECT_THAT(refused.body, HasSubstr("override"));
+  EXPECT_EQ(poll(token_of(poll("now"))).status, 200);
+}
+
 class Override : public Recovery {
  protected:
   explicit Override(uint32_t nodes = 7) : Recovery({.nodes = nodes, .settings = {.repair_after = 24h}}) {}
@@ -882,6 +921,23 @@ TEST_F(OpenOverride, KeepsAllOfACommitOrNone) {
   ASSERT_EQ(found.status, 200) << found.body;
   const size_t kept = found.document.features.size();
   EXPECT_NONFATAL_FAILURE(EXPECT_THAT(kept, testing::AnyOf(0U, houses.size())), "");
+}
+
+TEST_F(OpenOverride, LeavesOneMapAtAPinOfTheLostTime) {
+  node(team_[0]).crash(Crash::process);
+  world_.run_for(5s);
+  ASSERT_EQ(stage_.commit(team_[1], {river()}).status, 200);
+  const Timestamp pin = stage_.ask(team_[1], check::post("/snapshots", "{}")).document.snapshot.value();
+  world_.run_for(2s);
+  lose_disks({team_[1], team_[2]});
+  start_and_overrule(team_);
+  std::set<size_t> rivers;
+  for (int32_t index = 0; index < kTowns; ++index) {
+    const Answered found = stage_.search(team_[0], town(index), "&snapshot=" + check::describe(pin));
+    ASSERT_EQ(found.status, 200) << found.body;
+    rivers.insert(found.document.features.size());
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(rivers, testing::SizeIs(1)), "{ 0, 1 }");
 }
 
 TEST_F(OpenOverride, DoesNotReopenAWorkspaceThatIsInTheMap) {
