@@ -11,6 +11,7 @@ option(VARDE_SANITIZE "Build with the address and undefined-behaviour sanitizers
 option(VARDE_BREAKABLE "Let tests switch safety rules off (see src/base/rules.h)" OFF)
 
 add_compile_options(-Wall -Wextra -Wno-missing-field-initializers -fno-omit-frame-pointer -ffp-contract=off)
+add_compile_options("SHELL:-include base/quiet_library.h")
 add_link_options(-fuse-ld=lld)
 if(VARDE_SANITIZE)
   add_compile_options(-fsanitize=address,undefined -fno-sanitize-recover=undefined)

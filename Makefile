@@ -5,6 +5,8 @@ JOBS ?= $(shell awk -v cores="$$(nproc)" '/MemTotal/ { gb = int($$2 / 1e6) + 1; 
 # A test's cluster keeps about four cores busy.
 TEST_JOBS ?= $(shell echo $$(( ($(JOBS) + 3) / 4 )))
 export JOBS
+# These need the programs of earlier releases.
+UPGRADE_TESTS = $(patsubst %,tests/upgrade/test_%.py,upgrade old_keys older_release)
 
 .PHONY: build tuned demo fuzz formats mutations test test-upgrade test-qgis test-guests lint sanitize dist deb clean compare
 .NOTPARALLEL:
@@ -29,14 +31,15 @@ test: build
 	@scripts/install-packages test
 	@ninja -C build -j $(JOBS)
 	ctest --test-dir build -j $(JOBS) --output-on-failure
-	/usr/bin/python3 -m pytest -n $(TEST_JOBS) --dist loadfile --ignore tests/failures/test_faults.py --ignore tests/upgrade/test_upgrade.py --ignore tests/upgrade/test_old_keys.py
+	/usr/bin/python3 -m pytest -n $(TEST_JOBS) --dist loadfile --ignore tests/failures/test_faults.py $(UPGRADE_TESTS:%=--ignore %)
 	/usr/bin/python3 -m pytest -n $(TEST_JOBS) tests/failures/test_faults.py
 
-# Builds the last release from the repository's history, and upgrades a cluster of it under load.
+# Builds the last two releases from the repository's history, and upgrades clusters of them under load.
 test-upgrade: build
 	@scripts/install-packages test
 	@scripts/build-release
-	/usr/bin/python3 -m pytest tests/upgrade/test_upgrade.py tests/upgrade/test_old_keys.py
+	@scripts/build-release 0.2.0
+	/usr/bin/python3 -m pytest $(UPGRADE_TESTS)
 
 # Debian 12's QGIS cannot edit, so this takes conda-forge's: about 3 GB.
 test-qgis: export QGIS_PREFIX_PATH ?= $(CURDIR)/.cache/qgis

@@ -133,7 +133,7 @@ bool concerns_the_map(const Call& call, const Route& route) {
   return call.workspace != kLiveMap || !for_operators || route.handler == begin_backup;
 }
 
-// Null if the map is open to clients.
+// Null if the map is open to clients. So whatever serves them can count on the previous format.
 const char* why_closed(const Catalog& catalog) {
   const CatalogView& view = catalog.view();
   if (view.format + 1 < catalog.release().format)
@@ -152,8 +152,7 @@ bool may_be_outdated(const Call& call, const Route& route, const Result<HttpResp
   if (response.is(Errc::deleted)) return true;
   const bool of_features =
       route.handler == commit_transaction || route.path.find("/items") != std::string::npos;
-  return of_features && (response.is(Errc::invalid) || response.is(Errc::unprocessable)) &&
-         call.catalog.format() >= kFenceFormat;
+  return of_features && (response.is(Errc::invalid) || response.is(Errc::unprocessable));
 }
 
 // Runs the route again for as long as the catalogue turns out to have changed.

@@ -46,10 +46,6 @@ Task<Result<Ending>> Database::begin_ending(Instant deadline) {
   return varde::begin_ending(parts_->context, deadline);
 }
 
-Task<Status> Database::check_can_fence(Instant deadline) {
-  return varde::check_can_fence(parts_->context, deadline);
-}
-
 Task<> Database::settle_proposal(CollectionId collection, uint64_t proposal, Instant until) {
   return parts_->proposals.settle(collection, proposal, until);
 }

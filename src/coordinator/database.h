@@ -261,7 +261,6 @@ class Database {
   // As in coordinator/rules/fence.h. A request that finds its change made already must still fence, since it
   // may be a repeat.
   Task<Status> fence(Instant deadline);
-  Task<Status> check_can_fence(Instant deadline);
   Task<Result<Ending>> begin_ending(Instant deadline);
   Task<Status> check_definitions_current(std::optional<CollectionId> collection, Instant deadline);
   Task<> settle_proposal(CollectionId collection, uint64_t proposal,

@@ -209,9 +209,8 @@ class Workspace {
     std::erase_if(writes_, [&](const auto& entry) { return cancels_out(entry.first); });
   }
 
-  // The names that it made and deleted again, and that another has taken. From format 3 each is a clash.
+  // The names that it made and deleted again, and that another has taken. Each is a clash.
   [[nodiscard]] std::set<Ref> taken_names(Timestamp at) const {
-    if (!edit_.upgraded) return {};
     std::set<Ref> refs = cancelled_;
     std::ranges::copy(std::views::keys(writes_), std::inserter(refs, refs.end()));
     std::erase_if(refs, [&](const Ref& ref) {

@@ -101,7 +101,6 @@ Task<bool> Editor::open() {
   if (reply.status == 0) co_return false;
   open_.edit.id = reply.document.id;
   open_.edit.needs_approval = shared;
-  open_.edit.upgraded = user_.recorder().options.upgraded;
   open_.edit.base = reply.document.base.value_or(kNever);
   user_.recorder().history.pins.push_back({reply.call, open_.edit.bbox, open_.edit.base});
   co_return true;
@@ -363,8 +362,7 @@ Task<> Editor::land() {
       open_.edit.steps.emplace_back(Edit::Overtaken{reply.call});
     const Reply about = co_await user_.ask(get(path()), {200});
     if (about.status == 0) co_return;
-    // At format 2, the commit may have moved the base past changes that merge before it met the clash.
-    if (about.document.base != base_of(open_.edit) && open_.edit.upgraded)
+    if (about.document.base != base_of(open_.edit))
       user_.complain("refusal", path("/commit") + " was refused, and moved the base");
     open_.edit.steps.emplace_back(Edit::Rebase{.base = about.document.base.value_or(kNever)});
     if (reply.status == 403) open_.edit.steps.emplace_back(Edit::Denial{});

@@ -100,7 +100,6 @@ struct Edit {
   bool abandoned = false;             // One more step may have happened.
   bool needs_approval = false;
   Tracking tracking;
-  bool upgraded = true;  // It was opened at format 3.
 };
 
 // What a cluster held when it had been restored from a backup.

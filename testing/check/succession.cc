@@ -88,7 +88,7 @@ class Succession final : public SideShow {
     });
     if (reply.status == 410 && (reply.document.code != "collection-deleted" || !has_deleted_since(opened)))
       user.complain("deleted", fmt::format("{} got {}", root, reply.response.body));
-    if (reply.status == 200 && is_gone && recorder_.options.upgraded)
+    if (reply.status == 200 && is_gone)
       user.complain("deleted", root + " landed without a word about its deleted collection");
     co_return reply.status == 200;
   }

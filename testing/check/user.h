@@ -23,7 +23,6 @@ struct WorkloadOptions {
   Duration time_for_own_shards{};  // Likewise, if it keeps to the lattice.
   bool calm = false;               // No faults are planned, so no request may fail.
   bool has_room = false;  // The nodes are never overloaded, so a calm run's 429 must be for contention.
-  bool upgraded = true;   // The cluster has format 3 or a later one. Some promises begin with that.
   Duration history{};     // If any, a historian has it kept for so long, reads it, and reverts commits.
   bool deletes = false;   // Its collections are deleted, after which a repeat may get another answer.
   bool confined =

@@ -54,20 +54,10 @@ void allow_time_for_shards(const std::vector<std::string>& urls, check::Workload
                            check::latitude(map.north)}));
 }
 
-bool is_before_format_3(check::HttpGateway& gateway) {
-  for (size_t node = 0; node < gateway.nodes(); ++node) {
-    const Result<HttpResponse> reply = gateway.run(gateway.send(node, {"GET", "/cluster"}, 5s));
-    if (!reply || reply->status != 200) continue;
-    if (const Result<Json> cluster = Json::parse(reply->body)) return uint64_t((*cluster)["format"]) < 3;
-  }
-  return false;
-}
-
 Result<check::History> record(CheckOptions options) {
   if (!options.workload.confined) allow_time_for_shards(options.urls, options.workload);
   options.workload.think_time = std::chrono::duration_cast<Duration>(options.think_ms * 1ms);
   check::HttpGateway gateway(options.urls);
-  options.workload.upgraded = !is_before_format_3(gateway);
   check::Workload workload(gateway, options.workload);
   if (!gateway.run(workload.set_up())) {
     const std::vector<check::Violation>& complaints = workload.history().complaints;

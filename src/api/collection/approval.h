@@ -7,7 +7,6 @@
 namespace varde::api {
 
 // What the body asks for, if anything. Fails if the caller or the cluster cannot have that.
-Task<Result<std::optional<bool>>> wanted_approval(Call& call, const JsonObject& body, bool is_required,
-                                                  Instant deadline);
+Result<std::optional<bool>> wanted_approval(const Call& call, const JsonObject& body, bool is_required);
 
 }  // namespace varde::api

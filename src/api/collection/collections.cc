@@ -66,16 +66,9 @@ Result<Bytes> amended(const Call& call, Description description, const JsonObjec
   std::string properties, keywords;
   if (const auto schema = TRY(body.find<JsonElement>("schema"))) {
     description.properties = properties = TRY(declared_properties(*schema));
-    if (call.catalog.format() >= kFenceFormat) keywords = constraining_keywords(*schema);
-    description.keywords = keywords;
+    description.keywords = keywords = constraining_keywords(*schema);
   }
   return checked_encoding(description);
-}
-
-// `amended` drops keywords until the upgrade has ended, so rules must be made from what it gives after this.
-Task<Status> check_can_enforce(Call& call, const JsonObject& body, Instant deadline) {
-  if (CO_TRY(body.find<bool>("enforce")) != true) co_return Done{};
-  co_return co_await call.database.check_can_fence(deadline);
 }
 
 Result<Duration> history_in(const JsonObject& body, Duration otherwise) {
@@ -187,23 +180,21 @@ Task<Result<Collection>> named_collection(Call& call) {
 }
 
 // What the body leaves out stays as it is. A schema that is enforced, or proposed, is kept with the rules.
-Task<Result<Terms>> amended(Call& call, const JsonObject& body, Terms terms,
-                            std::optional<Description> schema, Instant deadline) {
-  const Duration history = CO_TRY(history_in(body, terms.history));
+Result<Terms> amended(const Call& call, const JsonObject& body, Terms terms,
+                      std::optional<Description> schema) {
+  const Duration history = TRY(history_in(body, terms.history));
   if (history < terms.history && !call.session.admin)
-    co_return Error{Errc::forbidden, "only an admin may shorten a collection's history"};
-  const std::optional<bool> approval =
-      CO_TRY(co_await wanted_approval(call, body, terms.needs_approval, deadline));
+    return Error{Errc::forbidden, "only an admin may shorten a collection's history"};
+  const std::optional<bool> approval = TRY(wanted_approval(call, body, terms.needs_approval));
   std::optional<Bytes> tiles;
-  Description description = CO_TRY(retitled(call, Description::of(terms.description.view()), body, tiles));
+  Description description = TRY(retitled(call, Description::of(terms.description.view()), body, tiles));
   if (schema)
     std::tie(description.properties, description.keywords) = std::pair(schema->properties, schema->keywords);
-  co_return Terms{CO_TRY(checked_encoding(description)), history, approval.value_or(terms.needs_approval)};
+  return Terms{TRY(checked_encoding(description)), history, approval.value_or(terms.needs_approval)};
 }
 
 // Every decision is made on `was`, and one command carries them all out, or fails with Errc::stale.
 Task<Result<Asked>> change(Call& call, const JsonObject& body, const Collection& was, Instant deadline) {
-  CO_TRY(co_await check_can_enforce(call, body, deadline));
   const Bytes described = CO_TRY(amended(call, Description::of(was), body));
   const Description description = Description::of(BytesView(described));
   Collection wanted = was;
@@ -212,32 +203,17 @@ Task<Result<Asked>> change(Call& call, const JsonObject& body, const Collection&
   // What comes with new rules waits for them. What comes later must not be undone when they stand.
   if (is_being_checked(wanted) && (asked.proposal != 0 || wanted.proposal->terms)) {
     std::optional<Terms>& terms = wanted.proposal->terms;
-    terms = CO_TRY(co_await amended(call, body, terms.value_or(was.terms()), schema, deadline));
+    terms = CO_TRY(amended(call, body, terms.value_or(was.terms()), schema));
   }
-  const Terms terms = CO_TRY(co_await amended(call, body, was.terms(), schema, deadline));
+  const Terms terms = CO_TRY(amended(call, body, was.terms(), schema));
   if (asked.proposal == 0) wanted.set(terms);
   if (wanted.proposal && wanted.proposal->terms == wanted.terms()) wanted.proposal->terms.reset();
-  if (wanted.proposal && wanted.proposal->terms)
-    CO_TRY(co_await call.database.await_format(kProposedTermsFormat, deadline));
 
   if (call.keyed) call.keyed->proposal = asked.proposal;
   Errand errand = call.errand(deadline, format_hex(was.id));
-  Collection redescribed = was;
-  redescribed.description = wanted.description;
-  // Describing revises nothing, so no shard could tell of it. Nor would it notice new rules.
-  const bool only_describes =
-      call.catalog.format() < kFencedTitlesFormat && wanted == redescribed &&
-      !(was.proposal && was.proposal->terms) &&
-      (call.catalog.format() < kFenceFormat || !CO_TRY(body.find<JsonElement>("schema"))) &&
-      asked.proposal == 0;
-  if (only_describes) {
-    CO_TRY(co_await call.catalog.describe_collection(was, wanted.description, std::move(errand)));
-  } else {
-    CO_TRY(co_await call.database.check_can_fence(deadline));
-    if ((was.rules && was.rules != wanted.rules) || (was.needs_approval && !wanted.needs_approval))
-      wanted.ending = CO_TRY(co_await call.database.begin_ending(deadline));
-    CO_TRY(co_await call.catalog.redefine_collection(was, wanted, std::move(errand)));
-  }
+  if ((was.rules && was.rules != wanted.rules) || (was.needs_approval && !wanted.needs_approval))
+    wanted.ending = CO_TRY(co_await call.database.begin_ending(deadline));
+  CO_TRY(co_await call.catalog.redefine_collection(was, wanted, std::move(errand)));
   co_return asked;
 }
 
@@ -249,10 +225,7 @@ Result<Collection> made_by(const Call& call, const Collection& wanted) {
 }
 
 Task<Result<Collection>> make(Call& call, const JsonObject& body, Collection& wanted, Instant deadline) {
-  if (wanted.history > 0s) CO_TRY(co_await call.database.await_format(kHistoryFormat, deadline));
-  wanted.needs_approval = CO_TRY(co_await wanted_approval(call, body, false, deadline)) == true;
-  CO_TRY(co_await check_can_enforce(call, body, deadline));
-  wanted.description = CO_TRY(amended(call, Description::of(wanted), body));  // The upgrade may have ended.
+  wanted.needs_approval = CO_TRY(wanted_approval(call, body, false)) == true;
   CO_TRY(co_await add_rules(call, body, wanted));
   CO_TRY(co_await fix_conversions(call.env, call.catalog, {&wanted, 1}));
   Result<Collection> made = co_await call.catalog.create_collection(wanted, call.errand(deadline));
@@ -286,7 +259,6 @@ Reply create_collection(Call& call) {
       JsonObject::parse(parser, call.request.body,
                         {"id", "ids", "storageCrs", "title", "description", "schema", "enforce", "noOverlap",
                          "notCrossedBy", "historySeconds", "requireApproval", "tiles", "indexes"}));
-  if (call.catalog.format() < kFenceFormat) co_await refresh_if_possible(call);
   Collection wanted = CO_TRY(parse_collection(call, body));
   CO_TRY(require_role(call.session, Account::Role::editor, wanted.name));
   if (const std::string key = CO_TRY(call.retry_key_with_body()); !key.empty())
@@ -338,9 +310,8 @@ Reply patch_collection(Call& call) {
     const bool calls_off = is_being_checked(was) && asked->proposal == 0 && !is_being_checked(collection) &&
                            collection.terms() == was.terms() && collection.rules == was.rules;
     // Even without a change, since it may be the repeat of a request that died before it had told the shards.
-    if (!waits &&
-        ((call.catalog.format() >= kFencedTitlesFormat && !calls_off) ||
-         CO_TRY(body->find<JsonElement>("historySeconds")) || CO_TRY(body->find<bool>("requireApproval"))))
+    if (!waits && (!calls_off || CO_TRY(body->find<JsonElement>("historySeconds")) ||
+                   CO_TRY(body->find<bool>("requireApproval"))))
       CO_TRY(co_await call.database.fence(deadline));
     const Duration patience = std::clamp<Duration>(deadline - call.env.now(), 0s, kCatalogPatience);
     co_return respond(waits ? 202 : 200, describe(co_await summarise(call, std::move(collection), patience)));

@@ -31,7 +31,6 @@ Reply delete_collection(Call& call) {
   bool recorded = call.earlier.has_value();
   if (!recorded && !was_tried(call.catalog.view(), call.collection, request)) {
     const Dataset dataset = CO_TRY(find_dataset(call, call.collection));
-    CO_TRY(co_await call.database.check_can_fence(deadline));
     const Status deleted = co_await call.catalog.delete_collection(dataset.id, request, dataset.dialect(),
                                                                    call.errand(deadline));
     if (deleted.is(Errc::unprocessable) && !has_role(call.session, Account::Role::reader))

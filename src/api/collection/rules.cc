@@ -164,13 +164,12 @@ Reply list_violations(Call& call) {
 Task<Status> add_rules(Call& call, const JsonObject& body, Collection& wanted) {
   if (CO_TRY(body.find<JsonElement>("notCrossedBy"))) co_await refresh_if_possible(call);
   wanted.rules = CO_TRY(co_await wanted_rules(call, body, wanted, Description::of(wanted)));
-  if (!wanted.rules) co_return Done{};
   // The writers of the lines must first hear of it.
-  if (!wanted.rules->not_crossed_by.empty()) {
+  if (wanted.rules && !wanted.rules->not_crossed_by.empty()) {
     wanted.proposal = proposal_of(call, *wanted.rules);
     wanted.rules->not_crossed_by.clear();
   }
-  co_return co_await call.database.check_can_fence(call.deadline());
+  co_return Done{};
 }
 
 Task<Result<Collection>> await_rules(Call& call, Collection collection, Instant deadline) {

@@ -44,8 +44,7 @@ Result<Request> parse_request(const Call& call) {
     const auto [first, is_first] = queries.emplace(dataset.storage.epsg, feed.queries.size());
     if (is_first) {
       feed.queries.push_back(TRY(parse_query(call, dataset)));
-    } else if (const Query& query = feed.queries[first->second];
-               query.filter.size() > kShortFilter && call.catalog.format() >= 2) {
+    } else if (const Query& query = feed.queries[first->second]; query.filter.size() > kShortFilter) {
       feed.alike[query.collection].push_back(dataset.id);
     } else {
       feed.queries.emplace_back(Query(query)).collection = dataset.id;

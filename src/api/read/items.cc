@@ -222,7 +222,6 @@ Reply search_items(Call& call) {
   Search search = CO_TRY(parse_search(call, dataset));
   search.from = CO_TRY(read_from(call));
   const bool etags = CO_TRY(call.flag("etags", call.profile->habits().reads_no_headers));
-  if (search.query.near) CO_TRY(co_await call.database.await_format(2, call.deadline()));
   Presentation presentation = CO_TRY(Presentation::of(call, dataset, search.query));
   search.compact = call.wants_compact() && presentation.as_stored();
   search.compact_from_afar = !call.wants_binary() && presentation.as_stored() && call.profile->is_plain();
@@ -239,7 +238,6 @@ Reply search_items(Call& call) {
 Reply count_items(Call& call) {
   const Dataset dataset = CO_TRY(co_await dataset_of(call));
   Search search = CO_TRY(parse_search(call, dataset));
-  CO_TRY(co_await call.database.await_format(2, call.deadline()));
   search.query.ids_only = true;
   search.query.fields.reset();
   // Of all that `near` says, only that a match has a geometry bears on their number.

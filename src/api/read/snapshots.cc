@@ -93,7 +93,6 @@ Reply renew_snapshot(Call& call) {
   const Instant deadline = call.deadline();
   const Pin pin = CO_TRY(co_await named_snapshot(call));
   CO_TRY(check_may_change(call.session, pin));
-  if (lifetime) CO_TRY(co_await call.database.await_format(2, deadline));
   const Bytes reply =
       describe(call.catalog, pin.owner, pin.at, lifetime.value_or(pin.lifetime), pin.holder).text();
   const Status renewed =

@@ -206,9 +206,7 @@ Result<Dataset> Edit::deleted_dataset(std::string_view collection, Error missing
 // A rebase lifts this refusal, so a keyed request is read to its end, and refused under its key.
 Task<Status> Edit::heed_succession(Succession succession) {
   const Status known = co_await check_workspace_knows(*call_, succession);
-  if (known || !is_final(known.error()) || transaction.retry_key.empty() ||
-      call_->catalog.format() < kKeyedRequestsFormat)
-    co_return known;
+  if (known || !is_final(known.error()) || transaction.retry_key.empty()) co_return known;
   if (!transaction.retry.refusal) transaction.retry.refusal = known.error();
   co_return Done{};
 }

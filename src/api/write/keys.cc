@@ -103,7 +103,6 @@ Reply replay_in_time(Call& call, const Route& route, Record record, Instant bega
 Reply run_once_in_the_catalogue(Call& call, const Route& route) {
   const Instant began = call.env.now(), deadline = call.deadline() + kTimeToRecord;
   CO_TRY(co_await call.catalog.refresh(call.env.now() + kCatalogPatience));
-  if (call.catalog.format() < kKeyedRequestsFormat) co_return co_await run_as_first_try(call, route, began);
   call.keyed = co_await new_record(call, is_about_a_pin(route));
   const auto find = [&] { return call.database.keys().find(*call.keyed, unless_overrun(call, deadline)); };
   std::optional<KeyedRequest> record = CO_TRY(harmless(co_await find()));

@@ -32,11 +32,10 @@ Status parse_tracking(const Call& call, JsonElement element, Workspace& workspac
       if (tracking.names.insert(name).second)
         tracking.collections->push_back(TRY(find_dataset(call, name)).id);
     }
-    if (call.catalog.format() < 3) tracking.names.clear();
   }
   if (!area) return Done{};
   const Crs crs = TRY(crs_of_boxes(call));
-  if (!crs.geographic && crs.epsg != kWebMercator && tracking.area != kWorld && call.catalog.format() >= 3)
+  if (!crs.geographic && crs.epsg != kWebMercator && tracking.area != kWorld)
     workspace.projected_area = {east_first(crs, *area), crs.epsg};
   for (const auto& [name, collection] : call.catalog.view().collections) {
     const Dataset dataset = Dataset::of(collection);

@@ -11,7 +11,7 @@
 
 namespace varde {
 
-inline constexpr Format kFenceFormat = 2, kResiduesFormat = 3;
+inline constexpr Format kResiduesFormat = 3;
 
 struct Definitions {
   uint64_t revision = 0;                         // Rises with each such change.

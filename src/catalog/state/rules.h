@@ -59,8 +59,6 @@ struct Terms {
   bool operator==(const Terms&) const = default;
 };
 
-inline constexpr Format kProposedTermsFormat = 3;
-
 // Rules that are to replace a collection's own, once its features have been checked. Writes heed both
 // meanwhile.
 struct Proposal {

@@ -138,7 +138,7 @@ Task<Result<Vote>> Committer::attempt(const Planner& planner, std::optional<Vote
   if (standing.unkeyed) {
     const Result<Duration> allowance = standing.unkeyed->allowance(env.now());
     if (!allowance) co_return standing.crowded ? standing.give_up() : allowance.error();
-    if (context_.catalog.format() >= kLapsingFormat) terms.expiry = context_.clock.now() + *allowance;
+    terms.expiry = context_.clock.now() + *allowance;
   }
   ++thread_stats.commit_attempts;
   const StageTimer timer(env, trace.voting);

@@ -259,7 +259,7 @@ class Divider {
   // So that a hold need not take every change to a stub for a clash.
   void note_altered_fields(const Change& change, const Cells& cells) {
     constexpr size_t kFewFields = 16, kShortName = 256;
-    if (change.row.layer != live_layer(change.row.layer.collection) || context_.catalog.format() < 3) return;
+    if (change.row.layer != live_layer(change.row.layer.collection)) return;
     const Feature before = change.before->feature(), after(*change.after);
     charge(per_kilobyte(2us, before.properties().size() + after.properties().size()));
     const FieldSet fields = changed_fields(before, after);
@@ -298,7 +298,7 @@ class Divider {
   }
 
   Parts link(const AuthorNote& author) {
-    const bool wide = parts_.size() > kMostPeers && context_.catalog.format() >= 2;
+    const bool wide = parts_.size() > kMostPeers;
     Parts linked;
     linked.reserve(parts_.size());
     for (const auto& [begin, shared] : parts_) {

@@ -14,8 +14,7 @@ constexpr size_t kBatchesPerCommit = 8;  // So a batch takes a shard under a mil
 }  // namespace
 
 bool Staging::is_needed(const Context& context, size_t features, size_t bytes) {
-  return (features > context.largest_commit || (features > 1 && bytes > kLargestCommitBytes)) &&
-         context.catalog.format() >= 2;
+  return features > context.largest_commit || (features > 1 && bytes > kLargestCommitBytes);
 }
 
 Staging::Staging(const Context& context, Committer& committer, WorkspaceId into, Instant deadline)

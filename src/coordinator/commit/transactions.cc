@@ -88,8 +88,7 @@ class ShortTransaction {
   }
 
   [[nodiscard]] Bytes result_for(uint64_t seed) const {
-    if (rewriter_.converted_inserts().empty() || context_.catalog.format() < kKeyedRequestsFormat)
-      return encode(seed);
+    if (rewriter_.converted_inserts().empty()) return encode(seed);
     ConvertedIds ids{seed};
     for (const uint32_t write : rewriter_.converted_inserts()) ids.homes.push_back(outcome_.ids[write].home);
     return encode(ids);

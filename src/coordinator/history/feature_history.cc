@@ -55,7 +55,6 @@ Task<Result<HistoryPage>> read_history(const Context& context, Session& session,
                                        FeatureId id, uint32_t limit, std::string cursor) {
   const StageTimer timer(context.env, session.trace.reading);
   const Instant deadline = context.deadline();
-  CO_TRY(co_await await_format(context, kHistoryFormat, deadline));
   VersionsRequest request{id.home, collection, id, present_for(session), kForever, limit};
   if (!cursor.empty()) {
     const auto place = CO_TRY(verify<HistoryCursor>(context, cursor));

@@ -106,7 +106,7 @@ Task<Result<Recent<ChangeRun>::Kept>> find_marks(const Context& context, const F
 Task<GridBox> with_homes(const Context& context, Feed feed, FeedCursor& cursor,
                          const std::vector<GridBox>& areas, GridBox area) {
   if (pin_covers(area, kEverywhere)) co_return area;
-  if (cursor.with_homes || context.catalog.format() < 3) co_return cursor.with_homes.value_or(kEverywhere);
+  if (cursor.with_homes) co_return *cursor.with_homes;
   feed.cursor = sign(context, cursor);
   Reader reader(context, context.env.now() + kTimeToLookAhead);
   const auto run = co_await reader.while_wanted(find_marks(context, feed, cursor, areas, reader.deadline()));
@@ -131,9 +131,7 @@ Task<Status> add_widened_pin(const Context& context, Pin pin, GridBox wider) {
 Task<> renew_pins(const Context& context, const Feed& feed, const Reads& reads,
                   const std::vector<GridBox>& areas, FeedCursor& cursor) {
   const Timestamp since = feed.net ? feed.since : cursor.from.at - 1ns;
-  if (!needs_pinning(context, std::max(since, cursor.pinned.value_or(kNever)), cursor.lifetime) ||
-      (!feed.net && context.catalog.format() < 3))
-    co_return;
+  if (!needs_pinning(context, std::max(since, cursor.pinned.value_or(kNever)), cursor.lifetime)) co_return;
   const Timestamp now = context.clock.now();
   GridBox area = reads.begin()->second->area();
   std::set<CollectionId> collections;
@@ -153,7 +151,6 @@ Task<> renew_pins(const Context& context, const Feed& feed, const Reads& reads,
   for (const Status& pinned : co_await all(context.env, std::move(pins))) {
     if (!pinned && !pinned.is(Errc::history_gone)) co_return;
   }
-  if (context.catalog.format() < 3) co_return;
   cursor.pinned = now;
   cursor.lifetime = lifetime;
 }

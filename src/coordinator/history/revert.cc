@@ -143,7 +143,7 @@ class Reverter {
 
   // Gives the candidates if the client must choose.
   Task<Result<std::map<uint64_t, CommitTrace>>> choose(std::optional<uint64_t> pick) {
-    CO_TRY(co_await await_format(context_, batch_ != 0 ? kArchiveFormat : kHistoryFormat, deadline_));
+    if (batch_ != 0) CO_TRY(co_await await_format(context_, kArchiveFormat, deadline_));
     CO_TRY(co_await await_snapshot(context_, at_));
     if (batch_ != 0) {
       pick = batch_;
@@ -232,7 +232,7 @@ class Reverter {
     if (!present.base) extend(revived_[key.collection], box_of(key.id.home));
     std::optional<Edit::Older> older;
     if (!holds(change.after)) older = Edit::Older{std::move(change.after)};
-    draft.write_back(key, present, std::move(change.before), std::move(older), context_.catalog.format());
+    draft.write_back(key, present, std::move(change.before), std::move(older));
   }
 
   const Context& context_;
@@ -293,7 +293,7 @@ Task<Result<Reverted>> revert_commit(const Context& context, Committer& committe
             CO_TRY(harmless(co_await workspaces.opened_with(session, key, reverter.deadline()))))
       co_return *earlier;
     Result<Workspace> opened = co_await first_try();
-    if (opened || !is_final(opened.error()) || context.catalog.format() < kHistoryFormat) co_return opened;
+    if (opened || !is_final(opened.error())) co_return opened;
     co_return co_await workspaces.refuse_opening(session, key, opened.error(),
                                                  last_look_deadline(context.env, reverter.deadline()));
   };

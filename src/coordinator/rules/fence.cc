@@ -86,7 +86,6 @@ const Collection* first_with_unfenced_ending(const CatalogView& view) {
 
 Task<Status> check_definitions_current(const Context& context, std::optional<CollectionId> collection,
                                        Instant deadline) {
-  if (context.catalog.format() < kFencedTitlesFormat) co_return Done{};
   const uint64_t revision = context.catalog.view().definitions.revision;
   const Future<Status> first(context.env);
   const auto ask = [&](Key key) -> Task<> {
@@ -100,12 +99,6 @@ Task<Status> check_definitions_current(const Context& context, std::optional<Col
   for (const Key key : keys_of_unlike_shards(context)) asking.spawn(ask(key));
   co_return co_await within(context.env, deadline - context.env.now(), first,
                             Error{Errc::unavailable, "no shard has confirmed this node's copy of it"});
-}
-
-Task<Status> check_can_fence(const Context& context, Instant deadline) {
-  if (context.catalog.format() < kFenceFormat) CO_TRY(harmless(co_await context.catalog.refresh(deadline)));
-  if (context.catalog.format() >= kFenceFormat) co_return Done{};
-  co_return Error{Errc::unavailable, "this needs every node to be upgraded; see `varde status`"};
 }
 
 }  // namespace varde

@@ -5,9 +5,6 @@
 
 namespace varde {
 
-// From this format, every acknowledged change to a collection has been fenced, even one of its title.
-inline constexpr Format kFencedTitlesFormat = 3;
-
 // On success, every commit that was planned under older definitions than this host's has its outcome, or has
 // none of the collections that changed. Errc::outcome_unknown if some shard has yet to hear.
 // It also gives each Ending its final time.
@@ -21,8 +18,5 @@ const Collection* first_with_unfenced_ending(const CatalogView& view);
 // acknowledged change and deletion, of that collection or else of all. Any one shard will do.
 Task<Status> check_definitions_current(const Context& context, std::optional<CollectionId> collection,
                                        Instant deadline);
-
-// Errc::unavailable until the cluster has the format for it.
-Task<Status> check_can_fence(const Context& context, Instant deadline);
 
 }  // namespace varde

@@ -17,7 +17,7 @@ PageRoom::PageRoom(const Context& context, Session& session, size_t copies)
       session_(&session),
       copies_(copies),
       limit_(context.reply_memory->pressed() ? kFreeBytesWhenPressed : kFreeBytes),
-      largest_row_(context.catalog.format() >= 2 ? kFreeBytes : 0) {}
+      largest_row_(kFreeBytes) {}
 
 void PageRoom::begin() {
   if (context_->pages_to_start_wide == 0 || context_->reply_memory->pressed()) return;

@@ -26,8 +26,7 @@ struct ReplicaReads::Race {
 
 // Passing an answer on costs about as much as finding it, so a leader keeps what has reached it.
 bool ReplicaReads::has_choice(const ShardInfo& shard, ReadFrom from) const {
-  return from != ReadFrom::leader && shard.leader != self_ && shard.replicas.size() > 1 &&
-         catalog_.format() >= kGrantsFormat;
+  return from != ReadFrom::leader && shard.leader != self_ && shard.replicas.size() > 1;
 }
 
 Duration ReplicaReads::delay_of(HostId host) {

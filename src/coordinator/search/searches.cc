@@ -25,7 +25,7 @@ Pin pin_of(const Context& context, const Predicate& read, const Cursor& cursor, 
 
 void note_pin(const Context& context, Cursor& cursor, Timestamp when, Duration lifetime) {
   cursor.pinned = when;
-  if (context.catalog.format() >= 3) cursor.lifetime = lifetime;
+  cursor.lifetime = lifetime;
 }
 
 // Most first pages are never followed, so they must not cost a pin each. They rely on a user's pin if there
@@ -121,7 +121,7 @@ void choose_source(const Context& context, const Search& search, const GridBox& 
     view.from = ReadFrom::here;
   const bool nearby =
       context.router.is_led_on_this_node(first_key(area)) || (follows && view.from == ReadFrom::here);
-  view.compact = (search.compact || (search.compact_from_afar && !nearby)) && context.catalog.format() >= 2;
+  view.compact = search.compact || (search.compact_from_afar && !nearby);
 }
 
 }  // namespace
@@ -137,7 +137,7 @@ Pin cursor_pin(const Context& context, uint64_t owner, Timestamp at, GridBox are
   Pin pin{Pin::Kind::cursor, owner, at, area, view.settings.recent_window};
   const auto has_history = [&](CollectionId id) { return view.history.horizons.contains(id); };
   // Its history may also have been turned off since an earlier pin.
-  if (context.catalog.format() >= 3 && (at <= view.horizon || std::ranges::all_of(collections, has_history)))
+  if (at <= view.horizon || std::ranges::all_of(collections, has_history))
     pin.collections = std::move(collections);
   return pin;
 }
@@ -309,7 +309,7 @@ Task<Result<Page>> find_page(const Context& context, Workspaces& workspaces, Ses
               *answer.next, cursor.digest, std::max(cursor.pinned, answer.at)};
     cursor.began = began;
     cursor.lifetime = lifetime;
-    if (edge != answer.next && context.catalog.format() >= 3) cursor.edge = edge;
+    if (edge != answer.next) cursor.edge = edge;
     if (search.cursor.empty()) co_await share_pin(context, read, cursor);
     page.next = sign(context, cursor);
   }

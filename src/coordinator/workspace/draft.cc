@@ -13,13 +13,13 @@ constexpr Format kPlacesFormat = 4;
 constexpr size_t kMostEarlierStates = 32, kMostEarlierBytes = 256 << 10;
 constexpr size_t kMostWideReads = 64, kMostWideReadBytes = 16 << 10;  // Each change rewrites them all.
 
-Edit next_edit(const Lookup& was, const FieldSet& fields, const std::optional<Bytes>& image, Format format) {
+Edit next_edit(const Lookup& was, const FieldSet& fields, const std::optional<Bytes>& image) {
   Edit edit{.fields = fields, .mergeable = !fields.all};
   if (!was.edit || !was.image || !image || fields.all) return edit;
   Edit old = decode_trusted<Edit>(was.edit->feature().payload());
   const bool is_full =
       old.earlier.size() >= kMostEarlierStates || was.edit->bytes.size() >= kMostEarlierBytes;
-  edit.mergeable = old.mergeable && (!is_full || format >= 3);
+  edit.mergeable = old.mergeable;
   if (!edit.mergeable) return edit;
   edit.forgotten = old.forgotten;
   if (is_full) {
@@ -75,13 +75,6 @@ Pin base_pin(const WorkspaceRecord& record) {
   return {Pin::Kind::workspace, record.about.id, record.about.base, record.pinned};
 }
 
-Task<Status> require_review_format(const Context& context) {
-  if (context.catalog.format() < 2) std::ignore = co_await context.catalog.refresh(context.env.now() + 1s);
-  if (context.catalog.format() >= 2) co_return Done{};
-  co_return Error{Errc::unavailable,
-                  "review needs format 2, for which every node must be upgraded; see `varde status`"};
-}
-
 Task<Result<Draft>> Draft::read(Reader reader, const Session& session, WorkspaceId id, ReadTime time) {
   std::vector<FetchRequest::Wanted> wanted{{record_row(id)}, {committed_row(id)}};
   FetchRequest::Reply reply = CO_TRY(co_await reader.fetch(std::move(wanted), time));
@@ -91,7 +84,6 @@ Task<Result<Draft>> Draft::read(Reader reader, const Session& session, Workspace
 
   Draft draft;
   draft.at_ = reply.at;
-  draft.format_ = reader.context().catalog.format();
   draft.home_ = std::move(open ? *open : *committed);
   draft.record = decode_trusted<WorkspaceRecord>(draft.home_.feature().payload());
   if (!open) draft.record.about.commit = draft.revision();
@@ -162,7 +154,7 @@ Task<Status> Draft::for_each_edit(const Context& context, Instant deadline,
 void Draft::write(const FeatureKey& key, const Lookup& was, const std::optional<Row>& base,
                   std::optional<Bytes> image, const FieldSet& fields, bool new_id,
                   std::optional<std::vector<Edit::Writer>> writers) {
-  Edit edit = next_edit(was, fields, image, format_);
+  Edit edit = next_edit(was, fields, image);
   if (record.older_edits && was.edit) edit.older = decode_trusted<Edit>(was.edit->feature().payload()).older;
   if (!writers && was.edit) writers = decode_trusted<Edit>(was.edit->feature().payload()).writers;
   if (writers) edit.writers = *std::move(writers);
@@ -170,12 +162,10 @@ void Draft::write(const FeatureKey& key, const Lookup& was, const std::optional<
 }
 
 void Draft::write_back(const FeatureKey& key, const Lookup& was, std::optional<Bytes> image,
-                       std::optional<Edit::Older> older, Format format) {
+                       std::optional<Edit::Older> older) {
   record.older_edits |= older.has_value();
-  began_before_format_3_ |= format < 3;
   put(key, was, was.base, std::move(image),
-      {.fields = {.all = true}, .mergeable = false, .older = std::move(older), .restores = format >= 3},
-      false);
+      {.fields = {.all = true}, .mergeable = false, .older = std::move(older), .restores = true}, false);
 }
 
 void Draft::put(const FeatureKey& key, const Lookup& was, const std::optional<Row>& base,
@@ -183,7 +173,7 @@ void Draft::put(const FeatureKey& key, const Lookup& was, const std::optional<Ro
   ++record.edition;
   written_.insert(key.collection);
   // Anyone may take a name, and the workspace has then deleted what they made.
-  const bool is_a_name = key.id.home >= kOffMap && !new_id && format_ >= 3;
+  const bool is_a_name = key.id.home >= kOffMap && !new_id;
   edit.is_void = !base && !image;
   if (edit.is_void && !is_a_name) return unwrite(key, was);
   if (base) keep_history_of(key.id, base);
@@ -265,7 +255,6 @@ void Draft::spread_wide_reads() {
 
 void Draft::note_losses(const Catalog& catalog) {
   const CatalogView& view = catalog.view();
-  if (catalog.format() < 3) return;
   for (const auto& [id, name] : std::exchange(record.written, {})) {
     if (view.definitions.is_deleted(id)) {
       record.lost[name] = false;
@@ -343,12 +332,12 @@ Task<Result<Plan>> Draft::finish(const Context& context, Committer& committer, I
     record.last_write = context.clock.now();
   }
   for (const CollectionId id : written_) {
-    if (context.catalog.format() >= 2) record.newest_collection = std::max(record.newest_collection, id);
-    if (context.catalog.format() < 3 || record.written.contains(id)) continue;
+    record.newest_collection = std::max(record.newest_collection, id);
+    if (record.written.contains(id)) continue;
     // Without it, the plan will be refused.
     if (const Collection* collection = context.catalog.view().collection_with(id))
       record.written[id] = collection->name;
-    record.written_is_whole |= old.content() == 0 && !began_before_format_3_;
+    record.written_is_whole |= old.content() == 0;
   }
   Bytes note = record_note(record_row(id()), record);
   if (revision() == kNever) {

@@ -43,9 +43,6 @@ struct WorkspaceRecord {
   [[nodiscard]] uint64_t content() const { return edition - idle_editions; }
 };
 
-// Fails until the cluster has the format that review needs.
-Task<Status> require_review_format(const Context& context);
-
 RowKey record_row(WorkspaceId id);
 // What remains of a committed workspace, for as long as retry keys are remembered.
 RowKey committed_row(WorkspaceId id);
@@ -81,7 +78,7 @@ class Draft {
              std::optional<std::vector<Edit::Writer>> writers = {});
   // A revert's write, which is the feature's first. It may be made from another version than its base.
   void write_back(const FeatureKey& key, const Lookup& was, std::optional<Bytes> image,
-                  std::optional<Edit::Older> older, Format format);
+                  std::optional<Edit::Older> older);
   void unwrite(const FeatureKey& key, const Lookup& was);
   // The workspace keeps features with these homes that its base no longer has.
   void revive(CollectionId collection, const GridBox& homes);
@@ -119,12 +116,10 @@ class Draft {
 
   Row home_;
   Timestamp at_{};
-  Format format_ = kFirstFormat;  // The cluster's, when it was read.
-  std::vector<Change> changes_;   // Of notes and records.
-  std::vector<Change> writes_;    // Of images and edits, until they are staged.
+  std::vector<Change> changes_;  // Of notes and records.
+  std::vector<Change> writes_;   // Of images and edits, until they are staged.
   size_t written_bytes_ = 0;
   std::set<CollectionId> written_;
-  bool began_before_format_3_ = false;  // Of a revert, which the format may overtake.
   std::shared_ptr<Staging> staging_;
 };
 

@@ -9,7 +9,6 @@
 namespace varde {
 namespace {
 
-constexpr Format kMergingFormat = 3;  // From then on, a landing may have writes to the live map.
 constexpr int kMostReviews = 4;
 constexpr int kMergesWithoutHold = 2;  // Each leaves less for the next, so the hold is short.
 
@@ -111,7 +110,6 @@ Task<Status> Lander::stage(std::vector<Merge> merges, Plan& plan) {
 // Its owner's clients still show the old base, so a refusal must leave that. The commit therefore takes each
 // merged feature out of the overlay, and writes it to the live map itself, or stages it if there are many.
 Task<Result<Plan>> Lander::plan_landing() {
-  merged_base_.reset();
   refused_.reset();
   denied_.reset();
   Draft draft = CO_TRY(co_await Draft::read({context_, deadline_}, session_, id_, present_for(session_)));
@@ -164,12 +162,6 @@ Task<Result<Plan>> Lander::plan_landing() {
   }
   if (!approved) co_return plan_denial(std::move(draft), approved.error());
 
-  if (!merges.empty() && context_.catalog.format() < kMergingFormat) {
-    merges = {};
-    CO_TRY(co_await move_base(draft, reviewed_, to_merge_, {}));
-    merged_base_ = reviewed_;
-    co_return co_await std::move(draft).finish(context_, committer_, deadline_);
-  }
   size_t bytes = 0;
   for (const Merge& merge : merges) bytes += merge.theirs.bytes.size() + merge.image.size();
   Plan staged;
@@ -233,11 +225,6 @@ Task<Result<Outcome>> Lander::land(std::string retry_key, std::string message) {
     co_return at;
   };
   Result<Timestamp> at = co_await commit();
-  while (at && merged_base_) {
-    advance(session_, *at);
-    co_await release_old_bases(*merged_base_);
-    at = co_await commit();
-  }
   // A limit may show only when the plan is divided among the shards.
   if (!retry_key_.empty() && !denied_ && (at.is(Errc::too_large) || at.is(Errc::unprocessable))) {
     past_limit_ = at.error();
@@ -251,7 +238,7 @@ Task<Result<Outcome>> Lander::land(std::string retry_key, std::string message) {
     if (refused_ && (at || at.is(Errc::conflict))) co_return Outcome{.refused = std::move(refused_)};
     // The base is pinned, so another try can succeed, and this must not pass for a refusal.
     if (at.is(Errc::history_gone)) co_return too_slow_to_commit();
-    co_return merged_base_ || refused_ ? harmless(at.error()) : at.error();
+    co_return refused_ ? harmless(at.error()) : at.error();
   }
   advance(session_, *at);
   co_await workspaces_.release_pins(id_);

@@ -102,7 +102,6 @@ class Lander {
   std::string retry_key_, message_;
   Timestamp revision_{}, reviewed_{};         // That revision has no clashes up to that time,
   Findings to_merge_;                         // and these other findings.
-  std::optional<Timestamp> merged_base_;      // The last plan was a rebase that merges, as before format 3.
   std::optional<std::vector<GridBox>> held_;  // Where writes that would need merging are held back.
   Timestamp held_since_{};
   std::optional<Staging> staging_;          // Of merges that are too many for one entry of a log,

@@ -78,8 +78,8 @@ class Lister {
         decode_trusted<Edit>(write.edit->feature().payload()).restores)
       return !cursor_.in_second_pass;
     if (cursor_.in_second_pass) return true;
-    if (shows_spelling_ && !cursor_.put_off && context_.catalog.format() >= 3) cursor_.put_off = mark;
-    return shows_spelling_ && !cursor_.put_off;
+    if (shows_spelling_ && !cursor_.put_off) cursor_.put_off = mark;
+    return false;
   }
 
   Task<Result<OwnChanges>> fill(uint32_t limit, PageRoom& room, size_t& bytes) {
@@ -203,7 +203,6 @@ class Lister {
 
 Task<Result<OwnChanges>> list_own_changes(const Context& context, Session& session, WorkspaceId id,
                                           uint32_t limit, std::string cursor) {
-  CO_TRY(co_await require_review_format(context));
   std::optional<ChangesCursor> earlier;
   if (!cursor.empty()) earlier = CO_TRY(verify<ChangesCursor>(context, cursor));
   if (earlier && (earlier->shown.workspace != id || earlier->shown.user != session.user))

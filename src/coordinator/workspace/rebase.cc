@@ -58,7 +58,7 @@ Status carry_over(Draft& draft, const FeatureKey& key, const Lookup& mine, const
 // A rebase has nothing to do for a feature that the workspace has not edited, and whose history its pin
 // keeps. Others may have changed far more of those than there is time to look up.
 Task<Result<Findings>> Lander::needing_work(const Draft& draft, Findings findings) {
-  if (findings.size() <= kFewFindings || context_.catalog.format() < 3) co_return std::move(findings);
+  if (findings.size() <= kFewFindings) co_return std::move(findings);
   std::set<FeatureKey> edited;
   Meter meter(context_.env);
   const auto note = [&](std::span<const EditMark> marks) -> Task<Status> {
@@ -81,12 +81,12 @@ Task<Result<Findings>> Lander::needing_work(const Draft& draft, Findings finding
 Task<Status> Lander::move_base(Draft& draft, Timestamp up_to, const Findings& findings,
                                const std::set<FeatureKey>& given_up) {
   // Without a list of its collections, a deletion counts only while the base is before it.
-  if (!draft.record.written_is_whole && draft.record.content() > 0 && context_.catalog.format() >= 3)
+  if (!draft.record.written_is_whole && draft.record.content() > 0)
     CO_TRY(harmless(co_await context_.catalog.refresh(deadline_)));
   draft.note_losses(context_.catalog);
   const uint64_t content = draft.record.content();
   // Every edit that rests on an older version is among the findings.
-  bool idle = !std::exchange(draft.record.older_edits, false) && context_.catalog.format() >= 2;
+  bool idle = !std::exchange(draft.record.older_edits, false);
   const auto carry = [&](const Finding& finding, const Lookup& mine, const Lookup& theirs) -> Result<bool> {
     TRY(carry_over(draft, key_of(finding), mine, theirs, given_up.contains(key_of(finding))));
     // A write that changed nothing becomes their version, and so stays unlisted.
@@ -232,15 +232,14 @@ Task<Result<Outcome>> Lander::rebase(Rebase rebase) {
   Outcome outcome;
   const auto edit = [&](Draft& draft) -> Task<Status> {
     WorkspaceRecord& record = draft.record;
-    const bool remembers = context_.catalog.format() >= 3;
     outcome = {std::max(record.about.base, listing.up_to)};
     if (outcome.at == record.about.base) {
       // Unless this is a repeat, another rebase has answered those clashes, perhaps otherwise.
-      if (!remembers || !has_answers(rebase) || record.last_rebase == digest) co_return Done{};
+      if (!has_answers(rebase) || record.last_rebase == digest) co_return Done{};
       co_return co_await refuse_with_new_listing(outcome.refused);
     }
     CO_TRY(co_await answer(draft, listing.up_to, rebase, outcome.refused));
-    if (remembers) record.last_rebase = digest;
+    record.last_rebase = digest;
     std::erase_if(record.lost, [](const auto& collection) { return collection.second; });
     co_return Done{};
   };

@@ -57,7 +57,6 @@ Workspaces::Workspaces(const Context& context, Committer& committer)
 
 Task<Result<Workspace>> Workspaces::open(Session& session, Workspace workspace, PinScope scope,
                                          std::string retry_key, Instant deadline, Edit first) {
-  if (!workspace.reviewers.empty()) CO_TRY(co_await require_review_format(context_));
   if (!workspace.editors.empty()) CO_TRY(co_await await_format(context_, kEditorsFormat, deadline));
   workspace.editors.erase(session.user);
   workspace.id = context_.env.random().next() | 1;
@@ -159,7 +158,6 @@ Task<Result<std::vector<Workspace>>> Workspaces::list(Session& session) {
 }
 
 Task<Result<Workspace>> Workspaces::share(Session& session, WorkspaceId id, Sharing sharing) {
-  CO_TRY(co_await require_review_format(context_));
   if (sharing.editors || sharing.owner)
     CO_TRY(co_await await_format(context_, kEditorsFormat, context_.deadline()));
   co_return co_await revise_record(session, id, [&](WorkspaceRecord& record) {
@@ -285,8 +283,7 @@ Task<Result<Timestamp>> Workspaces::amend(Session& session, WorkspaceId id, Inst
         CO_TRY(check_may_edit(record.about, session));
         const uint64_t content = record.content();
         CO_TRY(co_await edit(draft));
-        if (record.content() != content && session.user != record.about.owner &&
-            context_.catalog.format() >= 2)
+        if (record.content() != content && session.user != record.about.owner)
           record.co_authors.insert(session.user);
         co_return Done{};
       },
@@ -405,11 +402,8 @@ std::optional<Query> tracked_part(const Catalog& catalog, const Workspace& works
     return outside ? std::nullopt : std::optional(query);
   }
 
-  // What an older format cannot say makes it depend on more, which is safe.
-  const bool narrows_exactly = catalog.format() >= 2;
-  if (narrows_exactly && !exact->is_in_storage() && gives_way(query.foreign_bbox, degrees.box))
-    query.foreign_bbox = degrees;
-  if (catalog.format() >= 3 && within != query.foreign_bbox) query.tracked_area = within;
+  if (!exact->is_in_storage() && gives_way(query.foreign_bbox, degrees.box)) query.foreign_bbox = degrees;
+  if (within != query.foreign_bbox) query.tracked_area = within;
   if (query.bbox && encloses(area, *query.bbox)) return query;
   // Positions belong to a search's own box, so one that is partly read keeps that.
   const bool covers_area = query.bbox
@@ -417,7 +411,7 @@ std::optional<Query> tracked_part(const Catalog& catalog, const Workspace& works
                                : Predicate::area_of(query).contains(Predicate::area_of({.bbox = area}));
   if (covers_area && !query.before) {
     query.bbox = area;
-  } else if (narrows_exactly) {
+  } else {
     query.second_bbox = area;  // A long feature can touch both boxes and miss their overlap.
   }
   return query;

@@ -1,6 +1,5 @@
 // A cluster whose nodes run different releases.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "api/read/binary.h"
 #include "check/timeline.h"
@@ -74,46 +73,6 @@ TEST_F(Upgrade, TheNewFormatBeginsWhenTheLastNodeHasIt) {
   EXPECT_THAT(formats_written(), ElementsAre(kNewRelease.format));
 }
 
-// Each node in turn rebases before it has heard of the deletion.
-TEST_F(SecondUpgrade, ARebaseHidesNoDeletionFromAnOlderWorkspace) {
-  std::map<NodeId, std::string> roots;
-  const auto collection_of = [](NodeId node) { return fmt::format("/collections/c{}", node); };
-  for (const NodeId node : {2, 3, 4}) {
-    ASSERT_EQ(stage_.ask(1, check::post("/collections", fmt::format(R"({{"id":"c{}"}})", node))).status, 201);
-    roots[node] = stage_.open_workspace();
-    const std::string feature = R"({"type":"Feature","geometry":null,"properties":{}})";
-    ASSERT_EQ(stage_.ask(1, check::post(roots[node] + collection_of(node) + "/items", feature)).status, 201);
-  }
-  for (const NodeId id : {1, 2, 3, 4}) run_release(id, kNewRelease);
-  for (const NodeId node : {4, 3, 2}) {
-    HttpRequest deletion = check::get(collection_of(node));
-    deletion.method = "DELETE";
-    ASSERT_EQ(stage_.ask(1, deletion).status, 204);
-    const std::string up_to = stage_.ask(1, check::get(roots[node] + "/conflicts")).document.up_to;
-    ASSERT_EQ(
-        stage_.ask(node, check::post(roots[node] + "/rebase", check::rebase_body(up_to, {}, ""))).status,
-        200);
-    EXPECT_EQ(stage_.ask(1, check::post(roots[node] + "/commit")).status, 410) << "at node " << node;
-  }
-}
-
-// Format 2 cannot mark a workspace's edits as those of a revert.
-TEST_F(SecondUpgrade, AnOlderRevertListsANullThatItBringsBack) {
-  check::Write house = house_in(town(0));
-  house.item.fields[2] = check::kNull;
-  house.ref.id = stage_.commit(1, {house}).document.ids.at(0);
-  stage_.world.run_for(90s);  // Until every node is known to stamp its commits.
-  const Answered cleared = stage_.commit(1, {{check::Write::Op::update, house.ref, {}, 0b100}});
-  const Answered opened =
-      stage_.ask(1, check::post("/commits/" + check::describe(cleared.document.commit.value()) + "/revert"));
-  ASSERT_EQ(opened.status, 201) << opened.body;
-  const HttpRequest listing = check::get("/workspaces/" + opened.document.id + "/changes");
-  for (const NodeId id : {1, 2, 3, 4}) {
-    run_release(id, kNewRelease);
-    EXPECT_THAT(stage_.ask(4, listing).body, HasSubstr(R"("c":null)")) << "after node " << id;
-  }
-}
-
 // Only from format 3 does the catalogue keep such a refusal.
 TEST_F(SecondUpgrade, GivesNoKeyed404ThatIsNotFinal) {
   const auto write_to = [](const std::string& collection) {
@@ -157,21 +116,6 @@ TEST(NewCluster, ServesThoughAFounderNeverReports) {
   cluster.node(3).crash(Crash::power);
   world.run_for(5s);
   EXPECT_EQ(cluster.call(1, check::post("/collections", R"({"id":"plots","enforce":true})"))->status, 201);
-}
-
-using OpenUpgrade = SecondUpgrade;
-
-// An older workspace has no list of the collections that it wrote to.
-TEST_F(OpenUpgrade, AnOlderWorkspaceLandsAfterTheDeletionOfAnotherCollection) {
-  for (const char* body : {R"({"id":"scratch"})", R"({"id":"wells"})"})
-    ASSERT_EQ(stage_.ask(1, check::post("/collections", body)).status, 201);
-  const std::string root = stage_.open_workspace();
-  const std::string feature = R"({"type":"Feature","geometry":null,"properties":{}})";
-  ASSERT_EQ(stage_.ask(1, check::post(root + "/collections/wells/items", feature)).status, 201);
-  for (const NodeId id : {1, 2, 3, 4}) run_release(id, kNewRelease);
-  ASSERT_EQ(stage_.ask(1, {"DELETE", "/collections/scratch"}).status, 204);
-  const Answered landed = stage_.ask(1, check::post(root + "/commit"));
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(landed.status, 200) << landed.body, "'scratch' has been deleted");
 }
 
 TEST_F(FirstUpgrade, HistoryAndUndoWaitForItAndRevertNoPartOfAnOlderCommit) {
