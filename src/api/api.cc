@@ -148,7 +148,7 @@ const char* why_closed(const Catalog& catalog) {
 }
 
 // Whether a refusal may be owed to a cached collection that has since been deleted, and perhaps made anew.
-bool may_be_outdated(const Call& call, const Route& route, const Result<HttpResponse>& response) {
+bool may_be_outdated(const Route& route, const Result<HttpResponse>& response) {
   if (response.is(Errc::deleted)) return true;
   const bool of_features =
       route.handler == commit_transaction || route.path.find("/items") != std::string::npos;
@@ -158,7 +158,7 @@ bool may_be_outdated(const Call& call, const Route& route, const Result<HttpResp
 // Runs the route again for as long as the catalogue turns out to have changed.
 Reply reconsider(Call& call, const Route& route, Result<HttpResponse> response, uint64_t revision,
                  Instant deadline) {
-  while (may_be_outdated(call, route, response)) {
+  while (may_be_outdated(route, response)) {
     const Status refreshed =
         co_await call.catalog.refresh(std::min(deadline, call.env.now() + kRefreshPatience));
     const uint64_t used = std::exchange(revision, call.catalog.view().definitions.revision);
@@ -244,7 +244,7 @@ Reply dispatch(Call& call) {
     const Instant deadline = call.deadline();
     Result<HttpResponse> response =
         co_await (depends_on_dates(call, route) ? read_by_dates : run_once)(call, route);
-    if (!response && may_be_outdated(call, route, response))
+    if (!response && may_be_outdated(route, response))
       response = co_await reconsider(call, route, std::move(response), revision, deadline);
     if (may_tell) CO_TRY(tell_of_restore(call));  // This host may only now have heard of it.
     // A read has no outcome to be unsure of.

@@ -1,18 +1,17 @@
 #include "bulk/import.h"
 
 #include <fmt/format.h>
-#include <sys/stat.h>
 #include <unistd.h>
 
 #include <atomic>
-#include <charconv>
-#include <csignal>
 #include <filesystem>
 #include <future>
 
 #include "base/hash.h"
 #include "bulk/content_ids.h"
 #include "bulk/converter.h"
+#include "bulk/input_file.h"
+#include "bulk/input_records.h"
 #include "bulk/loader.h"
 #include "bulk/logbook.h"
 #include "bulk/own_workspace.h"
@@ -29,132 +28,18 @@
 namespace varde {
 namespace {
 
-constexpr size_t kChunkBytes = 16 << 20, kLongInputBytes = 1 << 20;
+constexpr size_t kLongInputBytes = 1 << 20;
 constexpr const char* kConvertAdvice = "import does not convert coordinates, but ogr2ogr -t_srs does";
-
-uint64_t size_of(std::FILE* file) {
-  struct stat status{};
-  return fstat(fileno(file), &status) == 0 && S_ISREG(status.st_mode) ? status.st_size : 0;
-}
-
-// The key of the first position that follows the word "coordinates".
-std::optional<Key> first_key_in_text(std::string_view text) {
-  size_t at = text.find(R"("coordinates")");
-  std::array<double, 2> position{};
-  for (double& value : position) {
-    at = text.find_first_of("-0123456789", at);
-    if (at == std::string_view::npos) return std::nullopt;
-    at = std::from_chars(text.data() + at, text.data() + text.size(), value).ptr - text.data();
-  }
-  return key_of({to_grid(position[0]), to_grid(position[1])});
-}
-
-// Glances at evenly spaced places in the file. A wrong guess costs only speed.
-std::vector<Key> sample_keys(std::FILE* file) {
-  const uint64_t size = size_of(file), glances = std::min<uint64_t>(size >> 16, 400'000);
-  std::vector<Key> sample;
-  std::array<char, 16 << 10> window{};
-  for (uint64_t glance = 0; glance < glances; ++glance) {
-    const ssize_t read =
-        pread(fileno(file), window.data(), window.size(), static_cast<off_t>(size / glances * glance));
-    if (read <= 0) break;
-    if (const auto key = first_key_in_text({window.data(), static_cast<size_t>(read)}))
-      sample.push_back(*key);
-  }
-  return sample;
-}
-
-Result<std::string> crs_named_in(std::FILE* file) {
-  RecordReader reader(file);
-  for (bool more = true; more;) more = !TRY(reader.next(kChunkBytes)).records.empty();
-  return reader.crs_name();
-}
-
-// A `crs` member may follow the features. A file whose end may hold one is read through once, so that
-// nothing is stored before the CRS is known.
-Result<std::string> crs_named_at_end(std::FILE* file, const std::string& path) {
-  const uint64_t size = size_of(file);
-  Bytes end(std::min<uint64_t>(size, kChunkBytes), '\0');
-  if (pread(fileno(file), end.data(), end.size(), static_cast<off_t>(size - end.size())) <= 0 ||
-      end.find(R"("crs")") == Bytes::npos || path == "-")
-    return std::string();
-  const Stream again = TRY(open_stream(path, "r"));
-  return crs_named_in(again.get());
-}
 
 std::string spelled(const std::string& crs) { return crs.empty() ? "longitude and latitude" : crs; }
 
 struct Reading : ImportOptions {
-  OwnWorkspace* own = nullptr;  // If it is atomic.
-  std::optional<FileEdits>* edits =
-      nullptr;                          // Filled if the input is an export whose edits are to be stored.
-  std::vector<std::string> conversion;  // The converter's arguments, if it is used.
+  OwnWorkspace* own = nullptr;                // If it is atomic.
+  std::optional<FileEdits>* edits = nullptr;  // Filled if the input is an export with edits to store.
+  std::vector<std::string> conversion;        // The converter's arguments, if it is used.
+
+  [[nodiscard]] RecordForm form() const { return {id_property, !conversion.empty()}; }
 };
-
-Result<Bytes> read_feature(BytesView text, const Reading& options) {
-  // The converter puts the reason in place of a record that it cannot read.
-  if (text.starts_with('"') && !options.conversion.empty()) return Error{Errc::invalid, json::unquote(text)};
-  Result<Bytes> parsed = parse_feature(text);
-  if (!parsed && !simdjson::validate_utf8(text))
-    return Error{Errc::invalid, "its text is not UTF-8: save the file as that, or convert it with iconv"};
-  if (!parsed || options.id_property.empty()) return parsed;
-  const Bytes bytes = *std::move(parsed);
-  const Feature feature(bytes);
-  const Bytes key = json::quote(options.id_property);
-  const BytesView id = json::find(feature.properties(), key);
-  if (id.empty() || id == "null")
-    return fail(Errc::not_found, "it has no value in {}, which --id-property names", key);
-  json::ObjectWriter rest;
-  for (const json::Member& member : json::members(feature.properties())) {
-    if (member.key != key) rest.add(member);
-  }
-  return make_feature(feature.geometry(), rest.finish(), id);
-}
-
-// What the first records suggest about the file.
-struct FirstLook {
-  FirstLook(const RecordChunk& chunk, const Reading& options) {
-    for (const auto& record : std::span(chunk.records).first(std::min<size_t>(chunk.records.size(), 1000))) {
-      const Result<Bytes> bytes = read_feature(chunk.text_of(record), options);
-      if (bytes.is(Errc::not_found) && without_id.empty()) without_id = chunk.text_of(record);
-      if (!bytes && !unread)
-        unread = fail(Errc::invalid, "record {}: {}", record.number, bytes.error().detail);
-      if (!bytes) continue;
-      const Feature feature(*bytes);
-      has_ids |= !feature.client_id().empty();
-      const auto etag = etag_in(chunk.text_of(record));
-      has_etags |= etag && etag->has_value();
-      if (feature.has_geometry())
-        (feature.box().touches(to_grid({-180, -90, 180, 90})) ? on_earth : off_earth) = true;
-    }
-  }
-  bool has_ids = false, has_etags = false, on_earth = false, off_earth = false;
-  BytesView without_id;         // A record that lacks the property that should hold its id.
-  std::optional<Error> unread;  // The first record that cannot be read.
-};
-
-Error unknown_id_property(BytesView record, const std::string& name) {
-  const Bytes feature = *parse_feature(record);
-  std::vector<BytesView> keys;
-  for (const json::Member& member : json::members(Feature(feature).properties())) keys.push_back(member.key);
-  return fail(Errc::invalid,
-              "--id-property names {}, in which the first features have no value. The first has: {}",
-              json::quote(name), fmt::join(keys, ", "));
-}
-
-// Without this advice, a second try would store the features again.
-void print_when_interrupted(const std::string& advice) {
-  static std::string line;
-  line = "\n" + advice + "\n";
-  const auto print_and_end = [](int number) {
-    std::ignore = write(STDERR_FILENO, line.data(), line.size());
-    std::ignore = std::signal(number, SIG_DFL);
-    std::ignore = std::raise(number);
-  };
-  for (const int number : {SIGINT, SIGTERM, SIGHUP, SIGQUIT}) {
-    if (std::signal(number, print_and_end) == SIG_IGN) std::ignore = std::signal(number, SIG_IGN);
-  }
-}
 
 class Import {
  public:
@@ -178,6 +63,7 @@ class Import {
     // No handler hears of a kill or a power cut.
     if (options_.own == nullptr && first_chunk_->text.size() >= kLongInputBytes)
       progress_.note(how_to_resume());
+    // Without this advice, a second try would store the features again.
     print_when_interrupted(
         options_.own == nullptr
             ? how_to_resume()
@@ -230,7 +116,7 @@ class Import {
     boost::asio::io_context io(1);
     cluster_ = TRY(reach_cluster(options_.cluster));
     Client client(io, cluster_);
-    const FirstLook look(*first_chunk_, options_);
+    const FirstLook look(*first_chunk_, options_.form());
     if (!look.has_ids && !look.without_id.empty())
       return unknown_id_property(look.without_id, options_.id_property);
     if (options_.upsert && !look.has_ids && look.unread) return *look.unread;
@@ -506,7 +392,7 @@ class Import {
   }
 
   Result<Bytes> parse_record(BytesView text) const {
-    Bytes bytes = TRY(read_feature(text, options_));
+    Bytes bytes = TRY(read_feature(text, options_.form()));
     for (const std::string& name : crs_names_in(text)) {
       const std::string crs = short_crs_name(name);
       if (crs == collection_.crs || (name.starts_with('{') && !options_.crs.empty())) continue;

@@ -3,6 +3,8 @@
 #include <fmt/core.h>
 #include <unistd.h>
 
+#include <csignal>
+
 namespace varde {
 
 constexpr std::string_view kClearLine = "\r\033[K";
@@ -47,6 +49,19 @@ void Progress::print(double share_done) {
 
 void Progress::clear_line() const {
   if (terminal_) fmt::print(stderr, "{}", kClearLine);
+}
+
+void print_when_interrupted(const std::string& advice) {
+  static std::string line;
+  line = "\n" + advice + "\n";
+  const auto print_and_end = [](int number) {
+    std::ignore = write(STDERR_FILENO, line.data(), line.size());
+    std::ignore = std::signal(number, SIG_DFL);
+    std::ignore = std::raise(number);
+  };
+  for (const int number : {SIGINT, SIGTERM, SIGHUP, SIGQUIT}) {
+    if (std::signal(number, print_and_end) == SIG_IGN) std::ignore = std::signal(number, SIG_IGN);
+  }
 }
 
 }  // namespace varde

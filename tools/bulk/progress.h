@@ -30,4 +30,7 @@ class Progress {
 
 void print_note(std::string_view line);  // At a terminal it replaces the line of progress.
 
+// A signal that ends the program first prints this, in place of any earlier advice.
+void print_when_interrupted(const std::string& advice);
+
 }  // namespace varde

@@ -10,6 +10,7 @@
 #include "coordinator/search/nearest.h"
 #include "coordinator/search/receipts.h"
 #include "coordinator/search/stranded.h"
+#include "coordinator/workspace/tracking.h"
 
 namespace varde {
 namespace {
@@ -23,7 +24,7 @@ Pin pin_of(const Context& context, const Predicate& read, const Cursor& cursor, 
   return cursor_pin(context, owner, cursor.at, read.area(), std::move(collections));
 }
 
-void note_pin(const Context& context, Cursor& cursor, Timestamp when, Duration lifetime) {
+void note_pin(Cursor& cursor, Timestamp when, Duration lifetime) {
   cursor.pinned = when;
   cursor.lifetime = lifetime;
 }
@@ -51,14 +52,14 @@ Task<> share_pin(const Context& context, const Predicate& read, Cursor& cursor) 
     if (kept.contains(*wanted.area)) wanted.area = kept;
   }
   if (!is_shared) is_shared = static_cast<bool>(co_await add_cursor_pin(context, wanted));
-  if (is_shared) note_pin(context, cursor, period, wanted.lifetime);
+  if (is_shared) note_pin(cursor, period, wanted.lifetime);
 }
 
 Task<> renew_pin(const Context& context, const Predicate& read, Cursor& cursor) {
   if (!needs_pinning(context, cursor.pinned, cursor.lifetime)) co_return;
   const Timestamp now = context.clock.now();
   const Pin pin = pin_of(context, read, cursor, cursor.query_hash);
-  if (co_await add_cursor_pin(context, pin)) note_pin(context, cursor, now, pin.lifetime);
+  if (co_await add_cursor_pin(context, pin)) note_pin(cursor, now, pin.lifetime);
 }
 
 // Whether a host that has just started may have chosen a snapshot that will soon expire. The shards' replies

@@ -61,9 +61,4 @@ class Workspaces {
   Scope chores_;
 };
 
-// What a read leaves a workspace depending on under its policy, given the collection's CRS and what a read by
-// id found.
-std::optional<Query> tracked_part(const Catalog& catalog, const Workspace& workspace, Query query,
-                                  uint32_t storage, const Answer& answer);
-
 }  // namespace varde

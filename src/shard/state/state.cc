@@ -8,10 +8,6 @@
 namespace varde {
 namespace {
 
-constexpr Duration kFoldSlice = 400us;
-constexpr size_t kNearbyFoldsAtOnce = 100, kFoldsListedAtOnce = 4000;
-constexpr size_t kBytesListedAtOnce = 1 << 20;
-
 Checkpoint join(Bytes ledger, Checkpoint rows) {
   rows.state = std::move(ledger) + rows.state;
   return rows;
@@ -58,21 +54,6 @@ void leave_stubs(Store& store, KeyRange keys, const command::Split& split) {
   }
   for (const auto& [layer, stub] : stubs) store.put(layer, stub.feature(), stub.version);
 }
-
-// Removes a row of something that took effect at `at`. Unless it is to end at some time, no history remains.
-std::optional<Bytes> take(Store& store, Layer layer, FeatureId id, Timestamp at,
-                          std::optional<Timestamp> ended = std::nullopt) {
-  const std::optional<Version> version = store.find(layer, id);
-  if (!version) return std::nullopt;
-  VARDE_CHECK(version->begin < at);
-  Bytes bytes(version->feature.bytes());
-  charge(per_kilobyte(1us, bytes.size()));  // This and the row that it replaces may both have to be unpacked.
-  store.erase(layer, id, ended.value_or(version->begin));
-  return bytes;
-}
-
-// After an override, a shard may have a copy that the row's home does not know of, and so no note removes.
-bool may_be_stray(const RowKey& row, KeyRange keys) { return !keys.contains(row.id.home); }
 
 // Opens the leaves whose boxes have keys on both sides of `edge`.
 void read_along(const Store& store, Key edge) {
@@ -368,136 +349,6 @@ ShardState ShardState::split(const command::Split& split) {
   leave_stubs(*store_, ledger_.keys, split);
   leave_stubs(*rows, upper.keys, split);
   return {std::move(upper), std::move(rows)};
-}
-
-bool ShardState::has_landed(WorkspaceId space) const {
-  return std::ranges::count(ledger_.landed, space, &std::pair<Timestamp, WorkspaceId>::second) > 0;
-}
-
-void ShardState::find_unfolded() {
-  std::ranges::copy_if(ledger_.landed, std::back_inserter(folding_), [&](const auto& landed) {
-    return is_staging(landed.second) || Overlay(*store_, landed.second).writes_anything();
-  });
-  std::erase_if(ledger_.signatures, [&](const auto& signature) {
-    return std::ranges::count(folding_, signature.first, &std::pair<Timestamp, WorkspaceId>::second) == 0;
-  });
-}
-
-void ShardState::fold(const RowKey& row) {
-  if (row.layer == live_layer(row.layer.collection)) return fold_landed(row);
-  if (ledger_.deliveries.empty()) return;
-  // Whoever finds an edit expects its image.
-  deliver({image_layer(row.layer.space, row.layer.collection), row.id});
-  deliver({edit_layer(row.layer.space, row.layer.collection), row.id});
-}
-
-void ShardState::fold_landed(const RowKey& row) {
-  for (auto next = folding_.begin(); next != folding_.end();) {
-    const auto [at, space] = *next++;
-    const Layer edits = edit_layer(space, row.layer.collection);
-    // An overlay keeps its history, for a backup that began before it landed. None has staged rows.
-    const std::optional<Timestamp> ended = is_staging(space) ? std::nullopt : std::optional(at);
-    const auto edited = take(*store_, edits, row.id, at, ended);
-    const auto image = take(*store_, image_layer(space, row.layer.collection), row.id, at, ended);
-    // Only a landing's merged features give a row two changes at one time.
-    const auto merges_it = [&](const auto& later) {
-      return later.first == at && Overlay(*store_, later.second).has_row_of(row.layer.collection, row.id);
-    };
-    if (std::any_of(next, folding_.end(), merges_it)) continue;
-    if (edited || (image && (!is_staging(space) || may_be_stray(row, ledger_.keys))))
-      store_->erase(row.layer, row.id, at);
-    if (image) store_->insert(row.layer, Feature(*image), at);
-    if ((!edited && !image) || !ledger_.keys.contains(row.id.home)) continue;
-    const auto signature = ledger_.signatures.find(space);
-    stamp_feature(*store_, signature == ledger_.signatures.end() ? nullptr : &signature->second, row,
-                  image.has_value(), at);
-  }
-}
-
-void ShardState::deliver(const RowKey& row) {
-  const auto [space, kind, collection] = row.layer;
-  for (const auto& [at, staged] : ledger_.deliveries) {
-    if (staged.into != space) continue;
-    if (take(*store_, {removals_of(staged.space), kind, collection}, row.id, at))
-      store_->erase(row.layer, row.id, at);
-    if (const auto image = take(*store_, {staged.space, kind, collection}, row.id, at)) {
-      if (may_be_stray(row, ledger_.keys)) store_->erase(row.layer, row.id, at);
-      store_->insert(row.layer, Feature(*image), at);
-    }
-  }
-}
-
-bool ShardState::fold_some(CollectionId collection, const GridBox& area) {
-  std::vector<RowKey> rows;
-  size_t bytes = 0;
-  const auto has_room = [&] { return rows.size() < kNearbyFoldsAtOnce && bytes < kBytesListedAtOnce; };
-  for (const auto& [at, space] : folding_) {
-    Overlay(*store_, space).for_each_write(collection, area, [&](Feature row) {
-      rows.push_back({live_layer(collection), row.id()});
-      bytes += row.bytes().size();
-      return has_room();
-    });
-  }
-  const bool listed_all = has_room();
-  fold_slice(rows);
-  return listed_all && rows.empty();
-}
-
-void ShardState::fold_slice(std::vector<RowKey>& rows) {
-  for (const Duration end = effort.total + kFoldSlice; !rows.empty() && effort.total < end; rows.pop_back())
-    fold(rows.back());
-}
-
-// Deliveries come first, since their workspace may land.
-void ShardState::list_rows_to_fold() {
-  const bool delivering = !ledger_.deliveries.empty();
-  const Staged next = delivering ? ledger_.deliveries.front().second : Staged{folding_.front().second};
-  std::vector<std::pair<Layer, Store::LayerInfo>> layers = Overlay(*store_, next.space).layers();
-  if (delivering)
-    std::ranges::copy(Overlay(*store_, removals_of(next.space)).layers(), std::back_inserter(layers));
-  for (const auto& [layer, info] : layers) {
-    if (layer.kind != Layer::Kind::features && layer.kind != Layer::Kind::edits) continue;
-    size_t bytes = 0;
-    store_->scan(layer, kEverywhere, Lifetimes::visible_at(kLatest), {}, [&](const Version& row) {
-      bytes += row.feature.bytes().size();
-      to_fold_.push_back({image_layer(next.into, layer.collection), row.feature.id()});
-      return to_fold_.size() < kFoldsListedAtOnce && bytes < kBytesListedAtOnce;
-    });
-    if (!to_fold_.empty()) return;
-  }
-  to_fold_.shrink_to_fit();
-  if (delivering) {
-    ledger_.deliveries.erase(ledger_.deliveries.begin());
-    return;
-  }
-  // Nothing of it is left to drop.
-  if (is_staging(next.space)) std::erase(ledger_.landed, folding_.front());
-  ledger_.signatures.erase(next.space);
-  folding_.erase(folding_.begin());
-}
-
-bool ShardState::deliver_some(WorkspaceId into) {
-  const auto done = [&] {
-    return std::ranges::none_of(ledger_.deliveries, [&](const auto& one) { return one.second.into == into; });
-  };
-  if (!done()) fold_some();
-  return done();
-}
-
-bool ShardState::fold_some_for(const Command& command) {
-  if (const auto* accept = std::get_if<command::Accept>(&command))
-    return !accept->part->landing || deliver_some(accept->part->landing->space);
-  const bool folds_all = std::holds_alternative<command::Freeze>(command) ||
-                         std::holds_alternative<command::Absorb>(command) ||
-                         std::holds_alternative<command::DropWorkspaces>(command);
-  return !folds_all || fold_some();
-}
-
-bool ShardState::fold_some() {
-  if (!folding()) return true;
-  if (to_fold_.empty()) list_rows_to_fold();
-  fold_slice(to_fold_);
-  return !folding();
 }
 
 }  // namespace varde

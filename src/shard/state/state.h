@@ -68,4 +68,7 @@ class ShardState {
   std::vector<RowKey> to_fold_;                             // Some rows that the first in line writes.
 };
 
+// After an override, a shard may have a copy that the row's home does not know of, and so no note removes.
+inline bool may_be_stray(const RowKey& row, KeyRange keys) { return !keys.contains(row.id.home); }
+
 }  // namespace varde

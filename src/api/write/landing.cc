@@ -1,0 +1,126 @@
+// The routes that bring a workspace to the live map: its changes and clashes, rebase, hold and commit.
+#include "api/collection/dataset.h"
+#include "api/http/json_object.h"
+#include "api/names.h"
+#include "api/routes.h"
+#include "api/write/conflicts.h"
+
+namespace varde::api {
+namespace {
+
+constexpr size_t kLongestMessage = 500;  // Each feature of the commit keeps a copy.
+constexpr uint32_t kDefaultConflictLimit = 1000;
+
+Result<std::string> parse_message(const Call& call) {
+  if (call.request.body.empty() || call.request.body == "null") return std::string();
+  JsonParser parser;
+  const JsonObject body = TRY(JsonObject::parse(parser, call.request.body, {"message"}));
+  const std::string_view message = TRY(body.find<std::string_view>("message")).value_or("");
+  if (message.size() > kLongestMessage)
+    return fail(Errc::too_large, "a message may take {} bytes at most", kLongestMessage);
+  return std::string(message);
+}
+
+Result<Rebase::Keep> parse_keep(std::string_view text) {
+  if (text == "mine") return Rebase::Keep::mine;
+  if (text == "theirs") return Rebase::Keep::theirs;
+  if (text == "merge") return Rebase::Keep::merge;
+  return fail(Errc::invalid, R"("keep" and "others" are "merge", "mine" or "theirs", not '{}')", text);
+}
+
+Result<Rebase> parse_rebase(const Call& call) {
+  JsonParser parser;
+  const JsonObject body =
+      TRY(JsonObject::parse(parser, call.request.body, {"upTo", "resolve", "others", "exact"}));
+  // "exact" refuses an answer for a feature that was written since the listing. It is off by default, since a
+  // script writes its own merge and then answers "mine". Turn it on where a person answers what was shown.
+  // See journal/map-page.md.
+  Rebase rebase{.up_to = std::string(TRY(body.require<std::string_view>("upTo"))),
+                .exact = TRY(body.find<bool>("exact")).value_or(false)};
+  if (const auto others = TRY(body.find<std::string_view>("others")))
+    rebase.others = TRY(parse_keep(*others));
+  const auto answers = TRY(body.find<JsonArray>("resolve"));
+  if (!answers) return rebase;
+  std::map<std::pair<CollectionId, FeatureId>, Rebase::Keep> given;
+  for (const JsonElement element : *answers) {
+    const JsonObject answer = TRY(JsonObject::of(element, "an answer", {"collection", "id", "keep"}));
+    const Dataset dataset = TRY(find_dataset(call, TRY(answer.require<std::string_view>("collection"))));
+    const std::string name = name_of_client_id(TRY(answer.require<JsonId>("id")).json);
+    rebase.answers.push_back({dataset.id, dataset.feature_id(name),
+                              TRY(parse_keep(TRY(answer.require<std::string_view>("keep"))))});
+    const auto& [collection, id, keep] = rebase.answers.back();
+    if (given.try_emplace({collection, id}, keep).first->second != keep)
+      return fail(Errc::invalid, "the feature '{}' has two different answers", name);
+  }
+  return rebase;
+}
+
+}  // namespace
+
+Reply list_own_changes(Call& call) {
+  CO_TRY(crs_of_conflicts(call));
+  const uint32_t limit = CO_TRY(call.limit(kDefaultConflictLimit));
+  const std::string cursor(call.parameter("cursor").value_or(""));
+  const OwnChanges changes =
+      CO_TRY(co_await call.database.own_changes(call.session, call.workspace, limit, cursor));
+  co_return co_await respond_with_changes(call, changes);
+}
+
+Reply list_conflicts(Call& call) {
+  CO_TRY(crs_of_conflicts(call));
+  const uint32_t limit = CO_TRY(call.limit(kDefaultConflictLimit));
+  const std::string cursor(call.parameter("cursor").value_or(""));
+  const Conflicts conflicts =
+      CO_TRY(co_await call.database.conflicts(call.session, call.workspace, limit, cursor));
+  co_return co_await respond_with_conflicts(call, conflicts);
+}
+
+Reply rebase_workspace(Call& call) {
+  CO_TRY(crs_of_conflicts(call));
+  const Instant began = call.env.now();
+  const uint64_t revision = call.catalog.view().definitions.revision;
+  Rebase rebase = CO_TRY(co_await look_up(call, [&call] { return parse_rebase(call); }));
+  // Answers name their collections, and meet no fence that would tell of a successor.
+  if (!rebase.answers.empty()) {
+    co_await refresh_if_possible(call);
+    if (call.catalog.view().definitions.revision != revision) rebase = CO_TRY(parse_rebase(call));
+    call.session.spent += call.env.now() - began;
+  }
+  const Outcome outcome =
+      CO_TRY(co_await call.database.rebase(call.session, call.workspace, std::move(rebase)));
+  if (!outcome.refused) co_return respond(200, JsonText::object({{"base", outcome.at}}));
+  if (outcome.refused->list.empty()) {
+    co_return co_await refuse(call, *outcome.refused,
+                              "nothing was written: those clashes have been answered already, or were not "
+                              "listed. Look at what the workspace has now");
+  }
+  co_return co_await refuse(
+      call, *outcome.refused,
+      R"(nothing was written: these clashes need an answer. "merge" does not answer one )"
+      R"(in which something is contested, "theirs" does not answer for a feature written )"
+      R"(after the listing, nor does any answer with "exact", nor "mine" for one in which more is )"
+      "contested since, and nothing "
+      "answers a clash that was not listed");
+}
+
+Reply take_hold(Call& call) {
+  const Duration lease = CO_TRY(co_await call.database.hold(call.session, call.workspace));
+  co_return respond(200, JsonText::object({{"seconds", seconds(lease)}}));
+}
+
+Reply release_hold(Call& call) {
+  CO_TRY(co_await call.database.release_hold(call.session, call.workspace));
+  co_return no_content();
+}
+
+Reply commit_workspace(Call& call) {
+  CO_TRY(crs_of_conflicts(call));
+  const std::string key = CO_TRY(call.retry_key());
+  std::string message = CO_TRY(parse_message(call));
+  const Outcome outcome =
+      CO_TRY(co_await call.database.land(call.session, call.workspace, key, std::move(message)));
+  if (outcome.refused) co_return co_await refuse(call, *outcome.refused);
+  co_return respond(200, JsonText::object({{"commit", outcome.at}}));
+}
+
+}  // namespace varde::api
