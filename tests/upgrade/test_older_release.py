@@ -61,13 +61,14 @@ def test_a_half_upgraded_cluster_says_so_and_loses_nothing(older: Cluster) -> No
         await_writes()
         for node in older.nodes[:-1]:
             upgrade(node)
-            wait_until(lambda: all(map(is_well, older.nodes)), PATIENCE)
+            wait_until(lambda: is_well(older.nodes[-1]), PATIENCE)
             closed = Service(node.url)
             read = closed.get(f"/collections/{pairs}/items", 503)
             for refusal in (read, closed.commit(insert(pairs, point(0, 0, number=-1)), status=503)):
                 assert "cannot serve beside" in refusal["detail"]
-            assert "An upgrade is under way" in varde("status", "--url", node.url).stdout
             await_writes()
+            status = varde("status", "--url", node.url, check=False)
+            assert status.returncode == 2 and "An upgrade is under way" in status.stdout
         upgrade(older.nodes[-1])
         await_the_new_format(older)
         await_writes()
@@ -122,5 +123,5 @@ def test_an_older_workspace_lands_after_the_deletion_of_another_collection(
     live.call("DELETE", f"/collections/{scratch}", 204)
     reply = edit.call("POST", "/commit", None)
     assert reply.ok or f"'{scratch}' has been deleted" in reply.text
-    request.applymarker(pytest.mark.xfail(strict=True, reason="it has no list of the collections it wrote to"))
+    request.applymarker(pytest.mark.xfail(strict=True, reason="it has no list of its collections"))
     assert reply.ok

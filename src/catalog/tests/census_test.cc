@@ -15,7 +15,7 @@ class CensusOfManyShards : public testing::Test {
     census_.hear(kHost, all, now_);
     shard_ = all.shards.front();
   }
-  bool asks_for_a_plan() { return census_.hear(kHost, {.host = host_, .shards = {shard_}}, now_ += 500ms); }
+  bool asks_for_a_plan() { return census_.hear(kHost, {.shards = {shard_}, .host = host_}, now_ += 500ms); }
 
   static constexpr HostId kHost = host_id(1, 0);
   Census census_;
