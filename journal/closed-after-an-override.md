@@ -15,6 +15,7 @@ version to its old place before it came to the newer copy. It now ends a layer's
 
 The mender reads homes as clients do, so its reads carry a flag. That is a field of format 4: during an upgrade from 0.3.0 reads by id still pass. They give the home's version, which is the one that stays.
 Votes always pass, since one pass is enough while clients write. A shard that a node of 0.3.0 leads behaves as in 0.3.0.
+So an upgraded node refuses an override while such a node runs and votes in a waiting group. Refusing while any runs would also cover one that is given a replica before the mending, but would end overrides during upgrades.
 
 Merges were refused when offered, but a neighbour that had already frozen was still taken in. It is now declined.
 
@@ -25,7 +26,10 @@ The price: if some other shard has no majority, an overruled one stays closed wi
 
 ## Reads of the time before the mending
 
-Not fixed. Of an override, groups and the catalogue record only a name, and whether it is mended: no time, and not whether anything was lost. None of these was built.
+A mirror was the worst case, since it kept a lost commit for good, even one of a single shard. A resume token now counts the cluster's overrides, and an older one gets 410 as `since`.
+A harmless override thus costs each mirror a download. `varde sync` compares what both sides hold, and is not refused.
+
+The rest is in the fault model. Of an override, groups and the catalogue record only a name, and whether it is mended: no time, and not whether anything was lost. None of these was built.
 
 | Option | Why not |
 | --- | --- |

@@ -31,4 +31,5 @@ Region locks are boxes in stored coordinates and need no conversion. A recorded 
 - **Chosen:** go by that box only if the system has no recipe and PROJ's database lists a grid for it, installed or not. The box is stored when the workspace opens.
   This is decided when a feature is tested, so it also holds for workspaces that are already open, and after a recipe has gone with its last collection.
 
-**Not fixed:** versions of `proj.db` that list different operations for a system without a recipe.
+**Versions of `proj.db` that differ** for a system without a recipe let a leader miss a clash a metre inside the area. Each recorded read now carries the box of degrees that the workspace's opener found around it.
+A node that finds another box, by over 0.1 mm, goes by the opener's, which has a margin. That costs 32 bytes a read, where a recipe takes kilobytes. Reads that were recorded before format 4 have no box.

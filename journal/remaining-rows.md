@@ -42,7 +42,7 @@ The sample now has a plain word in place of such text. If its note is lost and 3
 | A revoked token | A lease on accounts would stop every shard with the catalogue |
 | A bare timestamp of another restore | Marking a cluster's timestamps in their low bits would refuse those that clients compute, and all of earlier releases |
 
-**Fixable, and so still in the README.** Reads from before an override was mended could get 410, given a record of how far the survivor had got. A GIS client's list of collections would be right
+**Left for another try** ([its outcome](last-seeds.md#the-readmes-rows)). Reads from before an override was mended could get 410, given a record of how far the survivor had got. A GIS client's list of collections would be right
 if making one told every shard, as a `PATCH` does. A shard that shrinks to one replica could take that step [jointly](sealed-stop.md).
 
 **Names alone.** With the two tests of headers taken out, the documented command of Debian 12's GDAL failed four of six earlier bugs' scripts, each with exit status 0: 12 rows for 2, 10 of 30 ids lost, 2.6 read as 2, and features without their fields.

@@ -86,7 +86,8 @@ Task<Result<uint64_t>> overrule(Rpc& rpc, const CatalogClient& catalog, Replicas
 ClusterAdmin::ClusterAdmin(Rpc& rpc, CatalogClient& catalog, Router& router, Replicas& replicas,
                            SplitAt split_at)
     : rpc_(rpc), catalog_(catalog), router_(router), replicas_(replicas), split_at_(std::move(split_at)) {
-  rpc_.serve<TrustDisk>([this](HostId /*from*/, TrustDisk /*trust*/) { return overrule(rpc_, catalog_, replicas_); });
+  rpc_.serve<TrustDisk>(
+      [this](HostId /*from*/, TrustDisk /*trust*/) { return overrule(rpc_, catalog_, replicas_); });
   router_.hosts().serve<RollCall>([this](const RollCall& /*call*/) { return answer_the_roll(rpc_); });
   rpc_.serve<WhatIsLost>(
       [this](HostId /*from*/, WhatIsLost request) { return answer(router_.lost_areas(), request); });

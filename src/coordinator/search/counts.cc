@@ -29,6 +29,7 @@ class Counter {
       workers.push_back(work());
       return ++cells < width;
     });
+    has_queue_ = cells == width;
     for (const Status& ended : co_await all(context_.env, std::move(workers))) CO_TRY(ended);
     CO_TRY(co_await reader_.in_batches(unsure_.size(), [&](size_t first, size_t count) {
       return add_whole(std::span(unsure_).subspan(first, count));
@@ -70,8 +71,7 @@ class Counter {
       for (const Position& stub : reply.unsure) unsure_.push_back({read_.query().collection, stub.id});
       // The shard has much to test or to read from its disk, or others wait their turn. One that was only
       // late, as after an election, earns no time.
-      if (reply.end < std::min(keys.end, context_.router.cell_of(*key).end) ||
-          next_key_in(read_.area(), keys_, next_))
+      if (reply.end < std::min(keys.end, context_.router.cell_of(*key).end) || has_queue_)
         reader_.allow_more_time();
       key = next_key_in(read_.area(), reply.end);
       if (!key) break;
@@ -105,7 +105,7 @@ class Counter {
   Answer answer_;
   std::vector<KeyRange> keys_;  // Of the shards that may have any.
   Key next_ = 0;
-  bool failed_ = false;
+  bool has_queue_ = false, failed_ = false;
   std::vector<FeatureKey> unsure_;
 };
 

@@ -95,7 +95,8 @@ Task<Status> check_lacks_no_commit(Reader& reader, Receipt shown) {
   Feed around{.queries = {shown.query}, .since = shown.at, .until = now, .net = true, .limit = 1};
   around.queries.front().near.reset();
   Session session;
-  const Result<FeedPage> changes = co_await read_feed(reader.context(), session, std::move(around));
+  const Result<FeedPage> changes =
+      co_await reader.while_wanted(read_feed(reader.context(), session, std::move(around)));
   if (changes && changes->changes.empty() && changes->next.empty()) co_return Done{};
   if (!CO_TRY(co_await renew(reader, {&shown, 1}, {ReadTime::exactly(now)}))) co_return Done{};
   co_return Error{Errc::history_gone,

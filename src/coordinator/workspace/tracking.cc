@@ -56,8 +56,10 @@ std::optional<Query> tracked_part(const Catalog& catalog, const Workspace& works
   } else if (given && (storage == kWgs84 || storage == kWebMercator)) {
     within = FramedBox{given->first, {.epsg = given->second, .storage = storage}};
   }
+  const std::optional<Box> around = within && within->frame.epsg != kWgs84 ? tracking.area : std::nullopt;
   if (query.id) {
-    const Result<Predicate> is_within = Predicate::compile({.tracked_area = within});
+    const Result<Predicate> is_within =
+        Predicate::compile({.tracked_area = within, .around_tracked_area = around});
     bool outside = false;
     for_each_row(answer.rows, [&](Feature feature, Timestamp /*version*/) {
       const auto touches = [&](const Box& part) { return feature.intersects(part); };
@@ -70,6 +72,7 @@ std::optional<Query> tracked_part(const Catalog& catalog, const Workspace& works
 
   if (!exact->is_in_storage() && gives_way(query.foreign_bbox, degrees.box)) query.foreign_bbox = degrees;
   if (within != query.foreign_bbox) query.tracked_area = within;
+  if (catalog.format() >= 4 && query.tracked_area) query.around_tracked_area = around;
   if (query.bbox && encloses(area, *query.bbox)) return query;
   // Positions belong to a search's own box, so one that is partly read keeps that.
   const bool covers_area = query.bbox

@@ -97,7 +97,8 @@ Duration Predicate::cost_to_compile(const Query& query) {
       query.filter_frame && query.filter_frame->coordinates.epsg != query.filter_frame->coordinates.storage;
   return 200ns + (projects ? 3 : 1) * kCompilingAByte * query.filter.size() +
          Duration(200ns) * (query.fields ? query.fields->size() : 0) + (query.foreign_bbox ? 100us : 0ns) +
-         (query.tracked_area ? 100us : 0ns) + (query.around_tracked_area ? 200us : 0ns) + (query.near && query.near->storage != kWgs84 ? 20us : 0ns);
+         (query.tracked_area ? 100us : 0ns) + (query.around_tracked_area ? 200us : 0ns) +
+         (query.near && query.near->storage != kWgs84 ? 20us : 0ns);
 }
 
 GridBox Predicate::area_of(const Query& query) {

@@ -34,7 +34,7 @@ class Recovery : public testing::Test {
       node(id).replace_disks();
     }
   }
-  int overrule(NodeId id) {
+  virtual int overrule(NodeId id) {
     const std::string path = fmt::format("/cluster/nodes/{}/trust-disk", id);
     return stage_.ask(id, check::post(path, R"({"acceptLoss":true})")).status;
   }
@@ -287,8 +287,8 @@ TEST_F(RecoveryInAnUpgrade, WaitsUntilNoOldNodeCanLeadWhatItOverrules) {
   for (const NodeId id : {1, 2, 3}) node(id).start();
   world_.run_for(10s);
   for (const NodeId id : {1, 2, 3}) {
-    const Answered refused = stage_.ask(
-        2, check::post(fmt::format("/cluster/nodes/{}/trust-disk", id), R"({"acceptLoss":true})"));
+    const Answered refused =
+        stage_.ask(2, check::post(fmt::format("/cluster/nodes/{}/trust-disk", id), R"({"acceptLoss":true})"));
     EXPECT_EQ(refused.status, 409);
     EXPECT_THAT(refused.body, HasSubstr("upgrade node 1 "));
   }
@@ -689,6 +689,13 @@ class TornInAnUpgrade : public TornCommits {
       if (id != last_) upgrade(id);
     }
   }
+  // Where the old node is a survivor, it leads only if it was silent when the override came.
+  int overrule(NodeId id) override {
+    if (const int status = Recovery::overrule(id); status != 409) return status;
+    node(last_).pause(true);
+    const Finally wake([&] { node(last_).pause(false); });
+    return Recovery::overrule(id);
+  }
   // To where the lost commits had put them, so that shards with a stray copy get a new one.
   HttpRequest move_of_all(const std::string& root) {
     std::vector<check::Write> writes;
@@ -798,7 +805,8 @@ TEST_F(RecoveryOfThree, AnOverrideThatLostNothingWritesNothing) {
 // The mirror has a commit that is now on no disk, and no feed will take it back.
 TEST_F(RecoveryOfThree, AMirrorFromBeforeAnOverrideMustLoadTheMapAgain) {
   const auto poll = [&](const std::string& since) {
-    return stage_.ask(4, check::get("/changes?collections=" + check::collection_name("roads") + "&since=" + since));
+    return stage_.ask(
+        4, check::get("/changes?collections=" + check::collection_name("roads") + "&since=" + since));
   };
   const auto token_of = [](const Answered& page) {
     simdjson::dom::parser parser;
