@@ -28,6 +28,17 @@ Duration Vitals::round_trip() const {
   return usual.empty() ? 0ns : usual[usual.size() / 4];
 }
 
+double Vitals::load() const {
+  constexpr double kMostOverhead = 2.5;
+  return std::clamp(machine_, busy_, kMostOverhead * busy_);
+}
+
+void Vitals::measure_machine(Duration passed) {
+  const auto before = std::exchange(spare_time_, busy_ > kIdleHost ? env_.spare_time() : std::nullopt);
+  const double spare = before && spare_time_ ? (*spare_time_ - *before) * 1.0 / passed : 1;
+  machine_ += (1 - std::clamp(spare, 0.0, 1.0) - machine_) / 2;
+}
+
 void Vitals::tick() {
   const Instant now = env_.now();
   const Duration passed = std::max<Duration>(now - std::exchange(ticked_at_, now), 1ms);
@@ -35,6 +46,7 @@ void Vitals::tick() {
   const double share =
       std::clamp((busy_time - std::exchange(busy_time_, busy_time)) * 1.0 / passed, 0.0, 1.0);
   busy_ += (share - busy_) * 2 / 3;
+  measure_machine(passed);
 
   if (const auto took = std::exchange(log_write_, std::nullopt))
     log_writes_.add(busy_ > kSaturatedHost ? 0ns : *took, now);

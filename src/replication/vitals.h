@@ -21,6 +21,9 @@ class Vitals {
   void note_log_write(Duration took) { log_write_ = std::min(log_write_.value_or(took), took); }
 
   [[nodiscard]] double busy() const { return busy_; }  // The loop's share of the last half second.
+  // The same with all else that its processor does: the kernel's work, a tunnel's, and a virtual machine's
+  // waits for its host. It is never far above busy(), since a loop with little to do can give little back.
+  [[nodiscard]] double load() const;
   // What its network, its disk or a processor that is often taken away adds to a request. It takes about a
   // second to change. Neither one stall counts, nor a few slow peers, nor the queues of a saturated loop.
   [[nodiscard]] Duration lag() const { return lag_; }
@@ -39,11 +42,13 @@ class Vitals {
   };
 
   [[nodiscard]] Duration round_trip() const;
+  void measure_machine(Duration passed);
 
   Env& env_;
   Instant ticked_at_;
   Duration busy_time_;
-  double busy_ = 0;
+  std::optional<Duration> spare_time_;
+  double busy_ = 0, machine_ = 0;
   Duration lag_{};
   std::map<HostId, Recent> round_trips_;
   std::optional<Duration> log_write_;  // The quickest since the last tick.

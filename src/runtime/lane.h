@@ -2,6 +2,7 @@
 
 #include "runtime/disk/boot_note.h"
 #include "runtime/net/peer_network.h"
+#include "runtime/processors.h"
 
 namespace varde {
 
@@ -18,6 +19,7 @@ class Lane final : public Env {
   [[nodiscard]] Timestamp wall_clock() override;
   Random& random() override { return random_; }
   [[nodiscard]] Duration busy_time() override { return loop_.busy_time(); }
+  [[nodiscard]] std::optional<Duration> spare_time() override { return idle_time_of_own_processors(); }
   [[nodiscard]] Instant turn_began() override { return loop_.turn_began(); }
   void post(Callback callback) override { loop_.post(std::move(callback)); }
   void at_turn_end(Callback callback) override { loop_.at_turn_end(std::move(callback)); }

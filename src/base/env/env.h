@@ -125,6 +125,9 @@ class Env {
   virtual Random& random() = 0;
   // How long the loop has spent working rather than waiting. Zero where work takes no time, as in simulation.
   [[nodiscard]] virtual Duration busy_time() { return {}; }
+  // How long the mean one of its processors has had no work from any program, if that is known. It is dear to
+  // ask, and moves in steps of about 10 ms.
+  [[nodiscard]] virtual std::optional<Duration> spare_time() { return std::nullopt; }
   [[nodiscard]] virtual Instant turn_began() { return now(); }
 
   // Runs in this turn of the loop, in order.

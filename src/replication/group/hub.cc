@@ -10,7 +10,7 @@ namespace varde::replica {
 namespace {
 
 constexpr Duration kGroupTick = 50ms;
-constexpr Duration kHedgeDelay = 8ms, kLater = 10ms;
+constexpr Duration kLater = 10ms;
 constexpr uint64_t kApplyBytesPerTurn = 1 << 20;
 constexpr uint64_t kTicksPerInquiry = 8;
 constexpr const char* kRefillingMark = "refilling";  // How data format 1 marked a replaced disk.
@@ -475,26 +475,30 @@ void Hub::schedule(Replica& replica) {
     deferring_.push_back(replica.id());
   const std::optional<raft::Awaited> awaited = replica.core().awaited();
   if (!awaited || std::exchange(replica.hedging, true)) return;
-  if (hedges_.empty()) hedge_timer_.start(kHedgeDelay, [this] { hedge(); });
-  hedges_.push_back({env.now() + kHedgeDelay, replica.id(), *awaited});
+  if (hedges_.empty()) hedge_timer_.start(pacer.patience(), [this] { hedge(); });
+  hedges_.push_back({env.now(), replica.id(), *awaited});
 }
 
 // Nearly every hedge proves needless, and should not wake an idle host to find that out.
 void Hub::drop_needless_hedges() {
-  for (; !hedges_.empty(); hedges_.pop_front()) {
+  for (bool noted = false; !hedges_.empty(); hedges_.pop_front()) {
     Replica* replica = find(hedges_.front().group);
     if (replica == nullptr) continue;
     if (replica->core().awaited()) return;
     replica->hedging = false;
+    if (!std::exchange(noted, true)) pacer.note_round(env.now() - hedges_.front().since);
   }
   hedge_timer_.cancel();
 }
 
 void Hub::hedge() {
   const Instant now = env.now();
+  const Duration patience = pacer.patience();
+  bool noted = false;
   for (drop_needless_hedges(); !hedges_.empty(); drop_needless_hedges()) {
-    const auto [at, id, awaited] = hedges_.front();
-    if (at > now) return hedge_timer_.start(at - now, [this] { hedge(); });
+    const auto [since, id, awaited] = hedges_.front();
+    if (since + patience > now) return hedge_timer_.start(since + patience - now, [this] { hedge(); });
+    if (!std::exchange(noted, true)) pacer.note_round(now - since);
     hedges_.pop_front();
     find(id)->hedging = false;
     find(id)->hedge(awaited);

@@ -80,7 +80,7 @@ class Hub {
 
  private:
   struct Hedge {
-    Instant at;
+    Instant since;
     GroupId group;
     raft::Awaited awaited;
   };

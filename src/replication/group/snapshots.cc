@@ -108,7 +108,7 @@ uint64_t Snapshots::bytes_per_second(GroupId group) const {
   const double busy = hub_.vitals.busy();
   double share = busy > kIdleHost && busy < kNearlySaturatedHost ? kGentleShare : 1;
   if (replica == nullptr || !survives_a_failure(*replica, hub_.self))
-    share = std::clamp((kSaturatedHost - busy) / (kSaturatedHost / 2), kGentleShare, 1.0);
+    share = std::clamp((kSaturatedHost - hub_.vitals.load()) / (kSaturatedHost / 2), kGentleShare, 1.0);
   return static_cast<uint64_t>(
       std::ceil(share * static_cast<double>(hub_.options.snapshot_bytes_per_second)));
 }

@@ -12,6 +12,18 @@ constexpr size_t kFairRound = 4;
 constexpr Duration kFairGap = 7ms;
 // The gap grows from nothing to the longest between these shares of the loop's time.
 constexpr double kCalm = 0.3, kBusy = 0.8;
+constexpr Duration kLeastPatience = 8ms;
+
+// Where packets and syncs are dear, the machine is short of time long before the loop is, and rounds are slow.
+// The gap may then be a few times what a round takes beyond a quick one, so a quick machine never pays it.
+constexpr Duration kQuickRound = 1ms;
+constexpr int kGapToSlowness = 8;
+constexpr Duration kLongestSlowGap = 30ms;  // At 40, TCP would acknowledge each round in a packet of its own.
+constexpr double kCalmMachine = 0.4, kBusyMachine = 0.7;
+
+double pressure(double share, double calm, double busy) {
+  return std::clamp((share - calm) / (busy - calm), 0.0, 1.0);
+}
 
 }  // namespace
 
@@ -34,7 +46,7 @@ bool Pacer::release_if_due(bool syncing) {
   // A round sets off those of its followers. If their own timers rang just before it came, they would sync
   // twice, so a host that joined the last round is slower to begin the next.
   const size_t commits = waiting_.size() + callers_.size();
-  const Duration own_gap = commits < kFairRound ? gap() : std::min(gap(), kFairGap);
+  const Duration own_gap = gap(commits);
   const Instant alone = released_at_ + own_gap + (joined_ ? own_gap / 6 : 0ns);
   const Instant due = syncing ? released_at_ + gap() / 2 : alone;
   if (!calling_ && now < due && commits < kFullRound) {
@@ -60,9 +72,22 @@ bool Pacer::release_if_due(bool syncing) {
   return true;
 }
 
-Duration Pacer::gap() const {
-  const double pressure = std::clamp((hub_.vitals.busy() - kCalm) / (kBusy - kCalm), 0.0, 1.0);
-  return std::chrono::duration_cast<Duration>(kLongestGap * pressure);
+// Steps of one size, so that a stall counts no more than any other slow round.
+void Pacer::note_round(Duration took) {
+  const Duration step = usual_round_ / 16;
+  usual_round_ = std::max(usual_round_ + (took > usual_round_ ? step : -step), kQuickRound);
+}
+
+Duration Pacer::patience() const { return std::max(kLeastPatience, gap_of_slow_rounds()); }
+
+Duration Pacer::gap(size_t commits) const {
+  const auto whole = std::chrono::duration_cast<Duration>(kLongestGap * pressure(hub_.vitals.busy(), kCalm, kBusy));
+  return std::max(commits < kFairRound ? whole : std::min(whole, kFairGap), gap_of_slow_rounds());
+}
+
+Duration Pacer::gap_of_slow_rounds() const {
+  const Duration longest = std::min(kGapToSlowness * (usual_round_ - kQuickRound), kLongestSlowGap);
+  return std::chrono::duration_cast<Duration>(longest * pressure(hub_.vitals.load(), kCalmMachine, kBusyMachine));
 }
 
 }  // namespace varde::replica

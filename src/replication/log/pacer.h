@@ -20,8 +20,13 @@ class Pacer {
   // woken those who wait for the round: call it again in this turn, when they have proposed.
   bool release_if_due(bool syncing);
 
+  void note_round(Duration took);  // Until a majority had answered, or patience() ran out.
+  // How long a round waits for the followers that it needs, before it asks the others too.
+  [[nodiscard]] Duration patience() const;
+
  private:
-  [[nodiscard]] Duration gap() const;
+  [[nodiscard]] Duration gap(size_t commits = 0) const;
+  [[nodiscard]] Duration gap_of_slow_rounds() const;
 
   Hub& hub_;
   std::vector<GroupId> waiting_;  // One for each proposal.
@@ -29,6 +34,7 @@ class Pacer {
   bool calling_ = false;  // They have been woken, and the round leaves in this turn.
   bool joined_ = false;   // The last round shared a sync that was due anyway.
   Instant released_at_;
+  Duration usual_round_ = 1ms;  // About the median.
   Timer timer_;
   std::optional<Instant> timer_at_;
 };
