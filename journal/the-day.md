@@ -75,3 +75,10 @@ Then 120 again for one run, since the mix's answers under the three failures wen
 The pacer goes by the loop's share, which read 0.4 on machines that were 61% busy. The next thing to try is a gap that grows with `Vitals::lag` as well, so that only a machine that is short of time pays.
 
 These machines carried more of the load than the 120 did, at less cost. That may be their processors, their number, or the changes since. So the second run on 120 asks again, with checked answers: **do the day and the three failures still miss?**
+
+**That borrowing of 120 machines was cut off, and its results are lost.** It cost about 95 core-hours by the budget's difference, and the machines were idle for part of that.
+
+## A gap that grows on a machine short of time
+
+The gap now also goes by the processor's idle time, and by how long rounds take. A round asked its second follower after a fixed 8 ms, so we also suspect that a slow machine pays for a third sync just when it has least time.
+**On 21 machines, does the rule free what a fixed gap does? What does the longer wait for the second follower add? Which packets are left?** Loopback cannot say, since its rounds are quick.
