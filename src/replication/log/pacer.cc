@@ -95,7 +95,7 @@ Duration Pacer::gap(size_t commits) const {
 
 Duration Pacer::gap_of_slow_rounds() const {
   if (variant() == 0) return 0ns;
-  if (variant() >= 2) return kLongestSlowGap;
+  if (variant() == 2 || variant() == 4) return kLongestSlowGap;
   const Duration longest = std::min(kGapToSlowness * (usual_round_ - kQuickRound), kLongestSlowGap);
   return std::chrono::duration_cast<Duration>(longest * pressure(hub_.vitals.load(), kCalmMachine, kBusyMachine));
 }
