@@ -1,7 +1,6 @@
 #include "base/promptness.h"
 
 #include <algorithm>
-#include <cstring>
 
 namespace varde {
 namespace {
@@ -46,10 +45,7 @@ void ReaderChoice::note_reply(Duration took, Instant now) {
   noted_at_ = now;
 }
 
-Duration ReaderChoice::prompt() const {
-  static const char* const trial = getenv("TRIAL");
-  if (trial && trial[time(nullptr) / 8 % strlen(trial)] == '3') return 10ms;
-return std::max(2 * quickest_, kHarmlessDelay); }
+Duration ReaderChoice::prompt() const { return std::max(2 * quickest_, kHarmlessDelay); }
 
 // A share goes by the inverse square of the delay. A follower's fades in as the leader falls behind it, so
 // that many callers who decide at once do not all leap.

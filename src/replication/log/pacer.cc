@@ -1,6 +1,5 @@
 #include "replication/log/pacer.h"
 
-#include <spdlog/spdlog.h>
 #include "replication/group/hub.h"
 
 namespace varde::replica {
@@ -21,11 +20,6 @@ constexpr Duration kQuickRound = 1ms;
 constexpr int kGapToSlowness = 8;
 constexpr Duration kLongestSlowGap = 30ms;  // At 40, TCP would acknowledge each round in a packet of its own.
 constexpr double kCalmMachine = 0.4, kBusyMachine = 0.7;
-
-int variant() {
-  static const char* const trial = getenv("TRIAL");
-  return trial ? trial[time(nullptr) / 8 % strlen(trial)] - '0' : 1;
-}
 
 double pressure(double share, double calm, double busy) {
   return std::clamp((share - calm) / (busy - calm), 0.0, 1.0);
@@ -80,13 +74,11 @@ bool Pacer::release_if_due(bool syncing) {
 
 // Steps of one size, so that a stall counts no more than any other slow round.
 void Pacer::note_round(Duration took) {
-  if (static time_t last; getenv("TRIAL") && std::exchange(last, time(nullptr) / 4) != time(nullptr) / 4 && last % 2)
-    spdlog::info("trial {} round {} gap {} busy {:.2f} load {:.2f} lag {}", variant(), usual_round_ / 1us, gap() / 1us, hub_.vitals.busy(), hub_.vitals.load(), hub_.vitals.lag() / 1us);
   const Duration step = usual_round_ / 16;
   usual_round_ = std::max(usual_round_ + (took > usual_round_ ? step : -step), kQuickRound);
 }
 
-Duration Pacer::patience() const { return variant() == 2 ? kLeastPatience : std::max(kLeastPatience, gap_of_slow_rounds()); }
+Duration Pacer::patience() const { return std::max(kLeastPatience, gap_of_slow_rounds()); }
 
 Duration Pacer::gap(size_t commits) const {
   const auto whole = std::chrono::duration_cast<Duration>(kLongestGap * pressure(hub_.vitals.busy(), kCalm, kBusy));
@@ -94,8 +86,6 @@ Duration Pacer::gap(size_t commits) const {
 }
 
 Duration Pacer::gap_of_slow_rounds() const {
-  if (variant() == 0) return 0ns;
-  if (variant() == 2 || variant() == 4) return kLongestSlowGap;
   const Duration longest = std::min(kGapToSlowness * (usual_round_ - kQuickRound), kLongestSlowGap);
   return std::chrono::duration_cast<Duration>(longest * pressure(hub_.vitals.load(), kCalmMachine, kBusyMachine));
 }
