@@ -34,9 +34,11 @@ struct ShardReport {
 // What a host tells the catalogue of itself. Loads are shares of one core.
 struct HostReport {
   double busy = 0;
-  double counted = 0;  // What its leaders' requests would take on a fast machine.
-  double other = 0;    // The part of `busy` that is not in its shards' loads.
-  Duration lag{};      // As in Vitals.
+  double counted = 0;   // What its leaders' requests would take on a fast machine.
+  double other = 0;     // The part of `busy` that is not in its shards' loads.
+  Duration lag{};       // As in Vitals.
+  double overhead = 0;  // What its processor does besides the loop.
+  static constexpr std::tuple kAdded{Added{4, &HostReport::overhead}};
   bool operator==(const HostReport&) const = default;
 };
 

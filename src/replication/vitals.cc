@@ -35,8 +35,12 @@ double Vitals::load() const {
 
 void Vitals::measure_machine(Duration passed) {
   const auto before = std::exchange(spare_time_, busy_ > kIdleHost ? env_.spare_time() : std::nullopt);
-  const double spare = before && spare_time_ ? (*spare_time_ - *before) * 1.0 / passed : 1;
-  machine_ += (1 - std::clamp(spare, 0.0, 1.0) - machine_) / 2;
+  if (!before || !spare_time_) {
+    machine_ = busy_;
+    return;
+  }
+  const double spare = std::clamp((*spare_time_ - *before) * 1.0 / passed, 0.0, 1.0);
+  machine_ += (1 - spare - machine_) / 3;
 }
 
 void Vitals::tick() {

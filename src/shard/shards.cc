@@ -326,7 +326,9 @@ void Shards::measure_load() {
   HostLoad host =
       shares_.follow(vitals_.busy(), work * 1.0 / kTick, estimate, kTick, context_.catalog.cluster_load());
   host.alone = !context_.catalog.has_other_hosts();
-  context_.catalog.report(shares_.report(vitals_.lag()));
+  HostReport report = shares_.report(vitals_.lag());
+  report.overhead = vitals_.load() - vitals_.busy();
+  context_.catalog.report(report);
   for (const Shard* shard : led) shard->leader()->demand().calibrate(host);
 }
 

@@ -45,6 +45,11 @@ void SimEnv::charge(Duration CpuCosts::* price, uint64_t count) {
 
 Timestamp SimEnv::wall_clock() { return kWorldBegins + local_time() + wall_clock_error; }
 
+std::optional<Duration> SimEnv::spare_time() {
+  if (!spare_share) return std::nullopt;
+  return std::chrono::duration_cast<Duration>(world_.now() * *spare_share);
+}
+
 Duration SimEnv::busy_time() {
   const Duration passed = world_.now() - std::exchange(busy_asked_at_, world_.now());
   busy_time_ += looks_busy ? passed : 0ns;

@@ -26,6 +26,7 @@ class SimEnv final : public Env, Network {
   Instant now() override;
   Timestamp wall_clock() override;
   Duration busy_time() override;
+  std::optional<Duration> spare_time() override;
   Instant turn_began() override;
   [[nodiscard]] uint64_t thinning() const override;
   Random& random() override { return random_; }
@@ -64,7 +65,8 @@ class SimEnv final : public Env, Network {
   Processor processor;
   Duration send_delay{};  // Added to whatever leaves the machine.
   Duration wall_clock_error{};
-  bool looks_busy = false;  // To busy_time() only.
+  bool looks_busy = false;            // To busy_time() only.
+  std::optional<double> spare_share;  // Of the time since the world began, to spare_time() only.
   Duration job_time = 1ms;  // An offloaded job takes up to this long; background work, ten times as long.
 
  private:

@@ -97,6 +97,7 @@ std::vector<placement::Host> Dispatcher::survey_hosts() const {
                      .slow = rpc_.env().now() < record.probation.ends,
                      .free_bytes = record.free_bytes});
     if (record.report.busy > 0) hosts.back().other_load = record.report.other;
+    hosts.back().overhead = record.report.overhead;
   }
   return hosts;
 }

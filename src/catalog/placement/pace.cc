@@ -1,5 +1,6 @@
 #include "catalog/placement/pace.h"
 
+#include <algorithm>
 #include <array>
 
 #include "base/env/env.h"
@@ -12,13 +13,19 @@ struct AtOnce {
 };
 constexpr std::array<AtOnce, 4> kAtOnce{{{256, 256}, {4, 32}, {2, 16}, {1, 8}}};  // By pace.
 constexpr double kBytesAtOnce = 128 << 20;
+constexpr double kAmpleSpare = 0.25;  // Of a core.
 
 }  // namespace
 
 Pace pace_of_repair(double load, int margin) {
   // A shard that can wait leaves half of what is spare alone.
   const double spare = (kSaturatedHost - load) / (margin > 0 ? 2 : 1);
-  return spare > 0.25 ? Pace::serving : spare > 0.1 ? Pace::busy : Pace::saturated;
+  return spare > kAmpleSpare ? Pace::serving : spare > 0.1 ? Pace::busy : Pace::saturated;
+}
+
+double share_of_wide_repair(double load) {
+  constexpr double kLeast = 1.0 / 3;
+  return std::clamp((kSaturatedHost - load) / kAmpleSpare, kLeast, 1.0);
 }
 
 double share_of_copies(int copies, uint64_t shard_bytes, Pace pace) {

@@ -11,6 +11,9 @@ enum class Pace : uint8_t { idle, serving, busy, saturated };
 // slowest pace gets a repair done.
 Pace pace_of_repair(double load, int margin);
 
+// How much of its usual speed the repair of many nodes keeps, where the mean machine is this busy.
+double share_of_wide_repair(double load);
+
 // The share of a host's budget that it takes to copy a shard so many times at once.
 double share_of_copies(int copies, uint64_t shard_bytes, Pace pace);
 

@@ -87,8 +87,10 @@ class Planner {
     has_clients_ = ring_.mean(&Seat::measured) > kNoticeable;
     for (const Host& host : cluster.hosts) {
       Seat& seat = ring_.seat(host.id);
+      seat.overhead = host.overhead;
       if (host.other_load) seat.load = seat.measured = std::max(0.0, seat.measured + *host.other_load);
     }
+    repair_share_ = share_of_wide_repair(ring_.mean(&Seat::measured) + ring_.mean(&Seat::overhead));
     cost_.emplace(ring_);
     const double mean = ring_.mean(&Seat::load),
                  emptiest = ring_.least(&Seat::size) / ring_.mean(&Seat::size);
@@ -166,12 +168,13 @@ class Planner {
     if (!may_need_repair(shard))
       return serving_ || (has_clients_ && !is_in_distress(*shard.leader)) ? Pace::serving : Pace::idle;
     if (!serving_ && !has_clients_ && seat.measured <= kServing) return Pace::idle;
-    return pace_of_repair(seat.measured, margin_of(shard.team));
+    return pace_of_repair(seat.measured + seat.overhead, margin_of(shard.team));
   }
 
   [[nodiscard]] bool has_room_for_repairs() const {
     return !loss_is_wide_ || !serving_ ||
-           copying_ < std::max(kFewestCopies, static_cast<double>(ring_.size()) / kHostsToACopy);
+           copying_ <
+               std::max(kFewestCopies, repair_share_ * static_cast<double>(ring_.size()) / kHostsToACopy);
   }
 
   void reassign(Shard& shard, Team team, Seat* leader) {
@@ -537,6 +540,7 @@ class Planner {
   Allowance allowance_;
   bool has_clients_ = false, serving_ = false, improving_ = false, lopsided_ = false;
   bool reclaiming_ = false;  // Some seat is, and until that is over the hosts only look uneven.
+  double repair_share_ = 1;
   bool loss_is_wide_ = false;
   double copying_ = 0;  // The moves that copy. Empty shards count for less.
   double relieve_above_ = 0;

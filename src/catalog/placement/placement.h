@@ -22,6 +22,7 @@ struct Host {
   bool slow = false;                 // Whatever it leads waits far longer than elsewhere.
   std::optional<double> other_load;  // Beyond that of the shards that it leads, if it has been measured.
   uint64_t free_bytes = UINT64_MAX;  // On the disk that it shares with its node's other hosts.
+  double overhead = 0;               // As in HostReport.
 };
 
 struct Group {

@@ -31,6 +31,7 @@ struct Seat {
   uint64_t free_bytes = 0;
   Company led, followed;
   double measured = 0;  // How busy it said that it is, before any move.
+  double overhead = 0;  // As in Host.
   // Shares of its budgets. The move that exhausts a budget is allowed, however large it is.
   double sending = 0, receiving = 0, handing_over = 0, disturbed = 0;
 

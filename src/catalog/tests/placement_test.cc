@@ -542,6 +542,20 @@ TEST_F(Repair, SlowsDownAsHostsHaveLessToSpareButNeverStops) {
   EXPECT_GT(faster, 0);
 }
 
+TEST_F(Repair, OfAZoneGoesByWhatTheWholeMachinesCanSpare) {
+  spread_out(120, 2400);
+  for (NodeId node = 3; node <= 120; node += 3) host(host_id(node, 0)).up = false;
+  round();
+  for (NodeId node = 3; node <= 120; node += 3) lose(node);
+  size_t faster = SIZE_MAX;
+  for (const double overhead : {0.0, 0.2, 0.5}) {
+    for (Host& each : cluster_.hosts) std::tie(each.other_load, each.overhead) = std::pair(0.45, overhead);
+    const size_t begun = plan(cluster_).moves.size();
+    EXPECT_LT(begun, std::exchange(faster, begun)) << overhead;
+  }
+  EXPECT_GT(faster, 0);
+}
+
 TEST_F(Repair, IsPacedAsSoonAsThereAreClients) {
   spread_out(18, 720);
   for (NodeId node = 3; node <= 18; node += 3) host(host_id(node, 0)).up = false;

@@ -14,12 +14,13 @@ constexpr Duration kFairGap = 7ms;
 constexpr double kCalm = 0.3, kBusy = 0.8;
 constexpr Duration kLeastPatience = 8ms;
 
-// Where packets and syncs are dear, the machine is short of time long before the loop is, and rounds are slow.
-// The gap may then be a few times what a round takes beyond a quick one, so a quick machine never pays it.
-constexpr Duration kQuickRound = 1ms;
-constexpr int kGapToSlowness = 8;
+// Where packets and syncs are dear, the machine is short of time long before the loop is, and rounds are
+// slow. The gap may then be many times what a round takes beyond a quick one, so a quick machine never pays
+// it.
+constexpr Duration kQuickRound = 2ms;
+constexpr int kGapToSlowness = 16;
 constexpr Duration kLongestSlowGap = 30ms;  // At 40, TCP would acknowledge each round in a packet of its own.
-constexpr double kCalmMachine = 0.4, kBusyMachine = 0.7;
+constexpr double kCalmMachine = 0.45, kBusyMachine = 0.7;
 
 double pressure(double share, double calm, double busy) {
   return std::clamp((share - calm) / (busy - calm), 0.0, 1.0);
@@ -27,7 +28,7 @@ double pressure(double share, double calm, double busy) {
 
 }  // namespace
 
-Pacer::Pacer(Hub& hub) : hub_(hub), timer_(hub.env) {}
+Pacer::Pacer(Hub& hub) : hub_(hub), usual_round_(kQuickRound), timer_(hub.env) {}
 
 void Pacer::add(GroupId group) {
   waiting_.push_back(group);
@@ -81,13 +82,15 @@ void Pacer::note_round(Duration took) {
 Duration Pacer::patience() const { return std::max(kLeastPatience, gap_of_slow_rounds()); }
 
 Duration Pacer::gap(size_t commits) const {
-  const auto whole = std::chrono::duration_cast<Duration>(kLongestGap * pressure(hub_.vitals.busy(), kCalm, kBusy));
+  const auto whole =
+      std::chrono::duration_cast<Duration>(kLongestGap * pressure(hub_.vitals.busy(), kCalm, kBusy));
   return std::max(commits < kFairRound ? whole : std::min(whole, kFairGap), gap_of_slow_rounds());
 }
 
 Duration Pacer::gap_of_slow_rounds() const {
   const Duration longest = std::min(kGapToSlowness * (usual_round_ - kQuickRound), kLongestSlowGap);
-  return std::chrono::duration_cast<Duration>(longest * pressure(hub_.vitals.load(), kCalmMachine, kBusyMachine));
+  return std::chrono::duration_cast<Duration>(longest *
+                                              pressure(hub_.vitals.load(), kCalmMachine, kBusyMachine));
 }
 
 }  // namespace varde::replica

@@ -34,7 +34,7 @@ class Pacer {
   bool calling_ = false;  // They have been woken, and the round leaves in this turn.
   bool joined_ = false;   // The last round shared a sync that was due anyway.
   Instant released_at_;
-  Duration usual_round_ = 1ms;  // About the median.
+  Duration usual_round_;  // About the median, unless that is quick.
   Timer timer_;
   std::optional<Instant> timer_at_;
 };

@@ -82,6 +82,27 @@ TEST(Replicas, ABusyHostGathersProposalsUnlessSomebodyWaits) {
   EXPECT_GE(syncs_for_writes(true), 60);
 }
 
+TEST(Replicas, RoundsAreRarerStillOnlyIfTheyAreSlowAndTheMachineIsBusy) {
+  const auto syncs_for_writes = [](Duration send_delay, bool busy) {
+    Cluster cluster(3, 3, 1, {});
+    EXPECT_TRUE(cluster.write());
+    cluster.env(1).looks_busy = busy;
+    cluster.env(1).send_delay = send_delay;
+    const auto write_for = [&](Duration time) {
+      for (; time > 0ns; time -= 2ms) {
+        cluster.replicas(1).find(kGroup)->propose(encode(cluster.command()));
+        cluster.world.run_for(2ms);
+      }
+      return cluster.replicas(1).stats().log_syncs;
+    };
+    const uint64_t before = write_for(2s);
+    return write_for(1s) - before;
+  };
+  EXPECT_LE(syncs_for_writes(4ms, true), 45);
+  EXPECT_GE(syncs_for_writes(0ms, true), 120);
+  EXPECT_GE(syncs_for_writes(4ms, false), 400);
+}
+
 TEST(Replicas, ThoseWhoWaitForARoundLeaveWithIt) {
   Cluster cluster(3, 3, 1, {});
   ASSERT_TRUE(cluster.write());

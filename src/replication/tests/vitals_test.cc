@@ -43,5 +43,22 @@ TEST_F(VitalsTest, ButNotForAStallOrSlowPeersOrItsOwnQueues) {
   EXPECT_LE(lag_after(8, 12, 200ms), 1ms);
 }
 
+TEST_F(VitalsTest, LoadIsTheWholeMachinesUnlessTheLoopHasLittleToDo) {
+  env_.looks_busy = true;
+  const auto load_at = [&](Duration work_a_tick, std::optional<double> spare) {
+    env_.spare_share = spare;
+    for (int tick = 0; tick < 20; ++tick) {
+      vitals_.discount(250ms - work_a_tick);
+      lag_after(1, 0);
+    }
+    return vitals_.load();
+  };
+  EXPECT_NEAR(load_at(100ms, std::nullopt), 0.4, 0.01);
+  EXPECT_NEAR(load_at(100ms, 0.3), 0.7, 0.01);
+  EXPECT_NEAR(load_at(100ms, 0.9), 0.4, 0.01);
+  EXPECT_NEAR(load_at(50ms, 0), 0.5, 0.01);
+  EXPECT_NEAR(load_at(10ms, 0), 0.04, 0.01);
+}
+
 }  // namespace
 }  // namespace varde
