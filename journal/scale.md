@@ -169,7 +169,7 @@ The [likely cause](client-routes.md#going-round-a-leader) is fixed, but **the ru
 
 ## 300 and 981 machines, cut in advance
 
-[The figures](../docs/reference/scale.md) are in the manual. These are the lessons.
+The figures are in the next section. These are the lessons.
 
 **Cutting was the slow half of the load.** On 300 machines 62 of 124 s passed before the first feature. Each request carried 512 cuts from all over the map to one random node, which
 had to dial most of the others, and requests went one at a time. Now a request cuts one shard and goes to its leader, with one under way for every four nodes, and a plan may hold 5,000 moves
@@ -194,6 +194,47 @@ So no history has been judged on separate machines with this placement. Such a p
 Any node also coordinates for clients that have no route yet.
 
 **A mistake that cost 25 core-hours.** The program had gained a shared library, the servers exited at once, and the script waited five minutes for them. It now runs the program first.
+
+## The figures of those visits, before 0.4.0
+
+### The day on separate machines
+
+`scripts/bench/fleet.py`, with the release build and default settings: 68,000 operations a second from 40,000 tablets, 3,000 long edits open, and other towns busy every minute. Servers are one-core, 4 GiB virtual machines in three zones,
+and there are 14 to 19 four-core generators. The network is a tunnel that runs on each machine's own core, processors differ by up to a factor of two, and their speed varies from hour to hour. One run of each.
+
+The *floor* is a server that does no work, under the same requests on the same machines. The gates are twice its search p99 for searches, and five times for fixes.
+
+| Servers | 120 | 300 | 981 |
+| --- | --: | --: | --: |
+| Load, s | 114 | 124 | 89 |
+| Shards | 24,199 | 24,301 | 25,166 |
+| Length of the day, s | 600 | 65 | 125 |
+| The floor's search p99, ms | 12.0 | 10.5 | 16.1 |
+| Search p50, p99, ms | 4.5, 115 | 2.4, 13.6 | 3.0, 33.8 |
+| Fix p50, p99, ms | 17, 221 | 7.6, 28.9 | 8.8, 57.3 |
+| The gates of latency | Missed 24 and 60 ms | Passed | Searches missed 32 ms |
+| Seconds outside them | 595 | 9 | 31 |
+| The stalest answer, ms, where 250 is allowed | 721 | 270 | 262 |
+| The median machine busy, and the busiest, % | 73, 80 | 36, 55 | 21, 64 |
+| Varde's CPU an operation, microseconds | 427 | 521 | 728 |
+| Answers checked, of which none was wrong | 92,232 | 16,127 | 32,274 |
+
+On 120 machines, a minute with the same towns busy throughout had a search p99 of 80 ms, so their changing makes it 1.4 times as long. The rest of the tail comes with the load:
+on other machines of the kind, the floor's own p99 was 64 ms once it kept them half busy. The worst second had 1.7 s. All 508 long edits that came to an end landed, after two rebases at most.
+
+Varde's CPU includes what an idle node uses, so an operation is dearer in a larger cluster under the same load. The history checker cannot finish on this many shards. Thirty minutes, the peak, and the brief's three failures together have not been run with this placement.
+
+### Faults and other loads on those machines
+
+| Servers | What | Result |
+| --: | --- | --- |
+| 120 | The hot city, 25,000 commits a second, begun cold | One generator's p99 was under 55 ms from the sixth second |
+| 120 | Half the day, with two machines 60 ms away | Search p99 was 60 ms for 2 s, and then 17 to 42 ms. It was 11 to 25 ms before |
+| 120 | Half the day, with two disks held to 40 operations a second for 12 s | **110 to 590 ms throughout.** Leaders began to leave after 5 s |
+| 120 | Half the day, with one process frozen | 172 ms for one second |
+| 120 | Half the day from plain clients | **Every machine saturated,** and a search p99 of 1.8 s. Each reply has 55 KB, and is forwarded |
+| 981 | The day for a minute, with a zone of 327 cut off after 14 s | No operation failed. Search p99 was 1 to 5 s for 8 s, and **2 to 4 s** in the last 12 s |
+| 981 | Three times the day | **154,749 of 204,000 a second completed.** The catalogue refused 9,000 new workspaces in 15 s, and generators could not connect |
 
 ## Open
 

@@ -82,3 +82,25 @@ These machines carried more of the load than the 120 did, at less cost. That may
 
 The gap now also goes by the processor's idle time, and by how long rounds take. A round asked its second follower after a fixed 8 ms, so we also suspect that a slow machine pays for a third sync just when it has least time.
 **On 21 machines, does the rule free what a fixed gap does? What does the longer wait for the second follower add? Which packets are left?** Loopback cannot say, since its rounds are quick.
+
+The trial's switches are in `8d26289a`. 35 million features, with the whole share of the day and the hot city, and fixed towns. Settings took turns every 8 s, three turns each, and the p99 is the median second's.
+The machines' hosts got busier as the run went on, and took 17% of two generators' time. None of 7,076 answers was wrong. It cost 3 core-hours.
+
+| Setting | Machines busy, % | Writes of a log a second | Search p99 (ms) | Fix p50; p99 |
+| --- | --- | --- | --- | --- |
+| As before | 68.4, 72.2, 70.9 | 342, 305, 306 | 20, 30, 28 | 10 to 13; 42, 56, 48 |
+| The rule | 62.1, 61.7, 63.1 | 188, 197, 149 | 23, 58, 24 | 18 to 19; 60, 117, 61 |
+| The rule, and searches spill to followers only from 10 ms | 62.2, 62.6, 61.7 | 197, 181, 181 | 20, 30, 38 | 14 to 22; 55, 60, 79 |
+| Always 30 ms, with the second follower after 8 | 55.9, 55.8, 61.6 | 83, 78, 84 | 15, 25, 48 | 24 to 32; 53, 65, 99 |
+| Always 30 ms, and as long for the second follower | 54.1, 56.6, 57.8 | 74, 75, 76 | 12, 18, 28 | 24 to 28; 49, 56, 68 |
+
+**The rule frees 12% of what the machines use, and the full gap 20%.** Both buy room and not latency: fixes got slower in every row. The rule eases off as the machine gains time, so it reaches the last row only under more load.
+We kept it for that reason, with the longer wait, which saves 8% of the syncs by itself. Spilling later gained nothing, since only 5% of requests went to followers.
+
+Afterwards we moved the rule's start from rounds of 1 ms to 2, and from 40% busy to 45, and made it twice as steep. That keeps it further from quiet machines, and was not timed by itself. Median rounds here took 2 to 8 ms.
+
+The capture of packets came back empty, so the last question is open. The kernel's count of TCP segments is no substitute: it shows 22 for each request to the floor, which we put down to the tunnel's own.
+
+## The four rows again
+
+**With that gap, and repair paced by the whole machine's time, which of the four rows hold on 120 machines? Where one collapses, what share of its load holds?** Each is run for two or three minutes first, and the day for 30 only if it is near the gates.
