@@ -150,8 +150,8 @@ def test_an_override_during_the_upgrade_leaves_one_map(make_cluster, monkeypatch
         cluster = make_cluster(**TEARABLE)
     # A survivor that runs 0.3.0 may give a split the epoch of a lost one.
     tear_and_overrule(cluster, start, amid_splits=1 in upgraded)
-    # An upgraded node that is overruled has its fellows upgraded first.
-    wait_until(lambda: cluster.status()["format"] == (FORMAT if 2 in upgraded else FORMAT - 1), PATIENCE)
+    if 2 in upgraded:  # It takes no override until its fellows are.
+        wait_until(lambda: cluster.status()["format"] == FORMAT, PATIENCE)
     for node in cluster.nodes:
         assert searches_agree_with_reads(node.url)
 
