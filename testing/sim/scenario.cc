@@ -62,10 +62,8 @@ void inspect_archive(const Scenario& scenario, Cluster& cluster, const Future<St
     return history.complaints.push_back({"progress", "starting the archive: " + started.error().detail});
   const std::vector<TimeSpan> spans = await_archive(cluster, history);
   if (spans.empty()) return history.complaints.push_back({"progress", "the archive does not catch up"});
-  // The catalogue counts the hold in whole ticks, so a very short one may end early.
-  if (scenario.archive->hold >= 1h)
-    std::ranges::move(links.needless_gaps(spans, *scenario.archive, nemesis.emergencies()),
-                      std::back_inserter(history.complaints));
+  std::ranges::move(links.needless_gaps(spans, *scenario.archive, nemesis.emergencies()),
+                    std::back_inserter(history.complaints));
   Random random(scenario.seed);
   for (const bool troubled : {false, scenario.troubled_restore}) {
     const Timestamp at = draw_moment(random, spans, history);

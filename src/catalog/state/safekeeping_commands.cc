@@ -137,8 +137,12 @@ Result<uint64_t> run(CatalogState& state, const Safekeep& safekeep) {
 // A backup's pin without an end holds the horizon too.
 Timestamp advance_safekeeping(CatalogState& state, Duration elapsed) {
   CatalogView& view = state.view;
-  if (view.archive && (view.archive->stuck += elapsed) > view.archive->terms.hold + view.archive->terms.step)
-    set_progress(state, view.archive->progress.broken());
+  if (std::optional<ArchiveState>& archive = view.archive) {
+    // The first tick after a link also counts the time before it, so it only starts the clock.
+    archive->stuck += archive->stuck == 0s ? std::min<Duration>(elapsed, 1ns) : elapsed;
+    if (archive->stuck > archive->terms.hold + archive->terms.step)
+      set_progress(state, archive->progress.broken());
+  }
   const bool holds = view.archive && view.archive->progress.until != kNever && enforced("archive-hold");
   const Timestamp archived = holds ? view.archive->progress.until : kForever;
 

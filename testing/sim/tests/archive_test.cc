@@ -95,6 +95,14 @@ TEST_F(NarrowArchive, AnIdleMapAddsNoPartsAndItsLinksMerge) {
   restore_and_inspect(objects_, began + 4min, 1, {}, history_);
 }
 
+// With the usual recent window, the catalogue ticks less often than that.
+TEST(ArchiveHold, OfSecondsLeavesNoGapWhileLinksArrive) {
+  Stage stage;
+  ASSERT_TRUE(stage.cluster.run(start_archive(stage.cluster, {.step = 1s, .hold = 2s})).value());
+  stage.world.run_for(1min);
+  EXPECT_THAT(await_archive(stage.cluster, check::History{}), testing::SizeIs(1));
+}
+
 TEST(ArchiveChain, ADeposedArchiversLinkLeadsNowhereAndHidesNothing) {
   const auto link = [](uint64_t since, uint64_t until) {
     return TimeSpan{Timestamp{since}, Timestamp{until}};

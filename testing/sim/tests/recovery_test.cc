@@ -976,5 +976,41 @@ TEST_F(OpenOverrideOfThree, LeavesADiscardedWorkspaceOutOfTheWayOfBackups) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(begun.status / 100, 2) << "status " << begun.status, "status 409");
 }
 
+// The survivor's leftover of the parent is the child's only copy, and never leads.
+TEST_F(OpenOverrideOfThree, ServesAChildWhoseParentHasMovedOffTheSurvivor) {
+  node(1).crash(Crash::process);
+  const GroupId parent = stage_.shard_of(0, 2).id;
+  ASSERT_EQ(stage_.ask(2, split_request({key_at({3, 3})})).status, 204);
+  ASSERT_EQ(stage_.ask(2, {"DELETE", "/cluster/nodes/4/drain"}).status, 204);
+  ASSERT_EQ(stage_.ask(2, {"PUT", "/cluster/nodes/1/drain"}).status, 204);
+  const GroupId child = stage_.shard_of(1, 2).id;
+  std::set<GroupId> moved;
+  for (const Duration end = world_.now() + 1min; !moved.contains(parent); world_.run_for(100us)) {
+    ASSERT_LT(world_.now(), end);
+    node(4).for_each_group([&](const Group& group) {
+      if (group.members().votes(host_id(4, 0))) moved.insert(group.id());
+    });
+  }
+  ASSERT_FALSE(moved.contains(child));
+  lose_disks({2, 3});
+  start_and_overrule({1, 2, 3, 4});
+  const int status = stage_.search(1, town(0)).status;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status, 200), "503");
+}
+
+// A new leader must log an entry, on a majority.
+TEST(OpenFullDisks, LeaveAShardReadableWhenItsLeaderDies) {
+  Stage stage;
+  const NodeId leader = stage.shard_of(0).leader, other = leader % 3 + 1;
+  stage.cluster.node(other).for_each_env(
+      [](SimEnv& env) { env.disk().faults.capacity -= env.disk().free_bytes(); });
+  stage.world.run_for(5s);
+  ASSERT_EQ(stage.search(other, town(0)).status, 200);
+  stage.cluster.node(leader).crash(Crash::process);
+  stage.world.run_for(10s);
+  const int status = stage.search(other, town(0)).status;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status, 200), "503");
+}
+
 }  // namespace
 }  // namespace varde::sim
