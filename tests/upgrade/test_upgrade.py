@@ -147,11 +147,13 @@ def test_an_override_during_the_upgrade_leaves_one_map(make_cluster, monkeypatch
 
     with monkeypatch.context() as released:
         released.setattr(harness, "VARDE", RELEASE)
-        cluster = make_cluster(**TEARABLE)
+        cluster = make_cluster(**TEARABLE | {"nodes": 5})
+    # It votes nowhere, so no override asks for its upgrade.
+    Service(cluster.url).call("PUT", "/cluster/nodes/5/drain", 204)
+    wait_until(lambda: all(5 not in shard["replicas"] for shard in cluster.status()["shards"]))
     # A survivor that runs 0.3.0 may give a split the epoch of a lost one.
     tear_and_overrule(cluster, start, amid_splits=1 in upgraded)
-    if 2 in upgraded:  # It takes no override until its fellows are.
-        wait_until(lambda: cluster.status()["format"] == FORMAT, PATIENCE)
+    assert cluster.status()["format"] == FORMAT - 1
     for node in cluster.nodes:
         assert searches_agree_with_reads(node.url)
 
