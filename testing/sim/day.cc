@@ -16,6 +16,7 @@ namespace {
 
 constexpr size_t kGenerators = 42;
 constexpr double kTabletsPerOperation = 40'000.0 / 68'000;
+constexpr size_t kFloodTablets = 8192, kWritesPerFloodFix = 5;
 constexpr double kSaturated = 0.95;
 constexpr double kSearchGate = 10, kFixGate = 25;  // Of p99, in milliseconds.
 
@@ -31,7 +32,9 @@ class Day {
         world_(options.seed),
         map_({.features = options.features}, options.thinning),
         traffic_(map_.whole(), options.traffic, options.seed, 0),
-        tokens_(1 + static_cast<size_t>(options.rate * kTabletsPerOperation)),
+        flood_(map_.whole(), {.hot_city = true}, options.seed, 1),
+        tablets_(1 + static_cast<size_t>(options.rate * kTabletsPerOperation)),
+        tokens_(tablets_ + kFloodTablets),
         seconds_(options.seconds) {
     world_.thinning = options.thinning;
     const Settings settings{.shard_features = options.shard_features / options.thinning,
@@ -46,7 +49,7 @@ class Day {
     for_each_env([](SimEnv& env) { env.disk().faults.cache_miss = 0; });
     TRY(map_.load(*cluster_, options_.shard_features));
     const HttpResponse routes = TRY(cluster_->call(1, {"GET", "/cluster/routes"}));
-    while (generators_.size() < kGenerators)
+    while (generators_.size() < (options_.flood > 0 ? 2 : 1) * kGenerators)
       generators_.emplace_back(*cluster_, routes.body, world_.random().next(),
                                (options_.crowd + kGenerators - 1) / kGenerators);
     for_each_env([&](SimEnv& env) {
@@ -63,6 +66,7 @@ class Day {
     world_.after(options_.trouble_at * 1s, [this] { make_trouble(); });
     if (options_.back_at) world_.after(*options_.back_at * 1s, [this] { end_trouble(); });
     arrive();
+    if (options_.flood > 0) world_.after(options_.trouble_at * 1s, [this] { flood(); });
 
     say_(fmt::format("{:>6}{:>9}{:>18}{:>18}{:>24}{:>10}{:>8}{:>7}{:>14}{:>8}", "second", "done",
                      "search p50, p99", "fix p50, p99", "busy median, most (id)", "saturated", "shards",
@@ -88,8 +92,10 @@ class Day {
         }));
     say_(fmt::format("from second {}: {} s outside the gates; the slowest operation took {} ms",
                      options_.trouble_at, outside, slowest_in_trouble_ / 1ms));
+    if (options_.flood > 0 && options_.seconds > options_.trouble_at)
+      say_(fmt::format("the flood: {} commits a second", flooded_ / (options_.seconds - options_.trouble_at)));
     if (options_.messages) say_(tally_.table(world_.now() - began_));
-    return DayResult{whole_, slowest_in_trouble_, outside, busy, world_.trace_hash()};
+    return DayResult{whole_, flooded_, slowest_in_trouble_, outside, busy, world_.trace_hash()};
   }
 
  private:
@@ -152,8 +158,28 @@ class Day {
     world_.after(traffic_.next_gap(options_.rate * (surges ? 3 : 1)), [this] { arrive(); });
   }
 
+  void flood() {
+    if (world_.now() - began_ >= options_.seconds * 1s) return;
+    if (floods_.size() < kFloodTablets) floods_.spawn(write_in_the_flood());
+    world_.after(flood_.next_gap(options_.flood), [this] { flood(); });
+  }
+
+  // Updates without a read stand in for the hot city's inserts, which would swell the thin map.
+  Task<> write_in_the_flood() {
+    const size_t tablet = tablets_ + flood_.random().below(kFloodTablets);
+    const Box box = map_.building_near(map_.whole().block_of(flood_.insert().steps[0].pick));
+    const auto known = ids_.find(bench::centre_key(box));
+    bool done = false;
+    if (known == ids_.end() || flood_.random().below(kWritesPerFloodFix) == 0) {
+      done = co_await fix(tablet, box);
+    } else {
+      done = co_await update(tablet, box, known->second, {}) == 200;
+    }
+    if (done && world_.now() - began_ < options_.seconds * 1s) ++flooded_;
+  }
+
   Task<> operate(Duration due) {
-    const size_t tablet = traffic_.random().below(tokens_.size());
+    const size_t tablet = traffic_.random().below(tablets_);
     const bool searches = traffic_.next_operation() == bench::Operation::search;
     bool done = false;
     if (searches) {
@@ -177,8 +203,8 @@ class Day {
     std::string& token = tokens_[tablet];
     if (!options_.plain && !token.empty()) request.headers.emplace_back("varde-session", token);
     const std::optional<Key> near = options_.plain ? std::nullopt : std::optional(bench::centre_key(box));
-    std::optional<HttpResponse> reply =
-        co_await generators_[tablet % kGenerators].send(std::move(request), near, answerer);
+    RoutedClient& generator = generators_[tablet % kGenerators + (tablet < tablets_ ? 0 : kGenerators)];
+    std::optional<HttpResponse> reply = co_await generator.send(std::move(request), near, answerer);
     if (reply) token = std::max<std::string_view>(token, find_header(reply->headers, "varde-session"));
     co_return reply;
   }
@@ -199,16 +225,24 @@ class Day {
       const std::optional<Bytes> body = co_await search(tablet, box, Answerer::leader);
       if (!body) break;
       const binary::Page page = *binary::read_page(*body);
-      const Bytes patch = fmt::format(R"({{"survey":{}}})", traffic_.stamp());
-      binary::Transaction transaction{.reads = {page.header.receipt}};
-      for_each_row(page.rows, [&](Feature feature, Timestamp) {
-        transaction.writes = {{binary::Write::Op::update, bench::kCollection, feature.id(), {}, patch}};
-      });
-      HttpRequest request = binary_transaction(binary::write(transaction), fmt::format("fix-{}", ++fixes_));
-      const std::optional<HttpResponse> reply = co_await send(tablet, std::move(request), box);
-      if (!reply || reply->status != 409) co_return reply && reply->status == 200;
+      std::optional<FeatureId> id;
+      for_each_row(page.rows, [&](Feature feature, Timestamp) { id = feature.id(); });
+      if (tablet >= tablets_ && id) ids_[bench::centre_key(box)] = *id;
+      const int status = co_await update(tablet, box, id, page.header.receipt);
+      if (status != 409) co_return status == 200;
     }
     co_return false;
+  }
+
+  // The reply's status, or zero.
+  Task<int> update(size_t tablet, Box box, std::optional<FeatureId> id, BytesView receipt) {
+    const Bytes patch = fmt::format(R"({{"survey":{}}})", traffic_.stamp());
+    binary::Transaction transaction;
+    if (!receipt.empty()) transaction.reads = {receipt};
+    if (id) transaction.writes = {{binary::Write::Op::update, bench::kCollection, *id, {}, patch}};
+    HttpRequest request = binary_transaction(binary::write(transaction), fmt::format("fix-{}", ++fixes_));
+    const std::optional<HttpResponse> reply = co_await send(tablet, std::move(request), box);
+    co_return reply ? reply->status : 0;
   }
 
   void measure(Second& second) {
@@ -255,10 +289,11 @@ class Day {
   FunctionRef<void(const std::string&)> say_;
   World world_;
   ThinMap map_;
-  bench::Traffic traffic_;
+  bench::Traffic traffic_, flood_;
   std::vector<std::set<NodeId>> peers_{options_.nodes};  // To whom each node has sent in this second.
   std::optional<Cluster> cluster_;
   std::deque<RoutedClient> generators_;
+  size_t tablets_;  // Of the day. The flood's have the next numbers.
   std::vector<std::string> tokens_;  // By tablet.
   std::vector<Second> seconds_;
   std::vector<Duration> busy_{hosts()};
@@ -268,9 +303,10 @@ class Day {
   Duration slowest_in_trouble_{};
   Survey survey_;
   Duration began_{};
-  uint64_t under_way_ = 0, fixes_ = 0;
+  uint64_t under_way_ = 0, fixes_ = 0, flooded_ = 0;
+  std::map<Key, FeatureId> ids_;  // Of the buildings that the flood has read.
   size_t reported_ = 0;
-  Scope operations_, surveys_;
+  Scope operations_, floods_, surveys_;
 };
 
 }  // namespace

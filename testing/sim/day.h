@@ -26,6 +26,7 @@ struct DayOptions {
   uint64_t seed = 1;
   uint64_t features = 200'000'000, thinning = 100, shard_features = 250'000;
   double rate = 68'000;
+  double flood = 0;  // Commits a second in the largest town, from other clients, once the trouble begins.
   uint32_t seconds = 40;
   bench::TrafficOptions traffic{.shift_seconds = 20};
   bool plain = false, messages = false;
@@ -46,6 +47,7 @@ struct Latencies {
 
 struct DayResult {
   Latencies whole;
+  uint64_t flooded = 0;  // Commits of the flood that were done in time.
   Duration slowest_in_trouble{};
   uint32_t seconds_outside = 0;  // The gates, since the trouble began.
   double mean_busy = 0;

@@ -38,9 +38,10 @@ Task<std::optional<HttpResponse>> RoutedClient::send(HttpRequest request, std::o
   co_return std::nullopt;
 }
 
-RoutedClient::Line& RoutedClient::line_to(const Routes::Place& place, bool spill) {
-  auto& lines = lines_[place.peer];
-  const std::pair key(place.thread.value_or(0), spill);
+RoutedClient::Line& RoutedClient::line_to(const Routes::Trip& trip, const HttpRequest& request) {
+  auto& lines = lines_[trip.place.peer];
+  const bool spill = trip.to_follower;
+  const std::tuple key(trip.place.thread.value_or(0), spill, request.method != "GET");
   if (const auto found = lines.find(key); found != lines.end()) return found->second;
   const size_t most = crowd_ > 0 ? crowd_ : ClientOptions().most_under_way;
   return lines.emplace(key, Line{{never_run_, crowd_ > 0 || spill ? most : 2, most}}).first->second;
@@ -59,7 +60,7 @@ Task<Result<HttpResponse>> RoutedClient::try_once(HttpRequest request, std::opti
   Line* line = nullptr;
   for (Line* woken_by = nullptr;; woken_by = line) {
     trip = routes_.plan(near, answerer, now());
-    line = &line_to(trip.place, trip.to_follower);
+    line = &line_to(trip, request);
     const bool room = line->allowance.has_room();
     if (room) line->allowance.take();
     if (woken_by != nullptr) wake_one(*woken_by);
@@ -84,7 +85,7 @@ Task<> RoutedClient::probe(Routes::Peer& peer) {
 
 Task<> RoutedClient::hedge(HttpRequest request, Routes::Hedge plan, Future<Result<HttpResponse>> first) {
   co_await sleep(cluster_.clients(), plan.after);
-  Allowance& allowance = line_to(plan.trip.place, plan.trip.to_follower).allowance;
+  Allowance& allowance = line_to(plan.trip, request).allowance;
   if (!allowance.has_room()) co_return;
   allowance.take();
   Result<HttpResponse> reply = co_await exchange(std::move(request), plan.trip);
@@ -94,7 +95,7 @@ Task<> RoutedClient::hedge(HttpRequest request, Routes::Hedge plan, Future<Resul
 Task<Result<HttpResponse>> RoutedClient::exchange(HttpRequest request, Routes::Trip trip) {
   std::ranges::copy(routes_.begin(trip, now()), std::back_inserter(request.headers));
   if (trip.place.thread) request.headers.emplace_back("varde-thread", std::to_string(*trip.place.thread));
-  Line& line = line_to(trip.place, trip.to_follower);
+  Line& line = line_to(trip, request);
   Scope scope;
   const auto under_way = line.under_way.insert(
       line.under_way.end(),
@@ -109,7 +110,7 @@ Task<Result<HttpResponse>> RoutedClient::exchange(HttpRequest request, Routes::T
     line.allowance.give_back();
     wake_one(line);
     for (auto& [key, expected] : lines_[trip.expected]) {
-      if (const bool spill = key.second; spill) continue;
+      if (const bool spill = std::get<1>(key); spill) continue;
       if (lesson.replaced) {
         for (const Future<bool>& turn : std::exchange(expected.waiting, {})) turn.set(true);
       }

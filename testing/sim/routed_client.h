@@ -30,7 +30,7 @@ class RoutedClient {
   Task<Result<HttpResponse>> exchange(HttpRequest request, Routes::Trip trip);
   Task<> probe(Routes::Peer& peer);
   static void wake_one(Line& line);
-  Line& line_to(const Routes::Place& place, bool spill = false);
+  Line& line_to(const Routes::Trip& trip, const HttpRequest& request);
   [[nodiscard]] Instant now() const { return Instant(cluster_.now()); }
 
   Cluster& cluster_;
@@ -38,7 +38,8 @@ class RoutedClient {
   Random random_;
   Routes routes_;
   boost::asio::io_context never_run_;
-  std::map<const Routes::Peer*, std::map<std::pair<uint8_t, bool>, Line>> lines_;  // By thread and spill.
+  // By thread, spill and writing.
+  std::map<const Routes::Peer*, std::map<std::tuple<uint8_t, bool, bool>, Line>> lines_;
   Scope probes_;
 };
 

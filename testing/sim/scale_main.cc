@@ -163,6 +163,8 @@ void add_options(CLI::App& app, DayOptions& day) {
   app.add_option("--thinning", day.thinning, "One feature in so many is stored")->check(CLI::Range(50, 1000));
   app.add_option("--shard-features", day.shard_features, "Before thinning")->check(CLI::PositiveNumber);
   app.add_option("--rate", day.rate, "Operations a second")->check(CLI::PositiveNumber);
+  app.add_option("--flood", day.flood, "Further commits a second in one town, from --trouble-at")
+      ->check(CLI::NonNegativeNumber);
   app.add_option("--seconds", day.seconds)->check(CLI::PositiveNumber);
   app.add_option("--shift-seconds", day.traffic.shift_seconds)->check(CLI::PositiveNumber);
   app.add_option("--searches", day.traffic.searches, "Parts of the mix")->check(CLI::NonNegativeNumber);
