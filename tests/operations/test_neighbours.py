@@ -8,6 +8,9 @@ from urllib.parse import quote
 import requests
 from cluster import wait_until
 
+# With 100,000 features, this is over a minute of work for their leader.
+COSTLY_SEARCH = "/collections/c/items?filter=" + quote(" OR ".join(f"v+1<{-v}" for v in range(14_000)))
+
 
 def patiently(method, url, **options):
     """Repeats a request while a busy node asks for that, for a minute at most."""
@@ -58,12 +61,27 @@ def test_a_search_ends_on_every_node_when_its_client_has_gone(make_cluster):
     for first in range(0, 100_000, 10_000):
         insert(cluster.url, "c", range(first, first + 10_000))
 
+    abandon_on_every_node(cluster, COSTLY_SEARCH)
+
+
+def test_a_review_ends_on_every_node_when_its_client_has_gone(make_cluster):
+    cluster = make_cluster()
+    requests.post(f"{cluster.url}/collections", json={"id": "c"}).raise_for_status()
+    space = "/workspaces/" + requests.post(f"{cluster.url}/workspaces", json={"name": "w"}).json()["id"]
+    requests.get(cluster.url + space + COSTLY_SEARCH).raise_for_status()
+    for first in range(0, 100_000, 10_000):
+        insert(cluster.url, "c", range(first, first + 10_000))
+
+    abandon_on_every_node(cluster, f"{space}/conflicts")
+
+
+def abandon_on_every_node(cluster, target):
+    """Hangs up once the work has begun, and waits until the cluster is idle."""
+
     def ticks():
         stats = [Path(f"/proc/{node.pid}/stat").read_text().split() for node in cluster.nodes]
         return sum(int(stat[13]) + int(stat[14]) for stat in stats)
 
-    # Left alone, this is over a minute of work for the leader.
-    target = "/collections/c/items?filter=" + quote(" OR ".join(f"v+1<{-v}" for v in range(14_000)))
     for node in cluster.nodes:
         host, port = node.url.removeprefix("http://").split(":")
         before = ticks()

@@ -128,10 +128,10 @@ Task<Result<Replies>> ask_shards(const Context& context, const WorkspaceRecord& 
 }  // namespace
 
 Task<Result<Findings>> review_changes(const Context& context, const Draft& draft, Timestamp since,
-                                      Timestamp up_to, Instant deadline) {
+                                      Timestamp up_to, Instant deadline, const Session* session) {
   const ReviewRequest request{
       0, draft.id(), draft.at(), since, up_to, draft.record.older_edits && since == draft.record.about.base};
-  Reader reader(context, deadline);
+  Reader reader(context, deadline, session);
   // Its length depends on the workspace, and the router does not time a leader on this host.
   const auto replies =
       CO_TRY(co_await reader.while_wanted(ask_shards(context, draft.record, request, deadline)));

@@ -8,8 +8,9 @@ namespace varde {
 using Findings = std::vector<Finding>;  // In order, each feature once.
 
 // The shards compare what they can see whole. What takes rows from several shards is decided here.
+// With a session, it ends when that client has gone.
 Task<Result<Findings>> review_changes(const Context& context, const Draft& draft, Timestamp since,
-                                      Timestamp up_to, Instant deadline);
+                                      Timestamp up_to, Instant deadline, const Session* session = nullptr);
 
 // Whether a review that took this long, after one that took `before`, should be the last before the votes. A
 // quick one leaves so little that nobody notices their pause. Those that have stopped getting quicker are all
