@@ -93,7 +93,7 @@ ValueKind kind_of(BytesView stored_json) {
 }
 
 void Traits::add(const Bytes& key, Field field) {
-  Field& known = fields[key];
+  Field& known = fields.try_emplace(fields.end(), key)->second;  // They often come in order.
   known = {known.kinds | field.kinds, std::max(known.place, field.place)};
 }
 

@@ -28,6 +28,7 @@ void Canvassed::merge(Canvassed other) {
   for (const auto& [collection, more] : other.totals) totals[collection].merge(more);
   has_too_many_traits |= other.has_too_many_traits;
   is_surveying |= other.is_surveying;
+  if (other.traits.fields.size() > traits.fields.size()) std::swap(traits, other.traits);
   add(other.traits);
   coverage.merge(other.coverage);
   led.insert(led.end(), other.led.begin(), other.led.end());
