@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <coroutine>
 #include <functional>
 #include <list>
@@ -15,6 +16,10 @@ struct AdmissionRules {
   // Refusing is work too. Beyond this rate a request waits longer for its refusal, which slows its client.
   double refusals_per_start;
   Duration long_wait = 100ms;  // From then on, a long queue is taken for an overload.
+  // The slice grows to so many times what the loop's other work took meanwhile, up to a limit. Peers' messages
+  // take what time they need, so a fixed slice would be a smaller share the busier the loop is.
+  double weight = 0;
+  Duration longest_slice = slice;
 };
 
 inline constexpr AdmissionRules kClientAdmission{.slice = 1ms, .refusals_per_start = 0.1};
@@ -84,13 +89,16 @@ class AdmissionQueue {
   }
 
   void schedule(Duration delay) {
-    if (!timer_) timer_ = loop_.start_timer(delay, [this] { run_slice(); });
+    if (timer_) return;
+    timer_ = loop_.start_timer(delay, [this, due = loop_.now() + delay] { run_slice(due); });
   }
 
-  void run_slice() {
+  void run_slice(Instant due) {
     timer_.reset();
     const Instant began = loop_.now();
-    for (Instant now = began; !waiting_.empty() && now - began < rules_.slice; now = loop_.now()) {
+    const Duration slice = std::clamp(std::chrono::duration_cast<Duration>((began - due) * rules_.weight),
+                                      rules_.slice, rules_.longest_slice);
+    for (Instant now = began; !waiting_.empty() && now - began < slice; now = loop_.now()) {
       const Duration waited = now - waiting_.front()->since_;
       const bool full = is_full(), standing = waiting_.size() > kShortQueue && waited > rules_.long_wait;
       const Duration newest_waited = now - waiting_.back()->since_;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/env/admission.h"
+#include "base/env/flood_gate.h"
 #include "base/env/roll.h"
 
 namespace varde {
@@ -20,13 +21,18 @@ class Intake {
   class Door {
    public:
     Door(Intake& intake, AdmissionRules rules)
-        : loop_(intake.loop_), queue_(loop_, rules, [this, &intake] { return intake.is_full(started_); }) {}
+        : intake_(intake), queue_(intake.loop_, rules, [this] { return intake_.is_full(*this); }) {}
     AdmissionQueue<Loop>& queue() { return queue_; }
-    Roll::Entry start() { return {started_, loop_.turn_began()}; }
+    // The request came in the turn that began at `arrived`.
+    Roll::Entry start(Instant arrived) {
+      const Instant now = intake_.loop_.turn_began();
+      if (this == &intake_.reads_) intake_.gate_.note_read(now - arrived);
+      return {started_, now};
+    }
 
    private:
     friend Intake;
-    Loop& loop_;
+    Intake& intake_;
     Roll started_;
     AdmissionQueue<Loop> queue_;
   };
@@ -35,22 +41,31 @@ class Intake {
       : loop_(loop), sidelined_(sidelined), most_(most) {}
 
   Door& reads() { return reads_; }
-  Door& writes() { return writes_; }      // Apart, since most finish work that their clients' reads began.
+  // Apart, since most finish work that their clients' reads began. `near` is as for FloodGate.
+  Door& writes(std::string_view near) { return gate_.is_of_a_flood(near) ? floods_ : writes_; }
   Door& openings() { return openings_; }  // Editors open their workspaces when their day begins.
 
  private:
   static constexpr size_t kWindow = 256;
 
-  bool is_full(Roll& kind) {
+  bool is_full(Door& door) {
     const Instant now = loop_.turn_began();
-    const size_t started = reads_.started_.size() + writes_.started_.size() + openings_.started_.size();
-    return started >= most_ + sidelined_.size() || kind.newcomers(now) >= kWindow + sidelined_.newcomers(now);
+    if (gate_.is_due(now)) gate_.adjust(now, loop_.busy_time());
+    size_t started = 0;
+    for (const Door* each : {&reads_, &writes_, &floods_, &openings_}) started += each->started_.size();
+    size_t window = kWindow;
+    if (&door == &floods_)
+      window = std::min(gate_.window(), kWindow - std::min(writes_.started_.newcomers(now), kWindow));
+    return started >= most_ + sidelined_.size() ||
+           door.started_.newcomers(now) >= window + sidelined_.newcomers(now);
   }
 
   Loop& loop_;
   Roll& sidelined_;
   size_t most_;
-  Door reads_{*this, kClientAdmission}, writes_{*this, kClientAdmission}, openings_{*this, kBurstAdmission};
+  FloodGate gate_{kWindow};
+  Door reads_{*this, {1ms, 0.1, 100ms, knob("RW", 2), 1ms * int(knob("RL", 20))}}, writes_{*this, {1ms, 0.1, 100ms, knob("WW", 0.25), 5ms}}, floods_{*this, kClientAdmission};
+  Door openings_{*this, kBurstAdmission};
 };
 
 }  // namespace varde

@@ -35,6 +35,10 @@ bool lists_the_cluster(std::string_view target) {
   return path == "/cluster" || path == "/cluster/routes" || (path == "/metrics" && path != target);
 }
 
+Task<> idle_time(Loop& loop) {
+  co_await CalledBack([&loop](Loop::Callback resume) { loop.when_idle(std::move(resume)); });
+}
+
 }  // namespace
 
 int64_t HttpServer::connections_of_node() const {
@@ -79,6 +83,7 @@ Task<> HttpServer::converse(Stream& stream, Backlog backlog) {
       if (input.status != Io::ok) co_return;
       HttpParser& parser = backlog.request.emplace(take_parser());
       if (const auto refusal = co_await receive(stream, parser, input.bytes, backlog.unread)) {
+        co_await idle_time(loop_);  // Thousands of clients may hang up at once.
         co_await reply(stream, refusal->response(), parser.request().method != "HEAD", false);
         break;
       }
@@ -178,19 +183,19 @@ bool HttpServer::can_buffer(uint64_t bytes) const {
 }
 
 Task<HttpResponse> HttpServer::answer(HttpRequest& request) {
-  const Instant began = Loop::now();
+  const Instant began = Loop::now(), arrived = loop_.turn_began();
   const bool read = request.method == "GET";
   const Charge buffered(metrics_.buffered_bytes, request.body.size() + request.target.size());
   const bool lists = read && lists_the_cluster(request.target);
   auto& door = read                              ? intake_.reads()
                : request.target == "/workspaces" ? intake_.openings()
-                                                 : intake_.writes();
+                                                 : intake_.writes(find_header(request.headers, "varde-near"));
   AdmissionQueue<Loop>& queue = lists ? listings_ : door.queue();
   if ((lists || !watches_the_node(request)) && !co_await queue.wait()) {
     co_return overloaded("requests waiting").response();
   }
   const Instant admitted = std::max(began, loop_.turn_began());
-  const Roll::Entry started = door.start();
+  const Roll::Entry started = door.start(arrived);
   const Charge listing(listing_, lists ? 1 : 0);
   HttpResponse response;
   try {
@@ -249,7 +254,7 @@ Task<bool> HttpServer::reply_in_parts(Stream& stream, HttpResponse response, boo
                               limits_.patience) != Io::ok)
       co_return false;
     if (!more) break;
-    co_await CalledBack([this](Loop::Callback resume) { loop_.when_idle(std::move(resume)); });
+    co_await idle_time(loop_);
     part.clear();
     more = response.more(part);
   }
