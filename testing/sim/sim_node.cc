@@ -170,11 +170,10 @@ void SimNode::serve(HttpRequest request, Future<Result<HttpResponse>> reply) {
 Task<HttpResponse> SimNode::admit_and_handle(Lane& lane, HttpRequest request) {
   lane.env.charge(&CpuCosts::packet);
   lane.env.charge(&CpuCosts::network_byte, request.body.size());
-  auto& door = request.method == "GET" ? lane.intake->reads() : lane.intake->writes(find_header(request.headers, "varde-near"));
-  const Instant arrived = lane.env.turn_began();
+  auto& door = request.method == "GET" ? lane.intake->reads() : lane.intake->writes();
   if (!request.target.starts_with("/cluster") && !co_await door.queue().wait())
     co_return HttpResponse{.status = 429};
-  const Roll::Entry started = door.start(arrived);
+  const Roll::Entry started = door.start();
   lane.env.charge(&CpuCosts::request);
   co_return co_await lane.host->handle(request);
 }

@@ -22,7 +22,9 @@ struct AdmissionRules {
   Duration longest_slice = slice;
 };
 
-inline constexpr AdmissionRules kClientAdmission{.slice = 1ms, .refusals_per_start = 0.1};
+// A read does nearly all its work in its slice, and a write little of it. See journal/floods.md.
+inline constexpr AdmissionRules kReadAdmission{.slice = 1ms, .refusals_per_start = 0.1, .weight = 2, .longest_slice = 20ms};
+inline constexpr AdmissionRules kWriteAdmission{.slice = 1ms, .refusals_per_start = 0.1, .weight = 0.25, .longest_slice = 5ms};
 // For requests that come all at once and then not for hours, so that a long queue of them is no overload.
 inline constexpr AdmissionRules kBurstAdmission{.slice = 1ms, .refusals_per_start = 0.25, .long_wait = 2s};
 

@@ -1,7 +1,6 @@
 #pragma once
 
 #include "base/env/admission.h"
-#include "base/env/flood_gate.h"
 #include "base/env/roll.h"
 
 namespace varde {
@@ -21,18 +20,13 @@ class Intake {
   class Door {
    public:
     Door(Intake& intake, AdmissionRules rules)
-        : intake_(intake), queue_(intake.loop_, rules, [this] { return intake_.is_full(*this); }) {}
+        : loop_(intake.loop_), queue_(loop_, rules, [this, &intake] { return intake.is_full(started_); }) {}
     AdmissionQueue<Loop>& queue() { return queue_; }
-    // The request came in the turn that began at `arrived`.
-    Roll::Entry start(Instant arrived) {
-      const Instant now = intake_.loop_.turn_began();
-      if (this == &intake_.reads_) intake_.gate_.note_read(now - arrived);
-      return {started_, now};
-    }
+    Roll::Entry start() { return {started_, loop_.turn_began()}; }
 
    private:
     friend Intake;
-    Intake& intake_;
+    Loop& loop_;
     Roll started_;
     AdmissionQueue<Loop> queue_;
   };
@@ -41,31 +35,22 @@ class Intake {
       : loop_(loop), sidelined_(sidelined), most_(most) {}
 
   Door& reads() { return reads_; }
-  // Apart, since most finish work that their clients' reads began. `near` is as for FloodGate.
-  Door& writes(std::string_view near) { return gate_.is_of_a_flood(near) ? floods_ : writes_; }
+  Door& writes() { return writes_; }      // Apart, since most finish work that their clients' reads began.
   Door& openings() { return openings_; }  // Editors open their workspaces when their day begins.
 
  private:
   static constexpr size_t kWindow = 256;
 
-  bool is_full(Door& door) {
+  bool is_full(Roll& kind) {
     const Instant now = loop_.turn_began();
-    if (gate_.is_due(now)) gate_.adjust(now, loop_.busy_time());
-    size_t started = 0;
-    for (const Door* each : {&reads_, &writes_, &floods_, &openings_}) started += each->started_.size();
-    size_t window = kWindow;
-    if (&door == &floods_)
-      window = std::min(gate_.window(), kWindow - std::min(writes_.started_.newcomers(now), kWindow));
-    return started >= most_ + sidelined_.size() ||
-           door.started_.newcomers(now) >= window + sidelined_.newcomers(now);
+    const size_t started = reads_.started_.size() + writes_.started_.size() + openings_.started_.size();
+    return started >= most_ + sidelined_.size() || kind.newcomers(now) >= kWindow + sidelined_.newcomers(now);
   }
 
   Loop& loop_;
   Roll& sidelined_;
   size_t most_;
-  FloodGate gate_{kWindow};
-  Door reads_{*this, {1ms, 0.1, 100ms, knob("RW", 2), 1ms * int(knob("RL", 20))}}, writes_{*this, {1ms, 0.1, 100ms, knob("WW", 0.25), 5ms}}, floods_{*this, kClientAdmission};
-  Door openings_{*this, kBurstAdmission};
+  Door reads_{*this, kReadAdmission}, writes_{*this, kWriteAdmission}, openings_{*this, kBurstAdmission};
 };
 
 }  // namespace varde

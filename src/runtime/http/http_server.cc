@@ -183,19 +183,19 @@ bool HttpServer::can_buffer(uint64_t bytes) const {
 }
 
 Task<HttpResponse> HttpServer::answer(HttpRequest& request) {
-  const Instant began = Loop::now(), arrived = loop_.turn_began();
+  const Instant began = Loop::now();
   const bool read = request.method == "GET";
   const Charge buffered(metrics_.buffered_bytes, request.body.size() + request.target.size());
   const bool lists = read && lists_the_cluster(request.target);
   auto& door = read                              ? intake_.reads()
                : request.target == "/workspaces" ? intake_.openings()
-                                                 : intake_.writes(find_header(request.headers, "varde-near"));
+                                                 : intake_.writes();
   AdmissionQueue<Loop>& queue = lists ? listings_ : door.queue();
   if ((lists || !watches_the_node(request)) && !co_await queue.wait()) {
     co_return overloaded("requests waiting").response();
   }
   const Instant admitted = std::max(began, loop_.turn_began());
-  const Roll::Entry started = door.start(arrived);
+  const Roll::Entry started = door.start();
   const Charge listing(listing_, lists ? 1 : 0);
   HttpResponse response;
   try {

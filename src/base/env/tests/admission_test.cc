@@ -28,6 +28,8 @@ class AdmissionTest : public testing::Test {
  protected:
   static constexpr Duration kWork = 100us, kRefusal = 25us;
 
+  explicit AdmissionTest(AdmissionRules rules = {.slice = 1ms, .refusals_per_start = 0.5}) : queue_(loop_, rules) {}
+
   Task<> request() {
     const Instant arrived = loop_.time;
     const bool admitted = co_await queue_.wait();
@@ -43,13 +45,15 @@ class AdmissionTest : public testing::Test {
       for (; due <= loop_.began; due += std::chrono::duration_cast<Duration>(kWork / load)) {
         if (requests_.size() < clients) requests_.spawn(request());
       }
+      loop_.time += other_work_;
       if (loop_.timer) std::exchange(loop_.timer, nullptr)();
       longest_turn_ = std::max(longest_turn_, loop_.time - loop_.began);
     }
   }
 
   CountedLoop loop_;
-  AdmissionQueue<CountedLoop> queue_{loop_, {.slice = 1ms, .refusals_per_start = 0.5}};
+  AdmissionQueue<CountedLoop> queue_;
+  Duration other_work_{};  // In each turn.
   std::vector<Duration> served_, refused_;
   Duration longest_turn_{};
   Scope requests_;
@@ -81,6 +85,24 @@ TEST_F(AdmissionTest, AWaitingRequestMayBeDestroyed) {
   Scope().spawn(request());
   offer(0.5, 1ms);
   EXPECT_EQ(served_.size(), 5);
+}
+
+class ReadAdmissionTest : public AdmissionTest {
+ protected:
+  ReadAdmissionTest() : AdmissionTest(kReadAdmission) {}
+};
+
+TEST_F(ReadAdmissionTest, LongTurnsOfOtherWorkStarveNoRead) {
+  other_work_ = 10ms;
+  offer(0.5, 10s);
+  EXPECT_TRUE(refused_.empty());
+  EXPECT_LT(std::ranges::max(served_), 30ms);
+}
+
+TEST_F(ReadAdmissionTest, ACrowdAddsLittleToATurnThatIsLongAlready) {
+  other_work_ = 200ms;
+  offer(10, 10s);
+  EXPECT_LT(longest_turn_, 225ms);
 }
 
 }  // namespace
