@@ -10,6 +10,7 @@
 #include "coordinator/search/nearest.h"
 #include "coordinator/search/receipts.h"
 #include "coordinator/search/stranded.h"
+#include "coordinator/workspace/tracking.h"
 
 namespace varde {
 namespace {
@@ -23,9 +24,9 @@ Pin pin_of(const Context& context, const Predicate& read, const Cursor& cursor, 
   return cursor_pin(context, owner, cursor.at, read.area(), std::move(collections));
 }
 
-void note_pin(const Context& context, Cursor& cursor, Timestamp when, Duration lifetime) {
+void note_pin(Cursor& cursor, Timestamp when, Duration lifetime) {
   cursor.pinned = when;
-  if (context.catalog.format() >= 3) cursor.lifetime = lifetime;
+  cursor.lifetime = lifetime;
 }
 
 // Most first pages are never followed, so they must not cost a pin each. They rely on a user's pin if there
@@ -51,14 +52,14 @@ Task<> share_pin(const Context& context, const Predicate& read, Cursor& cursor) 
     if (kept.contains(*wanted.area)) wanted.area = kept;
   }
   if (!is_shared) is_shared = static_cast<bool>(co_await add_cursor_pin(context, wanted));
-  if (is_shared) note_pin(context, cursor, period, wanted.lifetime);
+  if (is_shared) note_pin(cursor, period, wanted.lifetime);
 }
 
 Task<> renew_pin(const Context& context, const Predicate& read, Cursor& cursor) {
   if (!needs_pinning(context, cursor.pinned, cursor.lifetime)) co_return;
   const Timestamp now = context.clock.now();
   const Pin pin = pin_of(context, read, cursor, cursor.query_hash);
-  if (co_await add_cursor_pin(context, pin)) note_pin(context, cursor, now, pin.lifetime);
+  if (co_await add_cursor_pin(context, pin)) note_pin(cursor, now, pin.lifetime);
 }
 
 // Whether a host that has just started may have chosen a snapshot that will soon expire. The shards' replies
@@ -121,7 +122,7 @@ void choose_source(const Context& context, const Search& search, const GridBox& 
     view.from = ReadFrom::here;
   const bool nearby =
       context.router.is_led_on_this_node(first_key(area)) || (follows && view.from == ReadFrom::here);
-  view.compact = (search.compact || (search.compact_from_afar && !nearby)) && context.catalog.format() >= 2;
+  view.compact = search.compact || (search.compact_from_afar && !nearby);
 }
 
 }  // namespace
@@ -137,7 +138,7 @@ Pin cursor_pin(const Context& context, uint64_t owner, Timestamp at, GridBox are
   Pin pin{Pin::Kind::cursor, owner, at, area, view.settings.recent_window};
   const auto has_history = [&](CollectionId id) { return view.history.horizons.contains(id); };
   // Its history may also have been turned off since an earlier pin.
-  if (context.catalog.format() >= 3 && (at <= view.horizon || std::ranges::all_of(collections, has_history)))
+  if (at <= view.horizon || std::ranges::all_of(collections, has_history))
     pin.collections = std::move(collections);
   return pin;
 }
@@ -309,7 +310,7 @@ Task<Result<Page>> find_page(const Context& context, Workspaces& workspaces, Ses
               *answer.next, cursor.digest, std::max(cursor.pinned, answer.at)};
     cursor.began = began;
     cursor.lifetime = lifetime;
-    if (edge != answer.next && context.catalog.format() >= 3) cursor.edge = edge;
+    if (edge != answer.next) cursor.edge = edge;
     if (search.cursor.empty()) co_await share_pin(context, read, cursor);
     page.next = sign(context, cursor);
   }
