@@ -93,7 +93,8 @@ class Day {
     say_(fmt::format("from second {}: {} s outside the gates; the slowest operation took {} ms",
                      options_.trouble_at, outside, slowest_in_trouble_ / 1ms));
     if (options_.flood > 0 && options_.seconds > options_.trouble_at)
-      say_(fmt::format("the flood: {} commits a second", flooded_ / (options_.seconds - options_.trouble_at)));
+      say_(
+          fmt::format("the flood: {} commits a second", flooded_ / (options_.seconds - options_.trouble_at)));
     if (options_.messages) say_(tally_.table(world_.now() - began_));
     return DayResult{whole_, flooded_, slowest_in_trouble_, outside, busy, world_.trace_hash()};
   }
@@ -293,7 +294,7 @@ class Day {
   std::vector<std::set<NodeId>> peers_{options_.nodes};  // To whom each node has sent in this second.
   std::optional<Cluster> cluster_;
   std::deque<RoutedClient> generators_;
-  size_t tablets_;  // Of the day. The flood's have the next numbers.
+  size_t tablets_;                   // Of the day. The flood's have the next numbers.
   std::vector<std::string> tokens_;  // By tablet.
   std::vector<Second> seconds_;
   std::vector<Duration> busy_{hosts()};

@@ -16,15 +16,17 @@ struct AdmissionRules {
   // Refusing is work too. Beyond this rate a request waits longer for its refusal, which slows its client.
   double refusals_per_start;
   Duration long_wait = 100ms;  // From then on, a long queue is taken for an overload.
-  // The slice grows to so many times what the loop's other work took meanwhile, up to a limit. Peers' messages
-  // take what time they need, so a fixed slice would be a smaller share the busier the loop is.
+  // The slice grows to so many times what the loop's other work took meanwhile, up to a limit. Peers'
+  // messages take what time they need, so a fixed slice would be a smaller share the busier the loop is.
   double weight = 0;
   Duration longest_slice = slice;
 };
 
 // A read does nearly all its work in its slice, and a write little of it. See journal/floods.md.
-inline constexpr AdmissionRules kReadAdmission{.slice = 1ms, .refusals_per_start = 0.1, .weight = 2, .longest_slice = 20ms};
-inline constexpr AdmissionRules kWriteAdmission{.slice = 1ms, .refusals_per_start = 0.1, .weight = 0.25, .longest_slice = 5ms};
+inline constexpr AdmissionRules kReadAdmission{
+    .slice = 1ms, .refusals_per_start = 0.1, .weight = 2, .longest_slice = 20ms};
+inline constexpr AdmissionRules kWriteAdmission{
+    .slice = 1ms, .refusals_per_start = 0.1, .weight = 0.25, .longest_slice = 5ms};
 // For requests that come all at once and then not for hours, so that a long queue of them is no overload.
 inline constexpr AdmissionRules kBurstAdmission{.slice = 1ms, .refusals_per_start = 0.25, .long_wait = 2s};
 

@@ -119,7 +119,8 @@ Task<Result<Conflicts>> Lander::list(Listing listing, uint32_t limit, bool pin) 
                        is_pinned_for(view, id_, listing.up_to);
   Recent<Findings>::Kept clashes = is_kept ? context_.listings.find(id_, listing.up_to) : nullptr;
   if (!clashes) {
-    Findings findings = CO_TRY(co_await review_changes(context_, draft, draft.record.about.base, listing.up_to, deadline_, &session_));
+    Findings findings = CO_TRY(co_await review_changes(context_, draft, draft.record.about.base,
+                                                       listing.up_to, deadline_, &session_));
     if (pin) CO_TRY(co_await pin_review(draft, listing.up_to, findings));
     std::erase_if(findings, [](const Finding& finding) { return !finding.clash; });
     clashes = std::make_shared<Findings>(std::move(findings));

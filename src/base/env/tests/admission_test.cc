@@ -28,7 +28,8 @@ class AdmissionTest : public testing::Test {
  protected:
   static constexpr Duration kWork = 100us, kRefusal = 25us;
 
-  explicit AdmissionTest(AdmissionRules rules = {.slice = 1ms, .refusals_per_start = 0.5}) : queue_(loop_, rules) {}
+  explicit AdmissionTest(AdmissionRules rules = {.slice = 1ms, .refusals_per_start = 0.5})
+      : queue_(loop_, rules) {}
 
   Task<> request() {
     const Instant arrived = loop_.time;
