@@ -1,5 +1,6 @@
 #include "map/tile/canvas.h"
 
+#include <bit>
 #include <boost/sort/pdqsort/pdqsort.hpp>
 #include <boost/unordered/unordered_flat_set.hpp>
 
@@ -30,6 +31,47 @@ bool is_seen_as_a_shape(Kind kind, Dots path, const Measures& measures) {
          (kind == Kind::line ||
           (path.size() >= 4 && measures.twice_the_area >= kNarrowestShape * measures.length));
 }
+
+template <class T>
+Bytes bytes_of_array(const std::vector<T>& items) {
+  static_assert(std::has_unique_object_representations_v<T>);
+  return Bytes(BytesView(reinterpret_cast<const char*>(items.data()), items.size() * sizeof(T)));
+}
+
+template <class T>
+std::vector<T> array_in(BytesView bytes) {
+  std::vector<T> items(bytes.size() / sizeof(T));
+  write_bytes(reinterpret_cast<char*>(items.data()), bytes.substr(0, items.size() * sizeof(T)));
+  return items;
+}
+
+// A bit for each cell of a row.
+class CellRow {
+ public:
+  [[nodiscard]] bool has(int column) const { return (words_[column / 64] >> column % 64 & 1) != 0; }
+
+  void fill(unsigned first, unsigned last) {
+    for (; first / 64 < last / 64; first = (first | 63) + 1) words_[first / 64] |= UINT64_MAX << first % 64;
+    words_[first / 64] |= UINT64_MAX << first % 64 & UINT64_MAX >> (63 - last % 64);
+  }
+
+  // Calls visit(first, end) for each unbroken stretch of filled cells.
+  template <class Visit>
+  void for_each_stretch(Visit visit) const {
+    int first = -1;
+    for (size_t word = 0; word < words_.size(); ++word) {
+      for (uint64_t edges = words_[word] ^ (words_[word] << 1 | (first < 0 ? 0 : 1)); edges != 0;
+           edges &= edges - 1) {
+        const int column = int(word) * 64 + std::countr_zero(edges);
+        if (first >= 0) visit(first, column);
+        first = first < 0 ? column : -1;
+      }
+    }
+  }
+
+ private:
+  std::array<uint64_t, kExtent / kCell / 64 + 1> words_{};  // The last stays empty, and ends any stretch.
+};
 
 }  // namespace
 
@@ -100,7 +142,7 @@ void Canvas::mark(const Span& span, int halvings, int east, int south) {
   if (span.kind == Kind::point && span.height > 1) {
     for (int column = span.column + span.height / 2; column < span.column + span.length;
          column += span.height)
-      mark({span.kind, span.tag, uint16_t(span.row + span.height / 2), uint16_t(column), 1}, halvings, east,
+      mark({span.tag, uint16_t(span.row + span.height / 2), uint16_t(column), 1, span.kind}, halvings, east,
            south);
     return;
   }
@@ -159,6 +201,7 @@ void Canvas::erase(std::span<const FeatureId> ids) {
   std::erase_if(marks_, [&](const Mark& mark) { return gone.contains(mark.feature & ~kKindBits); });
   std::erase_if(shapes_,
                 [&](const Shape& shape) { return gone.contains(shape.source.feature & ~kKindBits); });
+  sort_shapes();  // So that the next sketch has only the new ones to sort.
   drop_unused_dots();
 }
 
@@ -177,34 +220,42 @@ void Canvas::drop_unused_dots() {
 
 void Canvas::add_sketch(uint32_t quarter, BytesView encoded) {
   if (encoded.empty()) return;
-  auto sketch = decode_trusted<Sketch>(encoded);
+  const auto sketch = decode_trusted<Sketch>(encoded);
   std::vector<Tag> tags;
   tags.reserve(sketch.tags.size());
   for (const Bytes& properties : sketch.tags) tags.push_back(tag_of(properties));
   const int halvings = extent_ == kSketchExtent ? 1 : 0;
   const int east = int(quarter % 2) * cells() / 2, south = int(quarter / 2) * cells() / 2;
-  for (Span& span : sketch.spans) {
+  for (Span& span : array_in<Span>(sketch.spans)) {
     span.tag = tags[span.tag];
     mark(span, halvings, east, south);
   }
-  std::vector<Dot> dots(sketch.dots.size() / sizeof(Dot));
-  write_bytes(reinterpret_cast<char*>(dots.data()), sketch.dots);
-  for (Shape& shape : sketch.shapes) {
+  const std::vector<Dot> dots = array_in<Dot>(sketch.dots);
+  Dots rest = dots;
+  for (const SketchedShape& shape : array_in<SketchedShape>(sketch.shapes)) {
     scratch_.clear();
-    append_moved(scratch_, Dots(dots).subspan(shape.first, shape.count), halvings, east * kCell,
-                 south * kCell);
-    shape.source.tag = tags[shape.source.tag];
-    place(shape, scratch_);
+    append_moved(scratch_, rest.first(shape.count), halvings, east * kCell, south * kCell);
+    rest = rest.subspan(shape.count);
+    place({{shape.feature, shape.kind, tags[shape.tag]}, shape.is_cut != 0}, scratch_);
   }
+  sort_shapes();
+}
+
+// By feature. Most are in order already, as are those of a sketch.
+void Canvas::sort_shapes() {
+  const auto precedes = [](const Shape& a, const Shape& b) { return a.source.feature < b.source.feature; };
+  const auto added = std::ranges::is_sorted_until(shapes_, precedes);
+  boost::sort::pdqsort_branchless(added, shapes_.end(), precedes);
+  std::vector<Shape> merged(shapes_.size());
+  std::merge(shapes_.begin(), added, added, shapes_.end(), merged.begin(), precedes);
+  shapes_ = std::move(merged);
 }
 
 // Several quarters may have a feature: whole, or in pieces.
 void Canvas::join_pieces() {
+  sort_shapes();
   std::vector<Shape> all = std::exchange(shapes_, {});
   shapes_.reserve(all.size());
-  boost::sort::pdqsort_branchless(all.begin(), all.end(), [](const Shape& a, const Shape& b) {
-    return a.source.feature < b.source.feature;
-  });
   for (auto first = all.begin(); first != all.end();) {
     const Source source = first->source;
     const auto last = std::find_if(first, all.end(),
@@ -247,44 +298,49 @@ void Canvas::keep_largest_shapes(size_t budget) {
   start();
   if (std::ranges::all_of(shapes_, take)) return;
   start();
-  std::ranges::sort(shapes_, std::greater(),
-                    [](const Shape& shape) { return std::pair(shape.side, shape.source.feature); });
-  std::erase_if(shapes_, [&](const Shape& shape) {
-    if (take(shape)) return false;
+  std::vector<uint64_t> by_size(shapes_.size());
+  for (size_t i = 0; i < shapes_.size(); ++i) by_size[i] = uint64_t{shapes_[i].side} << 32 | i;
+  boost::sort::pdqsort_branchless(by_size.begin(), by_size.end(), std::greater());
+  for (const uint64_t entry : by_size) {
+    Shape& shape = shapes_[uint32_t(entry)];
+    if (take(shape)) continue;
     for_each_path(dots_of(shape), [&](Dots path, Dot begins) {
       if (begins == kPart) mark(shape.source, path, Measures::of(path));
     });
-    return true;
-  });
+    shape.count = 0;
+  }
+  std::erase_if(shapes_, [](const Shape& shape) { return shape.count == 0; });
 }
 
 // With a coarser grain, a square of cells keeps one of its points, and is filled by any line or area.
 std::vector<Canvas::Span> Canvas::spans(int grain, bool with_tags) const {
   const int shift = std::countr_zero(unsigned(grain)), side = cells() >> shift;
-  std::vector<Span> spans;
-  for (const Kind kind : {Kind::area, Kind::line, Kind::point}) {
-    if (std::ranges::find(marks_, kind, &Mark::kind) == marks_.end()) continue;
-    spend(1ns * side * side + 5ns * marks_.size());
-    std::vector<Tag> squares(size_t(side) * side);  // Zero, or a tag plus one.
-    std::vector<bool> has_any(side);
-    for (const Mark& mark : marks_) {
-      if (mark.kind != kind) continue;
-      const int row = mark.row >> shift;
-      has_any[row] = true;
-      for (int column = mark.column >> shift; column <= (mark.column + mark.length - 1) >> shift; ++column) {
-        if (Tag& square = squares[size_t(row) * side + column]; square == 0)
-          square = with_tags ? mark.tag + 1 : 1;
-      }
+  const auto row_of = [&](Kind kind, int row) { return size_t(int(kind) - 1) * side + row; };
+  std::vector<CellRow> rows(row_of(Kind::area, side));
+  std::vector<Tag> tags(with_tags && tags_.size() > 1 ? rows.size() * side : 0);
+  spend(20ns * rows.size() + 5ns * marks_.size());
+  for (const Mark& mark : marks_) {
+    const size_t row = row_of(mark.kind, mark.row >> shift);
+    const int first = mark.column >> shift, last = (mark.column + mark.length - 1) >> shift;
+    for (int column = first; !tags.empty() && column <= last; ++column) {
+      if (!rows[row].has(column)) tags[row * side + column] = mark.tag;
     }
+    rows[row].fill(first, last);
+  }
+  std::vector<Span> spans;
+  spans.reserve(marks_.size() / 2);
+  for (const Kind kind : {Kind::area, Kind::line, Kind::point}) {
     for (int row = 0; row < side; ++row) {
-      const std::span<const Tag> line(&squares[size_t(row) * side], has_any[row] ? side : 0);
-      for (auto from = line.begin(), to = from; from != line.end(); from = to) {
-        to = std::find_if(from, line.end(), [tag = *from](Tag next) { return next != tag; });
-        if (*from == 0) continue;
-        spans.push_back({kind, Tag(*from - 1), uint16_t(row << shift),
-                         uint16_t((from - line.begin()) << shift), uint16_t((to - from) << shift),
-                         uint8_t(grain)});
-      }
+      const auto tag_at = [&](int column) -> Tag {
+        return tags.empty() ? 0 : tags[row_of(kind, row) * side + column];
+      };
+      rows[row_of(kind, row)].for_each_stretch([&](int from, int end) {
+        for (int to = tags.empty() ? end : from; from < end; from = to) {
+          while (to < end && tag_at(to) == tag_at(from)) ++to;
+          spans.push_back({tag_at(from), uint16_t(row << shift), uint16_t(from << shift),
+                           uint16_t((to - from) << shift), kind, uint8_t(grain)});
+        }
+      });
     }
   }
   return spans;
@@ -319,10 +375,9 @@ std::vector<Canvas::Span> Canvas::shrink_to(size_t budget) {
 }
 
 Bytes Canvas::sketch() && {
-  Sketch sketch{.spans = shrink_to(kBudget / 4)};
+  std::vector<Span> spans = shrink_to(kBudget / 4);
   drop_unused_dots();
-  sketch.shapes = std::move(shapes_);
-  sketch.dots = BytesView(reinterpret_cast<const char*>(dots_.data()), dots_.size() * sizeof(Dot));
+  Sketch sketch{.dots = bytes_of_array(dots_)};
   std::vector<int> places(tags_.size(), -1);
   const auto keep = [&](Tag& tag) {
     if (places[tag] < 0) {
@@ -331,8 +386,16 @@ Bytes Canvas::sketch() && {
     }
     tag = places[tag];
   };
-  for (Shape& shape : sketch.shapes) keep(shape.source.tag);
-  for (Span& span : sketch.spans) keep(span.tag);
+  std::vector<SketchedShape> shapes;
+  shapes.reserve(shapes_.size());
+  for (Shape& shape : shapes_) {
+    keep(shape.source.tag);
+    shapes.push_back(
+        {shape.source.feature, shape.count, shape.source.tag, shape.source.kind, uint8_t{shape.is_cut}});
+  }
+  for (Span& span : spans) keep(span.tag);
+  sketch.shapes = bytes_of_array(shapes);
+  sketch.spans = bytes_of_array(spans);
   return sketch.tags.empty() ? Bytes() : encode(sketch);
 }
 

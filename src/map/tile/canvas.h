@@ -57,16 +57,21 @@ class Canvas {
     Kind kind{};
   };
   struct Span {  // Likewise, but no two overlap.
-    Kind kind{};
     Tag tag = 0;
     uint16_t row = 0, column = 0, length = 0;
+    Kind kind{};
     uint8_t height = 1;
+  };
+  struct SketchedShape {  // Its dots follow those of the one before.
+    uint64_t feature = 0;
+    uint32_t count = 0;
+    Tag tag = 0;
+    Kind kind{};
+    uint8_t is_cut = 0;
   };
   struct Sketch {
     std::vector<Bytes> tags;
-    std::vector<Shape> shapes;
-    Bytes dots;
-    std::vector<Span> spans;
+    Bytes shapes, dots, spans;  // Arrays, as they lie in memory.
   };
 
   [[nodiscard]] int cells() const;  // In a row.
@@ -79,6 +84,7 @@ class Canvas {
   void mark(const Source& source, Dots path, const Measures& measures);
   void mark(const Span& span, int halvings, int east, int south);
   void drop_unused_dots();
+  void sort_shapes();
   void join_pieces();
   void keep_largest_shapes(size_t budget);
   [[nodiscard]] std::vector<Span> spans(int grain, bool with_tags) const;

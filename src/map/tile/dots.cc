@@ -7,14 +7,19 @@ constexpr int kUnseen = 5;
 
 template <class Range, class Convert>
 void append_path(std::vector<Dot>& dots, Dot start, const Range& path, Convert convert) {
-  dots.push_back(start);
-  Dot kept = dots.emplace_back(convert(path.front()));
-  for (size_t i = 1; i < path.size(); ++i) {
-    const Dot next = convert(path[i]);
+  const size_t earlier = dots.size();
+  dots.resize(earlier + 1 + path.size());
+  Dot* out = &dots[earlier];
+  *out++ = start;
+  Dot kept = *out++ = convert(path.front());
+  for (size_t i = 1; i < path.size(); ++i) {  // Without a branch, which could not be guessed.
+    const Dot next = *out = convert(path[i]);
     const int least = i + 1 == path.size() ? 1 : kUnseen;
-    if (std::max(std::abs(next.x - kept.x), std::abs(next.y - kept.y)) >= least)
-      kept = dots.emplace_back(next);
+    const bool is_seen = std::max(std::abs(next.x - kept.x), std::abs(next.y - kept.y)) >= least;
+    out += int{is_seen};
+    kept = out[-1];
   }
+  dots.resize(out - dots.data());
 }
 
 }  // namespace
