@@ -15,6 +15,8 @@ constexpr Weight kMostThatDivides =
     kLightTile / 12;  // A few huge features must not divide a tile without end.
 constexpr Weight kHeaviestDetail = 48 << 20;
 constexpr size_t kMostDetailBytes = 8 << 20;
+// While a tile is written: buffers that double, the texts that have been numbered, and the whole.
+constexpr size_t kCopies = 4;
 constexpr uint32_t kDeepestDivision = 20;
 constexpr Weight kHeaviestStreetSketch =
     8 * kLightTile;  // No client is likely to need a sheet of those zooms.
@@ -130,6 +132,7 @@ class Pen {
 
 Task<> write(Pen& pen, const std::vector<Bytes>& pages, MvtWriter& writer) {
   co_await pen.draw(pages, [&](Feature feature, const Figure& figure, BytesView properties) {
+    if (writer.size() > kMostDetailBytes) return;  // The tile will be given up.
     const BytesView chosen = feature.client_id();
     if (!chosen.empty()) return writer.add(figure, properties, name_of_client_id(chosen));
     std::array<char, kIdChars> id{};
@@ -167,13 +170,12 @@ Result<Query> query_of(const Look& look, TileId id, double margin) {
 }
 
 Task<Result<std::optional<Drawing>>> Draughtsman::light_tile(Session& session, WorkspaceId workspace,
-                                                             const Look& look, TileId id) {
+                                                             const Look& look, TileId id, TileRoom& room) {
   Pages pages(database_, session, workspace, look, CO_TRY(query_of(look, id, kMargin)));
-  std::unique_ptr<Reservation> room;
   while (!pages.ended()) {
-    if (pages.held.size() == 1) room = CO_TRY(co_await database_.reserve(kLightTile, context_.deadline()));
     CO_TRY(co_await pages.read());
     if (pages.drawing.weight > kLightTile) co_return std::nullopt;
+    CO_TRY(room.take(kCopies * pages.drawing.weight, kCopies * kLightTile));
   }
   MvtWriter writer;
   Pen pen = CO_TRY(co_await Pen::of(context_, look, id, std::nullopt));
@@ -193,25 +195,22 @@ Task<Result<std::optional<Drawing>>> Draughtsman::light_tile(Session& session, W
 }
 
 Task<Result<std::optional<Drawing>>> Draughtsman::detailed_tile(Session& session, WorkspaceId workspace,
-                                                                const Look& look, TileId id) {
+                                                                const Look& look, TileId id, TileRoom& room) {
   const Instant deadline = context_.deadline();
   Pages pages(database_, session, workspace, look, CO_TRY(query_of(look, id, kMargin)));
   Pen pen = CO_TRY(co_await Pen::of(context_, look, id, std::nullopt));
   MvtWriter writer;
-  std::unique_ptr<Reservation> room;
   while (!pages.ended()) {
     if (context_.env.now() > deadline)
       co_return Error{Errc::unavailable, "the tile has more to read than it has time for"};
-    if (!room && writer.size() > kMostPictureBytes)
-      room = CO_TRY(co_await database_.reserve(kMostDetailBytes, deadline));
     const uint64_t before = pages.drawing.features;
     CO_TRY(co_await pages.read());
+    CO_TRY(room.take(kCopies * (writer.size() + pages.held.back().size()), kCopies * kMostDetailBytes));
     writer.expect(pages.drawing.features - before);
     co_await write(pen, std::exchange(pages.held, {}), writer);
     if (pages.drawing.weight > kHeaviestDetail || writer.size() > kMostDetailBytes) co_return std::nullopt;
   }
   pages.drawing.bytes = writer.finish(look.layer);
-  if (room) session.reserved = std::move(room);
   co_return std::move(pages.drawing);
 }
 

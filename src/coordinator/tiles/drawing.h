@@ -3,6 +3,7 @@
 
 #include "coordinator/context.h"
 #include "coordinator/tiles/look.h"
+#include "coordinator/tiles/tile_room.h"
 #include "map/tile/canvas.h"
 
 namespace varde {
@@ -28,9 +29,9 @@ class Draughtsman {
   // These give nothing if the features weigh too much. `workspace` may be the live map.
   // A tile within the limit of a picture, and in full detail if that fits.
   Task<Result<std::optional<Drawing>>> light_tile(Session& session, WorkspaceId workspace, const Look& look,
-                                                  tile::TileId id);
+                                                  tile::TileId id, TileRoom& room);
   Task<Result<std::optional<Drawing>>> detailed_tile(Session& session, WorkspaceId workspace,
-                                                     const Look& look, tile::TileId id);
+                                                     const Look& look, tile::TileId id, TileRoom& room);
   // As in map/tile/canvas.h, at `at_least` or later. Only what is smaller than the tile counts as too much,
   // since dividing it would not help with the rest.
   Task<Result<std::optional<Drawing>>> sketch(const Look& look, tile::TileId id, Timestamp at_least);

@@ -1,6 +1,7 @@
 #include "coordinator/tiles/overviews.h"
 
 #include <ranges>
+#include <thread>
 
 #include "base/hash.h"
 #include "coordinator/search/canvass.h"
@@ -86,7 +87,7 @@ struct Overviews::Sheet {
   std::optional<std::pair<uint64_t, Bytes>> tile;  // With the digest that it was made at.
   Instant used, shown;
 
-  bool is_renewing = false;
+  bool is_renewing = false, is_making_tile = false;
   // Of the last renewal:
   Timestamp until{};
   Instant began;
@@ -247,7 +248,11 @@ Task<Result<SheetRequest::Reply>> Overviews::serve(const SheetRequest& request) 
         for_a_client ? !is_older_than(kOld) || env.now() >= deadline : sheet->until >= request.news.until;
     const bool has_enough =
         sheet->is_whole() || (for_a_client ? sheet->has_tile() : request.known == sheet->digest());
-    if (is_drawn && is_current && has_enough) co_return co_await reply_to(request, sheet);
+    if (is_drawn && is_current && has_enough) {
+      if (!for_a_client || !sheet->is_making_tile) co_return co_await reply_to(request, sheet);
+      if (co_await sheet->renewed.wait_until(deadline)) continue;
+      co_return SheetRequest::Reply{State::being_drawn};
+    }
     if (has_waited && !sheet->is_renewing) CO_TRY(harmless(sheet->outcome));
     if (env.now() >= deadline) co_return SheetRequest::Reply{State::being_drawn};
     begin(for_a_client || is_current || !request.known);
@@ -266,11 +271,19 @@ Task<SheetRequest::Reply> Overviews::reply_to(const SheetRequest& request, std::
   for (size_t i = 0; i < sketches.size(); ++i) sketches[i] = *sheet->quarters[i].sketch;
   auto join = [sketches = std::move(sketches), wants_tile, layer = sheet->look.layer] {
     Canvas canvas(wants_tile ? tile::kExtent : Canvas::kSketchExtent);
-    for (size_t i = 0; i < sketches.size(); ++i) canvas.add_sketch(i, sketches[i]);
+    for (size_t i = 0; i < sketches.size(); ++i) {
+      canvas.add_sketch(i, sketches[i]);
+      std::this_thread::yield();  // A loop that shares the processor would wait for the kernel's next tick.
+    }
     return wants_tile ? std::move(canvas).tile(layer) : std::move(canvas).sketch();
   };
+  sheet->is_making_tile |= wants_tile;
   reply.bytes = co_await run_whole(context_.env, kJoining, std::move(join));
-  if (wants_tile) sheet->tile.emplace(reply.digest, reply.bytes);
+  if (wants_tile) {
+    sheet->tile.emplace(reply.digest, reply.bytes);
+    sheet->is_making_tile = false;
+    sheet->renewed.notify();
+  }
   co_return reply;
 }
 

@@ -25,6 +25,9 @@ class Tiles {
   Task<Result<Tile>> get(Session& session, WorkspaceId workspace, const Look& look, tile::TileId id);
 
  private:
+  Task<Result<Tile>> make(Session& session, WorkspaceId workspace, const Look& look, tile::TileId id,
+                          TileRoom& room, Instant deadline);
+
   const Context& context_;
   Database& database_;
   Draughtsman draughtsman_;
