@@ -95,7 +95,7 @@ Task<> revisit(User& user) {
   if (random.chance(0.5)) {
     const Read read = history.reads[draw_index(random, history.reads.size())];
     const bool was_recent = !read.of_the_past && !read.call.token;
-    if (read.snapshot)
+    if (read.snapshot && !read.query.drawn)
       co_await read_at(user, {read.query}, *read.snapshot, was_recent ? read.call.sent : kLongAgo);
   } else if (const Timestamp at = history.transactions[draw_index(random, history.transactions.size())].at;
              at != kNever) {

@@ -4,6 +4,7 @@
 
 #include "api/read/binary.h"
 #include "base/hash.h"
+#include "check/viewer.h"
 #include "map/feature/geojson.h"
 
 namespace varde::check {
@@ -84,6 +85,8 @@ HttpRequest binary_transaction(std::string target, const std::vector<std::string
 }
 
 Result<Document> parse_reply(const HttpRequest& request, const HttpResponse& response) {
+  if (request.target.find("/tiles/") != std::string::npos && response.status / 100 == 2)
+    return parse_tile(response);
   Document document = TRY(parse_body(request, response));
   const auto header = [&](std::string_view name) { return find_header(response.headers, name); };
   if (const auto version = parse_etag(header("etag"))) document.versions = {*version};

@@ -58,6 +58,7 @@ Image Query::shows(const Image& image) const {
     if ((filtered >> field & 1) != 0 && (value == 0 || value >= kValueLimit / 2)) return std::nullopt;
   }
   if (circle && !(image->shape && circle->holds(*image->shape))) return std::nullopt;
+  if (drawn) return without_nulls(Item{}.overlaid(*image, fields));
   return counted ? Item{} : Item{}.overlaid(*image, fields | kShape);
 }
 
@@ -96,7 +97,10 @@ std::string describe(const Query& query) {
   const std::string near =
       circle ? fmt::format(" within {} m of {},{}", circle->radius.value_or(INFINITY), circle->x, circle->y)
              : "";
-  return fmt::format("{}{} {}{} fields {:03b} filter {:03b}", query.counted ? "the count of " : "",
+  return fmt::format("{}{} {}{} fields {:03b} filter {:03b}",
+                     query.counted ? "the count of "
+                     : query.drawn ? "a tile of "
+                                   : "",
                      describe(Ref{query.layer, query.id.value_or("*")}),
                      query.area ? describe(*query.area) : "anywhere", near, query.fields, query.filtered);
 }

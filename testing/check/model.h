@@ -83,6 +83,7 @@ struct Query {
   std::optional<Circle> circle;
   bool counted = false;      // It shows only that a feature matches.
   std::optional<Area> also;  // A second area that it must touch.
+  bool drawn = false;  // As a tile, which has no stored shapes or nulls, and may show more than the area.
 
   // What the answer holds for a feature that has the right layer and id.
   [[nodiscard]] Image shows(const Image& image) const;

@@ -68,7 +68,8 @@ std::string discrepancy(const Read& read, const Answer& truth) {
   const auto find = [](const Answer& answer, const std::string& id) {
     return answer.contains(id) ? Image(answer.at(id)) : std::nullopt;
   };
-  for (const Answer* side : {&read.answer, read.complete ? &truth : &read.answer}) {
+  const Answer* const required = read.complete ? &truth : &read.answer;
+  for (const Answer* side : {read.query.drawn ? required : &read.answer, required}) {
     for (const auto& [id, item] : *side) {
       if (find(read.answer, id) == find(truth, id)) continue;
       return fmt::format("{} read {} and saw {} as {}, but it is {}", describe(read.call),

@@ -4,6 +4,7 @@
 #include "check/archivist.h"
 #include "check/draw.h"
 #include "check/team.h"
+#include "check/viewer.h"
 
 namespace varde::check {
 namespace {
@@ -85,6 +86,13 @@ void Workload::start() {
     busy_.spawn(keep_busy(user, [&historian = historian_.emplace(user)] { return historian.step(); }));
   }
   if (options.accounts) busy_.spawn(work_in_teams(add_user(true)));
+}
+
+void Workload::start_viewer() {
+  for (const bool uses_token : {false, true}) {
+    User& user = add_user(uses_token);
+    busy_.spawn(keep_busy(user, [&user] { return view_a_tile(user); }));
+  }
 }
 
 // A feature that covers the map needs the vote of every shard on it, and a new parcel that of one off it.

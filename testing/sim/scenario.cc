@@ -208,6 +208,7 @@ Verdict play(const Scenario& scenario) {
   world.run_for(1s);  // As `varde cluster up` waits until every node serves.
   if (cluster.run(workload.set_up()) == true) {
     workload.start();
+    if (scenario.indexes && !upgrades) workload.start_viewer();
     for (const auto& show : side_shows) show->start();
     if (scenario.backup_after)
       backup = start(cluster.clients(), scope, back_up_after(cluster, *scenario.backup_after));
