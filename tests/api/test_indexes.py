@@ -124,6 +124,16 @@ def test_an_indexed_search_gives_the_answer_of_the_scan(live: Service) -> None:
         assert found and [one["id"] for one in found] == [one["id"] for one in scanned], text
 
 
+def test_a_look_up_finds_a_value_that_its_shard_lacked_at_the_last_one(live: Service) -> None:
+    roads = live.collection(indexes=INDEXES)
+    ids = spread(live, roads)
+    for n in range(0, len(ids), 200):
+        wanted = f"code = {n + 10_000}"
+        assert live.search(roads, filter=wanted)["features"] == []
+        live.commit(update(roads, ids[n], code=n + 10_000))
+        assert [one["id"] for one in live.search(roads, filter=wanted)["features"]] == [ids[n]]
+
+
 def test_accents_are_ignored_only_on_request(live: Service, roads: str) -> None:
     live.add(
         roads, *(point(0, 0, name=name) for name in ["Été", "E\u0301te\u0301", "Ete", "ete", "øre", "が"])

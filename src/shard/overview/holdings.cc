@@ -85,13 +85,28 @@ std::vector<GroupId> Holdings::set_since(Layer layer, uint64_t edition) const {
   return ids;
 }
 
-void Holdings::for_each(Layer layer, Key from,
-                        FunctionRef<bool(GroupId, KeyRange, const Store::LayerInfo&)> visit) const {
+void Holdings::for_each(Layer layer, Key from, Visit visit) const {
   if (!layers_.contains(layer)) return;
   const std::map<Place, Holding>& shards = layers_.at(layer).shards;
   for (auto next = shards.lower_bound({from + 1, 0}); next != shards.end(); ++next) {
     charge(kGlance);
     if (!visit(next->first.second, next->second.keys, next->second.info)) return;
+  }
+}
+
+void Holdings::for_each_of(const std::set<GroupId>& some, Layer layer, Key from, Visit visit) const {
+  if (!layers_.contains(layer)) return;
+  charge(4 * kGlance * some.size());
+  std::vector<Place> places;
+  for (const GroupId shard : some) {
+    if (const std::optional<KeyRange> keys = keys_of(shard); keys && keys->end > from)
+      places.emplace_back(keys->end, shard);
+  }
+  std::ranges::sort(places);
+  const std::map<Place, Holding>& shards = layers_.at(layer).shards;
+  for (const Place& place : places) {
+    const auto held = shards.find(place);
+    if (held != shards.end() && !visit(place.second, held->second.keys, held->second.info)) return;
   }
 }
 

@@ -26,8 +26,9 @@ class Holdings {
   [[nodiscard]] std::vector<GroupId> set_since(Layer layer, uint64_t edition) const;
   [[nodiscard]] uint64_t edition() const { return editions_; }
   // Visits, in key order, the shards that end after `from`, until `visit` returns false.
-  void for_each(Layer layer, Key from,
-                FunctionRef<bool(GroupId, KeyRange, const Store::LayerInfo&)> visit) const;
+  using Visit = FunctionRef<bool(GroupId, KeyRange, const Store::LayerInfo&)>;
+  void for_each(Layer layer, Key from, Visit visit) const;
+  void for_each_of(const std::set<GroupId>& some, Layer layer, Key from, Visit visit) const;
   [[nodiscard]] Timestamp newest(Layer layer) const;  // No shard's version began or ended later.
   Totals totals(Layer layer);
   // The shards in which a version of the live map, or a note of its commits, began or ended after that.

@@ -11,7 +11,7 @@ namespace {
 using Topic = Question::Topic;
 
 constexpr size_t kSurveysAtOnce = 8;  // Each may be waiting for the disk.
-constexpr Duration kSurvey = 5us;
+constexpr Duration kSurvey = 5us, kProbe = 1us;
 
 Timestamp time_of_the_map(const Question& question) {
   return question.overlay ? question.overlay->base : question.at.value_or(kNever);
@@ -32,6 +32,7 @@ Seat Overview::add(Shard& shard) {
 void Overview::remove(const Shard& shard) {
   leaders_.erase(shard.id());
   holdings_.remove(shard.id());
+  screens_.remove(shard.id());
   for (auto* set : {&commons_.stirred, &unsteady_, &with_pending_parts_}) set->erase(shard.id());
 }
 
@@ -43,6 +44,7 @@ Task<Canvassed> Overview::answer(const Question& question) {
     pledges = co_await quorums_.ask_followers(HostTree::kTimeToAnswer);
   if (question.at) co_await quorums_.await_ceilings(*question.at, deadline);
   if (question.topic == Topic::traits) co_await survey(question, deadline);
+  screens_.drop_unused(context_.env.now());
   co_await catch_up();
   const Named finders = question.sought.empty() ? Named() : co_await probe(question);
   if (!can_answer(question)) co_return Canvassed{};
@@ -74,9 +76,11 @@ Task<Overview::Named> Overview::probe(const Question& question) {
   uint64_t probed = 0;
   for (int round = 0;; ++round) {
     bool has_paused = false;
-    const std::vector<GroupId> changed =
-        holdings_.set_since(layer, std::exchange(probed, holdings_.edition()));
-    for (const GroupId id : changed) {
+    std::optional<std::vector<GroupId>> due;
+    if (round == 0) due = screens_.candidates(layer.collection, question.sought, context_.env.now());
+    if (!due) due = holdings_.set_since(layer, probed);
+    probed = holdings_.edition();
+    for (const GroupId id : *due) {
       if (round < kRounds && meter.spent()) {
         has_paused = true;
         co_await meter.refill();
@@ -88,13 +92,16 @@ Task<Overview::Named> Overview::probe(const Question& question) {
   }
 }
 
-bool Overview::may_have(GroupId id, const Question& question) const {
+bool Overview::may_have(GroupId id, const Question& question) {
   const Lifetimes lifetimes = question.since ? Lifetimes{} : Lifetimes::visible_at(time_of_the_map(question));
   const auto shard = leaders_.find(id);
+  if (shard == leaders_.end()) return false;
+  charge(kProbe);
   try {
-    return shard != leaders_.end() && Indexes(shard->second->state().store())
-                                          .may_have(question.collections.front(), question.sought, lifetimes,
-                                                    question.since.value_or(kNever));
+    const Indexes indexes(shard->second->state().store());
+    screens_.learn(id, question.collections.front(), indexes);
+    return indexes.may_have(question.collections.front(), question.sought, lifetimes,
+                            question.since.value_or(kNever));
   } catch (const Damaged&) {
     return true;  // It will find that out for itself.
   }
@@ -103,6 +110,7 @@ bool Overview::may_have(GroupId id, const Question& question) const {
 void Overview::look_at(GroupId id) {
   const Shard& shard = *leaders_.at(id);
   const Leader& leader = *shard.leader();
+  screens_.touch(id);
   if (shard.ledger().frozen) {
     holdings_.remove(id);
   } else {
@@ -232,16 +240,17 @@ Key Overview::name_holders(const Question& question, Layer layer, const Named& f
   Key looked_to = kEndKey;
   if (since && holdings_.newest(layer) <= *since) return looked_to;
   const bool is_probed = !question.sought.empty() && layer.space == kLiveMap;
-  if (is_probed && finders.empty()) return looked_to;
   uint32_t count = 0;
-  holdings_.for_each(layer, question.from, [&](GroupId id, KeyRange keys, const Store::LayerInfo& info) {
+  const auto consider = [&](GroupId id, KeyRange keys, const Store::LayerInfo& info) {
     if (keys.begin >= question.until) return false;
     const bool matters = since ? info.newest > *since : info.rows > 0 || info.newest > at;
-    if (!matters || !info.bounds.touches(question.area) || (is_probed && !finders.contains(id))) return true;
+    if (!matters || !info.bounds.touches(question.area)) return true;
     named.insert(id);
     if (++count == question.most) looked_to = keys.end;
     return count < question.most;
-  });
+  };
+  is_probed ? holdings_.for_each_of(finders, layer, question.from, consider)
+            : holdings_.for_each(layer, question.from, consider);
   return looked_to;
 }
 

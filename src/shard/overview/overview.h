@@ -5,7 +5,7 @@
 #pragma once
 
 #include "replication/time/quorums.h"
-#include "shard/overview/holdings.h"
+#include "shard/overview/value_screens.h"
 #include "shard/shard.h"
 
 namespace varde {
@@ -24,7 +24,7 @@ class Overview {
   Task<Canvassed> answer(const Question& question);
   Canvassed compose(const Question& question, const Quorums::Names& pledges, const Named& finders);
   Task<Named> probe(const Question& question);
-  [[nodiscard]] bool may_have(GroupId id, const Question& question) const;
+  bool may_have(GroupId id, const Question& question);
   Task<> catch_up();
   void look_at(GroupId id);
   [[nodiscard]] bool can_answer(const Question& question) const;
@@ -43,6 +43,7 @@ class Overview {
   Commons commons_;
   std::map<GroupId, Shard*> leaders_;
   Holdings holdings_;
+  ValueScreens screens_{holdings_};
   // As of the last look at each. The unsteady may change without stirring, or may not be read.
   std::set<GroupId> unsteady_, with_pending_parts_;
   std::set<std::pair<GroupId, CollectionId>> to_survey_;

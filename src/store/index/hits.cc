@@ -12,16 +12,21 @@ RunIndex* index_of(const Part& part, CollectionId collection, const IndexFields&
   return found == part.indexes.end() ? nullptr : found->get();
 }
 
+const RunIndex* whole_index_of(const Part& part, CollectionId collection, const IndexFields& fields) {
+  constexpr Duration kToCatchUp = 100us;
+  RunIndex* index = index_of(part, collection, fields);
+  const bool is_behind = index != nullptr && !part.run->on_disk() && enforced("index-catches-up") &&
+                         !index->catch_up(dynamic_cast<const Memtable&>(*part.run), kToCatchUp);
+  return is_behind ? nullptr : index;
+}
+
 std::optional<std::vector<RowNumber>> hits_in(const Part& part, CollectionId collection, const Sought& sought,
                                               size_t most) {
-  constexpr Duration kToCatchUp = 100us;
   const Duration before = effort.total;
   std::optional<std::vector<RowNumber>> fewest;
   for (const Probe& probe : sought) {
-    RunIndex* index = index_of(part, collection, probe.fields);
-    if (index == nullptr || (!part.run->on_disk() && enforced("index-catches-up") &&
-                             !index->catch_up(dynamic_cast<const Memtable&>(*part.run), kToCatchUp)))
-      continue;
+    const RunIndex* index = whole_index_of(part, collection, probe.fields);
+    if (index == nullptr) continue;
     std::vector<RowNumber> hits;
     size_t seen = 0;
     const bool has_all = index->find(probe, [&](RowNumber row) {

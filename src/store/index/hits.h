@@ -7,6 +7,8 @@ namespace varde::storage {
 
 // Null if the part has none. A memtable's may be behind.
 RunIndex* index_of(const Part& part, CollectionId collection, const IndexFields& fields);
+// Null also if it is too far behind to catch up at once.
+const RunIndex* whole_index_of(const Part& part, CollectionId collection, const IndexFields& fields);
 
 // The part of this thread's effort that hits_in() took. No narrower scan would have spared it.
 constinit inline thread_local Duration effort_of_probes{};

@@ -44,6 +44,17 @@ std::variant<SortedKeys, Damaged> read_keys(const Part& part, CollectionId colle
 
 }  // namespace
 
+std::vector<uint64_t> first_value_hashes(const Probe& probe) {
+  charge(10ns * probe.prefixes.size());
+  std::vector<uint64_t> hashes;
+  for (const Bytes& prefix : probe.prefixes) {
+    const std::optional<uint64_t> hash = storage::first_value_hash(prefix);
+    if (!hash) return {};
+    hashes.push_back(*hash);
+  }
+  return hashes;
+}
+
 void IndexProgress::merge(const IndexProgress& other) {
   rows += other.rows;
   indexed += other.indexed;
@@ -163,6 +174,21 @@ bool Indexes::may_have(CollectionId collection, const Sought& sought, const Life
     }
   }
   return false;
+}
+
+std::optional<ValueFilters> Indexes::filters(CollectionId collection, const IndexFields& fields) const {
+  ValueFilters filters;
+  for (const storage::Tier* tier : store_.tiers()) {
+    for (const Part& part : tier->parts) {
+      charge(200ns);
+      if (const RunIndex* index = whole_index_of(part, collection, fields)) {
+        filters.push_back(index->filter());
+      } else if (part.run->has({.collection = collection})) {
+        return std::nullopt;
+      }
+    }
+  }
+  return filters;
 }
 
 }  // namespace varde

@@ -2,6 +2,9 @@
 // that lacks one is scanned, so an answer never depends on what has been built.
 #pragma once
 
+#include <boost/container/small_vector.hpp>
+
+#include "base/bloom_filter.h"
 #include "map/feature/index_keys.h"
 #include "store/store.h"
 
@@ -16,6 +19,11 @@ struct IndexProgress {
 
   void merge(const IndexProgress& other);
 };
+
+// One for each run, of the values that it has in an index's first field.
+using ValueFilters = boost::container::small_vector<BloomFilter, 2>;
+// A run that has a key of the probe has one of these in its filter. Empty if it seeks part of a value.
+std::vector<uint64_t> first_value_hashes(const Probe& probe);
 
 // Calls may throw Damaged.
 class Indexes {
@@ -36,6 +44,8 @@ class Indexes {
   // after that time. It reads no row.
   [[nodiscard]] bool may_have(CollectionId collection, const Sought& sought, const Lifetimes& lifetimes,
                               Timestamp changed_after = kNever) const;
+  // Of every version that it has now. Nothing while a run lacks the index.
+  [[nodiscard]] std::optional<ValueFilters> filters(CollectionId collection, const IndexFields& fields) const;
 
  private:
   struct Gap;

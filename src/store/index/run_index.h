@@ -3,6 +3,7 @@
 
 #include <map>
 
+#include "base/bloom_filter.h"
 #include "map/feature/index_keys.h"
 #include "store/bitmap.h"
 
@@ -12,6 +13,9 @@ class BlockCache;
 
 namespace varde::storage {
 
+// The same for a prefix and all keys that begin with it. Nothing if it ends within the first field's value.
+std::optional<uint64_t> first_value_hash(BytesView prefix);
+
 // The index of a file, which never changes.
 class SortedKeys {
  public:
@@ -19,7 +23,10 @@ class SortedKeys {
   void add(std::span<const Bytes> keys, RowNumber row);
   void seal();
 
-  [[nodiscard]] size_t bytes() const { return texts_.capacity() + entries_.capacity() * sizeof(Entry); }
+  [[nodiscard]] size_t bytes() const {
+    return texts_.capacity() + entries_.capacity() * sizeof(Entry) + filter_.bytes();
+  }
+  [[nodiscard]] const BloomFilter& filter() const { return filter_; }  // Of first_value_hash().
   // Visits the rows that have a key of the probe, some twice, until `visit` returns false.
   bool find(const Probe& probe, FunctionRef<bool(RowNumber)> visit) const;
 
@@ -34,6 +41,7 @@ class SortedKeys {
 
   Bytes texts_;
   std::vector<Entry> entries_;
+  BloomFilter filter_;
 };
 
 class Memtable;
@@ -51,7 +59,8 @@ class RunIndex {
   bool catch_up(const Memtable& table, Duration effort_allowed);
   [[nodiscard]] size_t slots() const { return slots_; }  // Those that it has taken in.
   [[nodiscard]] size_t bytes() const { return bytes_; }
-  // As in SortedKeys.
+  // These two are as in SortedKeys. A filter may lack the rows that are taken in later.
+  [[nodiscard]] const BloomFilter& filter() const { return growing_.empty() ? sorted_.filter() : filter_; }
   bool find(const Probe& probe, FunctionRef<bool(RowNumber)> visit) const;
 
   const CollectionId collection;
@@ -59,11 +68,14 @@ class RunIndex {
 
  private:
   void grow(size_t bytes);
+  void add_to_filter(BytesView key);
 
   std::shared_ptr<BlockCache> cache_;
   size_t bytes_ = 0;
   SortedKeys sorted_;
   std::multimap<Bytes, RowNumber, std::less<>> growing_;
+  std::vector<uint64_t> hashes_;  // Of those, to make a larger filter from.
+  BloomFilter filter_;
   size_t slots_ = 0;
 };
 

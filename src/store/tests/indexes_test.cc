@@ -85,6 +85,13 @@ class Life {
     };
     const std::multiset<FeatureId> expected = scan(nullptr);
     EXPECT_TRUE(expected.empty() || indexes().may_have(kMap.collection, sought, Lifetimes::visible_at(at)));
+    if (const auto filters = indexes().filters(kMap.collection, kFields); filters && !expected.empty()) {
+      bool is_admitted = false;
+      for (const uint64_t hash : first_value_hashes(sought.front())) {
+        for (const BloomFilter& values : *filters) is_admitted |= values.may_have(hash);
+      }
+      EXPECT_TRUE(is_admitted);
+    }
     EXPECT_EQ(scan(&sought), expected);
     return in_vain;
   }
