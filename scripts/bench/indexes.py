@@ -94,7 +94,7 @@ class Trial:
         self.indexes = described.get("indexes", [])
         assert all(index["state"] == "ready" for index in self.indexes), self.indexes
 
-    def insert(self, features: Iterable[Any], desk: Desk | None = None) -> None:
+    def insert(self, features: Iterable[Any], desk: Desk | None = None, root: str = "") -> None:
         writes = [
             {
                 "op": "insert",
@@ -107,7 +107,7 @@ class Trial:
             }
             for one in features
         ]
-        (desk or self.desk).call("POST", "/transactions", {"writes": writes})
+        (desk or self.desk).call("POST", f"{root}/transactions", {"writes": writes})
 
     def patch(self, field: str, feature: Any) -> None:
         self.desk.call("PATCH", f"{MAP}/items/{feature['id']}", {"properties": {field: next(self.numbers)}})
@@ -120,6 +120,12 @@ class Trial:
 
         with ThreadPoolExecutor(clients) as pool:
             list(pool.map(work, range(clients)))
+
+    def landing(self) -> None:
+        root = f"/workspaces/{self.desk.call('POST', '/workspaces', {})['id']}"
+        for _ in range(6):
+            self.insert(self.sample[:100] * 100, root=root)
+        self.row("A landing of 60,000 new keys", [f"{root}/commit"], partial(self.desk.call, "POST"))
 
     def writes(self, label: str) -> None:
         self.row(f"{label}: a fix of another field", self.sample, partial(self.patch, "survey"))
@@ -167,6 +173,8 @@ def measure_varde(cluster: Varde, given: argparse.Namespace) -> None:
     for label, indexes in (("Unique", UNIQUE), ("Indexes", PLAIN), ("None", [])):
         trial.define(indexes)
         trial.writes(label)
+        if indexes == UNIQUE:
+            trial.landing()
 
 
 class LonePostgis(Postgis):

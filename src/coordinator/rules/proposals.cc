@@ -72,12 +72,14 @@ class Audit {
     for (BytesView rows = page.rows; !rows.empty();) {
       co_await give_way(context_.env);
       std::vector<SharedSuspect> suspects;
-      while (!rows.empty() && suspects.size() < kAtOnce) {
+      for (size_t count = 0; !rows.empty() && count < kAtOnce; ++count) {
         const Feature feature = take_row(rows).first;
+        const bool may_repeat = keys_met_.may_repeat(*ruling_, feature);
+        if (!may_repeat && ruling_->schemas.empty() && !ruling_->concerns_neighbours()) continue;
         const FeatureKey key{everything_.query().collection, feature.id()};
         suspects.push_back(std::make_shared<const Suspect>(Suspect{key, Bytes(feature.bytes()), ruling_}));
         if (ruling_->concerns_neighbours() && feature.has_geometry()) around.replace(key, suspects.back());
-        keys.replace(key, *ruling_, std::nullopt, suspects.back(), found);
+        if (may_repeat) keys.replace(key, *ruling_, std::nullopt, suspects.back(), found);
       }
       CO_TRY(co_await check_each(context_, std::move(suspects), deadline, found));
     }
@@ -108,6 +110,7 @@ class Audit {
   std::shared_ptr<const Ruling> ruling_;
   std::optional<Position> from_{std::in_place};
   uint32_t limit_ = kLargestPage;
+  KeysMet keys_met_;
   bool all_valid_ = true;
 };
 

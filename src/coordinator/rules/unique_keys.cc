@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "base/hash.h"
 #include "map/feature/filter.h"
 #include "map/feature/filter_text.h"
 #include "map/feature/index_keys.h"
@@ -179,6 +180,25 @@ Task<Result<Violations>> UniqueKeys::check(Timestamp at, Instant deadline) {
 
 void UniqueKeys::add_premises(Timestamp at, std::vector<Premise>& premises) const {
   for (const Query& search : searches_) premises.push_back({search, at});
+}
+
+bool KeysMet::may_repeat(const Ruling& ruling, Feature feature) {
+  constexpr size_t kFirstKeys = 4096, kGrowth = 4, kMostFilters = 7;
+  bool may_repeat = false;
+  for (const auto& [fields, stands] : ruling.unique_keys) {
+    const KeyOf key = key_of(feature, fields);
+    may_repeat |= key.unfit != nullptr;
+    if (key.values.empty()) continue;
+    uint64_t hash = 0;
+    for (size_t i = 0; i < fields.size(); ++i) hash = hash64(key.values[i], hash64(fields[i], hash));
+    may_repeat |= std::ranges::any_of(filters_, [&](const BloomFilter& met) { return met.may_have(hash); });
+    if (room_ == 0 && filters_.size() < kMostFilters)
+      room_ = filters_.emplace_back(filters_.empty() ? kFirstKeys : kGrowth * filters_.back().capacity())
+                  .capacity();
+    filters_.back().add(hash);
+    room_ -= room_ > 0 ? 1 : 0;
+  }
+  return may_repeat;
 }
 
 }  // namespace varde

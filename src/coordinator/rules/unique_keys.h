@@ -4,6 +4,7 @@
 // premises. So of two commits that race for a key, one reads the other's feature.
 #pragma once
 
+#include "base/bloom_filter.h"
 #include "coordinator/rules/suspect.h"
 
 namespace varde {
@@ -38,6 +39,19 @@ class UniqueKeys {
   std::map<Name, Claims> indexes_;
   size_t taken_ = 0;
   std::vector<Query> searches_;
+};
+
+// The keys that the check of a new index has met. Only one that it may have met before needs a search: of two
+// features with the same key, a commit has checked any that was written since the check began, and otherwise
+// it meets both. It takes up to 45 MB, and beyond 20 million keys it errs ever more often.
+class KeysMet {
+ public:
+  // Notes the feature's keys. Also true for a value that cannot be part of one.
+  bool may_repeat(const Ruling& ruling, Feature feature);
+
+ private:
+  std::vector<BloomFilter> filters_;  // Each is larger than the last.
+  size_t room_ = 0;
 };
 
 }  // namespace varde

@@ -62,6 +62,8 @@ Status Lookup::check_known() const {
 Task<Result<Answer>> Reader::page(const Predicate& read, View view, Position from, uint32_t limit,
                                   PageRoom& room, Layer::Kind kind) {
   if (read.query().id) return page_by_id(read, view);
+  // A compact page that meets a stub is read again, and this one may have gone through the whole map by then.
+  if (read.filter() != nullptr && read.area() == kEverywhere) view.compact = false;
   Task<Result<Answer>> gathered = gather(read, view, from, limit, room, kind, Stubs::replaced);
   return read.is_plain() ? std::move(gathered) : while_wanted(std::move(gathered));
 }
