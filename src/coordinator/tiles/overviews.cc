@@ -20,9 +20,10 @@ using State = SheetRequest::Reply::State;
 // bounds.
 constexpr int kRestPerWork = 50;
 constexpr Duration kShortestPeriod = 4s, kLongestPeriod = 38s, kPoll = 2s;
-// A round sweeps the map at this pace for each host, since all at once it would hold up the searches.
-constexpr double kWeightPerSecond = 30e6;
-constexpr Duration kLongestSweep = 12s;
+// A round sweeps the map at this pace for each host, since all at once it would overload busy ones. A picture
+// lags by a period, a poll and a sweep.
+constexpr double kWeightPerSecond = 15e6;
+constexpr Duration kLongestSweep = 15s;
 // A sheet that no round has reached renews itself, and a client waits for that once it is old.
 constexpr Duration kOverdue = 50s, kOld = 1min;
 constexpr Duration kPatience = 1s;     // Then the asker comes again.
