@@ -122,7 +122,7 @@ class Trial:
             list(pool.map(work, range(clients)))
 
     def landing(self) -> None:
-        root = f"/workspaces/{self.desk.call('POST', '/workspaces', {})['id']}"
+        root = f"/workspaces/{self.desk.call('POST', '/workspaces', {'name': 'keys'})['id']}"
         for _ in range(6):
             self.insert(self.sample[:100] * 100, root=root)
         self.row("A landing of 60,000 new keys", [f"{root}/commit"], partial(self.desk.call, "POST"))

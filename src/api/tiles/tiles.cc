@@ -12,6 +12,7 @@ namespace {
 
 constexpr size_t kWorthCompressing = 1024;
 constexpr Duration kCheckPatience = 500ms;
+constexpr Duration kGrace = 1500ms;  // For the step at hand to say why it has failed.
 
 Result<tile::TileId> parse_tile(std::string_view text) {
   std::string_view rest = text;
@@ -48,7 +49,11 @@ Task<Result<Tile>> current_tile(Call& call, tile::TileId id) {
 }  // namespace
 
 Reply get_tile(Call& call) {
-  Tile tile = CO_TRY(co_await current_tile(call, CO_TRY(parse_tile(call.id))));
+  // It may take several searches and calls, each with a deadline of its own.
+  const tile::TileId id = CO_TRY(parse_tile(call.id));
+  Tile tile =
+      CO_TRY(co_await within(call.env, call.deadline() - call.env.now() + kGrace, current_tile(call, id),
+                             Error{Errc::unavailable, "the tile has more to read than it has time for"}));
 
   // Each encoding has its own ETag. It has the form of a feature's, though it is no time.
   const bool gzip =

@@ -196,13 +196,10 @@ Task<Result<std::optional<Drawing>>> Draughtsman::light_tile(Session& session, W
 
 Task<Result<std::optional<Drawing>>> Draughtsman::detailed_tile(Session& session, WorkspaceId workspace,
                                                                 const Look& look, TileId id, TileRoom& room) {
-  const Instant deadline = context_.deadline();
   Pages pages(database_, session, workspace, look, CO_TRY(query_of(look, id, kMargin)));
   Pen pen = CO_TRY(co_await Pen::of(context_, look, id, std::nullopt));
   MvtWriter writer;
   while (!pages.ended()) {
-    if (context_.env.now() > deadline)
-      co_return Error{Errc::unavailable, "the tile has more to read than it has time for"};
     const uint64_t before = pages.drawing.features;
     CO_TRY(co_await pages.read());
     CO_TRY(room.take(kCopies * (writer.size() + pages.held.back().size()), kCopies * kMostDetailBytes));

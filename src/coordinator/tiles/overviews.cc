@@ -279,12 +279,13 @@ Task<SheetRequest::Reply> Overviews::reply_to(const SheetRequest& request, std::
     return wants_tile ? std::move(canvas).tile(layer) : std::move(canvas).sketch();
   };
   sheet->is_making_tile |= wants_tile;
-  reply.bytes = co_await run_whole(context_.env, kJoining, std::move(join));
-  if (wants_tile) {
-    sheet->tile.emplace(reply.digest, reply.bytes);
+  const Finally made([&] {
+    if (!wants_tile) return;
     sheet->is_making_tile = false;
     sheet->renewed.notify();
-  }
+  });
+  reply.bytes = co_await run_whole(context_.env, kJoining, std::move(join));
+  if (wants_tile) sheet->tile.emplace(reply.digest, reply.bytes);
   co_return reply;
 }
 

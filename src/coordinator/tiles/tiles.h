@@ -21,7 +21,7 @@ class Tiles {
         draughtsman_(context, database),
         overviews_(context, draughtsman_, memory_bytes) {}
 
-  // It adds no dependency to a workspace.
+  // It adds no dependency to a workspace. The caller limits its time.
   Task<Result<Tile>> get(Session& session, WorkspaceId workspace, const Look& look, tile::TileId id);
 
  private:

@@ -1,6 +1,5 @@
 #include "shard/overview/value_screens.h"
 
-#include "base/rules.h"
 #include "shard/protocol/overlay.h"
 
 namespace varde {
@@ -49,7 +48,6 @@ void ValueScreens::learn(GroupId shard, CollectionId collection, const Indexes& 
 
 void ValueScreens::touch(GroupId shard) {
   for (auto& [index, screen] : screens_) {
-    if (!enforced("screens-forget") && screen.known.contains(shard)) continue;
     screen.known.erase(shard);
     screen.unknown.insert(shard);
   }
