@@ -240,7 +240,7 @@ class Day {
     const Bytes patch = fmt::format(R"({{"survey":{}}})", traffic_.stamp());
     binary::Transaction transaction;
     if (!receipt.empty()) transaction.reads = {receipt};
-    if (id) transaction.writes = {{binary::Write::Op::update, bench::kCollection, *id, {}, patch}};
+    if (id) transaction.writes = {{binary::Write::Op::update, bench::kCollection, id, {}, patch}};
     HttpRequest request = binary_transaction(binary::write(transaction), fmt::format("fix-{}", ++fixes_));
     const std::optional<HttpResponse> reply = co_await send(tablet, std::move(request), box);
     co_return reply ? reply->status : 0;
