@@ -20,7 +20,11 @@ constexpr Duration kLeastPatience = 8ms;
 constexpr Duration kQuickRound = 2ms;
 constexpr int kGapToSlowness = 16;
 constexpr Duration kLongestSlowGap = 30ms;  // At 40, TCP would acknowledge each round in a packet of its own.
+constexpr size_t kFullSlowRound = 10;       // A host that gathers more within the gap is no slow one.
 constexpr double kCalmMachine = 0.45, kBusyMachine = 0.7;
+// A busy loop makes its own rounds slow, even on a quick machine. Its quickest pings and syncs tell the two
+// apart.
+constexpr double kQuickLagMs = 1.5, kSlowLagMs = 3;
 
 double pressure(double share, double calm, double busy) {
   return std::clamp((share - calm) / (busy - calm), 0.0, 1.0);
@@ -49,7 +53,7 @@ bool Pacer::release_if_due(bool syncing) {
   const size_t commits = waiting_.size() + callers_.size();
   const Duration own_gap = gap(commits);
   const Instant alone = released_at_ + own_gap + (joined_ ? own_gap / 6 : 0ns);
-  const Instant due = syncing ? released_at_ + gap() / 2 : alone;
+  const Instant due = syncing ? std::min(released_at_ + gap() / 2, alone) : alone;
   if (!calling_ && now < due && commits < kFullRound) {
     if (timer_at_ && *timer_at_ <= alone) return true;
     timer_at_ = alone;
@@ -84,11 +88,13 @@ Duration Pacer::patience() const { return std::max(kLeastPatience, gap_of_slow_r
 Duration Pacer::gap(size_t commits) const {
   const auto whole =
       std::chrono::duration_cast<Duration>(kLongestGap * pressure(hub_.vitals.busy(), kCalm, kBusy));
-  return std::max(commits < kFairRound ? whole : std::min(whole, kFairGap), gap_of_slow_rounds());
+  return std::max(commits < kFairRound ? whole : std::min(whole, kFairGap),
+                  commits < kFullSlowRound ? gap_of_slow_rounds() : 0ns);
 }
 
 Duration Pacer::gap_of_slow_rounds() const {
-  const Duration longest = std::min(kGapToSlowness * (usual_round_ - kQuickRound), kLongestSlowGap);
+  const auto longest = std::min(kGapToSlowness * (usual_round_ - kQuickRound), kLongestSlowGap) *
+                       pressure(hub_.vitals.lag() / 1.0ms, kQuickLagMs, kSlowLagMs);
   return std::chrono::duration_cast<Duration>(longest *
                                               pressure(hub_.vitals.load(), kCalmMachine, kBusyMachine));
 }

@@ -83,15 +83,15 @@ TEST(Replicas, ABusyHostGathersProposalsUnlessSomebodyWaits) {
 }
 
 TEST(Replicas, RoundsAreRarerStillOnlyIfTheyAreSlowAndTheMachineIsBusy) {
-  const auto syncs_for_writes = [](Duration send_delay, bool busy) {
+  const auto syncs_for_writes = [](Duration send_delay, bool busy, Duration apart = 4ms) {
     Cluster cluster(3, 3, 1, {});
     EXPECT_TRUE(cluster.write());
     cluster.env(1).looks_busy = busy;
     cluster.env(1).send_delay = send_delay;
     const auto write_for = [&](Duration time) {
-      for (; time > 0ns; time -= 2ms) {
+      for (; time > 0ns; time -= apart) {
         cluster.replicas(1).find(kGroup)->propose(encode(cluster.command()));
-        cluster.world.run_for(2ms);
+        cluster.world.run_for(apart);
       }
       return cluster.replicas(1).stats().log_syncs;
     };
@@ -99,8 +99,9 @@ TEST(Replicas, RoundsAreRarerStillOnlyIfTheyAreSlowAndTheMachineIsBusy) {
     return write_for(1s) - before;
   };
   EXPECT_LE(syncs_for_writes(4ms, true), 45);
-  EXPECT_GE(syncs_for_writes(0ms, true), 120);
-  EXPECT_GE(syncs_for_writes(4ms, false), 400);
+  EXPECT_GE(syncs_for_writes(0ms, true, 2ms), 120);
+  EXPECT_GE(syncs_for_writes(4ms, false, 2ms), 400);
+  EXPECT_GE(syncs_for_writes(4ms, true, 1ms), 90);
 }
 
 TEST(Replicas, ThoseWhoWaitForARoundLeaveWithIt) {
