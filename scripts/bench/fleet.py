@@ -157,17 +157,18 @@ class Generator:
     def meet(self, mine: object = None) -> Report:
         """Waits for all that still answer. Gives what each brought, a seed, and a time to begin."""
         self.meetings += 1
-        here, go = f"here-{self.meetings}", f"go-{self.meetings}"
-        self.pages[here] = json.dumps(mine).encode()
+        # The first generator of an earlier run may still be showing its terms, but never under this ticket.
+        here, ticket = f"here-{self.meetings}", f"go-{random.getrandbits(64)}"
+        self.pages[here] = json.dumps([ticket, mine]).encode()
         if self.first:
-            brought = {}
+            tickets, brought = {}, {}
             for name in self.present:
                 with self.carrying_on():
-                    brought[name] = json.loads(board.wait_for(name, here, PATIENCE))
+                    tickets[name], brought[name] = json.loads(board.wait_for(name, here, PATIENCE))
             self.present = list(brought)
             terms = {"brought": brought, "seed": random.getrandbits(40), "start": int(time.time()) + 3}
-            self.pages[go] = json.dumps(terms).encode()
-        return dict(json.loads(board.wait_for(self.given.generators[0], go, PATIENCE)))
+            self.pages |= dict.fromkeys(tickets.values(), json.dumps(terms).encode())
+        return dict(json.loads(board.wait_for(self.given.generators[0], ticket, PATIENCE)))
 
     def load(self) -> bool:
         self.cluster.await_nodes()
