@@ -81,6 +81,7 @@ bool Pacer::release_if_due(bool syncing) {
 void Pacer::note_round(Duration took) {
   const Duration step = usual_round_ / 16;
   usual_round_ = std::max(usual_round_ + (took > usual_round_ ? step : -step), kQuickRound);
+  if (hub_.vitals.lag() > 0ns) lag_ = hub_.vitals.lag();
 }
 
 Duration Pacer::patience() const { return std::max(kLeastPatience, gap_of_slow_rounds()); }
@@ -94,7 +95,7 @@ Duration Pacer::gap(size_t commits) const {
 
 Duration Pacer::gap_of_slow_rounds() const {
   const auto longest = std::min(kGapToSlowness * (usual_round_ - kQuickRound), kLongestSlowGap) *
-                       pressure(hub_.vitals.lag() / 1.0ms, kQuickLagMs, kSlowLagMs);
+                       pressure(lag_ / 1.0ms, kQuickLagMs, kSlowLagMs);
   return std::chrono::duration_cast<Duration>(longest *
                                               pressure(hub_.vitals.load(), kCalmMachine, kBusyMachine));
 }

@@ -35,6 +35,7 @@ class Pacer {
   bool joined_ = false;   // The last round shared a sync that was due anyway.
   Instant released_at_;
   Duration usual_round_;  // About the median, unless that is quick.
+  Duration lag_{};        // The last that was known, since a saturated loop cannot tell.
   Timer timer_;
   std::optional<Instant> timer_at_;
 };

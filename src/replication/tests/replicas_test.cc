@@ -86,8 +86,9 @@ TEST(Replicas, RoundsAreRarerStillOnlyIfTheyAreSlowAndTheMachineIsBusy) {
   const auto syncs_for_writes = [](Duration send_delay, bool busy, Duration apart = 4ms) {
     Cluster cluster(3, 3, 1, {});
     EXPECT_TRUE(cluster.write());
-    cluster.env(1).looks_busy = busy;
     cluster.env(1).send_delay = send_delay;
+    cluster.world.run_for(3s);
+    cluster.env(1).looks_busy = busy;
     const auto write_for = [&](Duration time) {
       for (; time > 0ns; time -= apart) {
         cluster.replicas(1).find(kGroup)->propose(encode(cluster.command()));
