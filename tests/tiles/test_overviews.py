@@ -225,3 +225,22 @@ def test_overviews_outlive_a_node_and_come_back_after_a_restore(make_cluster, tm
     assert restored.get(f"/collections/{collection}")["tiles"] == rules
     assert Tile(restored, collection, street.place).etag == street.etag
     assert Tile(restored, collection, REGION).drawn == last.drawn
+
+
+@pytest.mark.parametrize("kind", ["point", "line", "sliver"])
+def test_what_lies_beside_a_seam_between_the_tiles_below_is_shown(live, kind):
+    collection, middle = town(live), EXTENT / 2
+    gaps = [side * gap for gap in (0.01, 0.2, 0.4, 0.6) for side in (-1, 1)]
+    features, wanted = [], []
+    for turned in (1, -1):
+        for n, gap in enumerate(gaps):
+            x, y = middle + gap, 100 + 100 * n
+            ring = [
+                degrees(REGION, *at[::turned]) for at in ((x, y), (x, y + 3), (x - 0.005, y + 40), (x, y))
+            ]
+            sliver = feature({"type": "Polygon", "coordinates": [ring]})
+            features.append({"point": point(*ring[0]), "line": line(*ring[:2]), "sliver": sliver}[kind])
+            wanted.append(ring[0])
+    load(live, collection, features)
+    tile = Tile(live, collection, REGION)
+    assert tile.is_overview and [at for at in wanted if not shows(tile, at)] == []

@@ -29,7 +29,7 @@ constexpr Duration kOverdue = 50s, kOld = 1min;
 constexpr Duration kPatience = 1s;     // Then the asker comes again.
 constexpr Duration kSilence = 2500ms;  // Then it asks another host.
 constexpr Duration kKeptUp = 24h, kUnused = 10min, kTidying = 1s;
-constexpr Duration kRedrawnAfter = 6h;  // Features that an override has lost leave no trace in the feed.
+constexpr Duration kRedrawnAfter = 6h;  // In case one was drawn before an override took effect.
 constexpr Duration kJoining = 10ms;
 constexpr size_t kMostSheets = 100'000;
 constexpr uint64_t kMostChanges = 8192;
@@ -64,6 +64,7 @@ struct Overviews::Quarter {
   uint64_t source = 0;      // which had this digest.
   Timestamp as_of{};
   Instant drawn;
+  size_t overrides = 0;  // By then. Features that one has lost leave no trace in the feed.
   Weight weight = 0;
   uint64_t digest = 0;
   // These are dropped when memory is short.
@@ -331,7 +332,8 @@ Task<Status> Overviews::renew_quarter(const Look& look, TileId id, Quarter& quar
   if (delay > 0s) co_await sleep(context_.env, delay);
   const bool is_lacking = quarter.as_of == kNever || (fills && !quarter.sketch);
   if (!quarter.is_divided) {
-    if (!is_lacking && context_.env.now() < quarter.drawn + kRedrawnAfter &&
+    const size_t overrides = context_.catalog.view().history.overrides.size();
+    if (!is_lacking && quarter.overrides == overrides && context_.env.now() < quarter.drawn + kRedrawnAfter &&
         CO_TRY(co_await amend(look, id, quarter, news)))
       co_return Done{};
     if (std::optional<Drawing> drawing =
@@ -342,6 +344,7 @@ Task<Status> Overviews::renew_quarter(const Look& look, TileId id, Quarter& quar
       quarter.canvas = std::move(drawing->canvas);
       quarter.most_at_once = std::min(drawing->features / 2, kMostChanges);
       quarter.most_in_all = 2 * std::min(drawing->features, 4 * kMostChanges);
+      quarter.overrides = overrides;
       quarter.drawn = context_.env.now() - context_.env.random().between(0s, kRedrawnAfter / 2);
       co_return Done{};
     }

@@ -101,15 +101,23 @@ void Canvas::mark(const Source& source, int row, int first, int last) {
 }
 
 void Canvas::mark(const Source& source, Dots path, const Measures& measures) {
+  // What was rounded onto the far edges is not found by the tiles beyond them.
+  const int extent = int(extent_);
+  const auto cell_of = [&](int units) { return cell_at(units == extent ? extent - 1 : units); };
+  // Nor need the tile that has the middle of a box around a corner have any of its path.
+  const auto crosses_an_edge = [&](int low, int high) {
+    return (low <= 0 && high >= 0) || (low <= extent && high >= extent);
+  };
   const BoxOf<int>& box = measures.box;
+  const bool has_a_corner = crosses_an_edge(box.min_x, box.max_x) && crosses_an_edge(box.min_y, box.max_y);
   const bool fills_its_box =
       source.kind == Kind::area &&
       (measures.side() < kSmallestShape ||
        measures.twice_the_area >= int64_t{box.max_x - box.min_x} * (box.max_y - box.min_y));
   if (measures.side() <= kCell || fills_its_box) {
     // The cells whose middles are in the box, and at least one.
-    const auto within = [](int low, int high) {
-      const int middle = cell_at((low + high) / 2);
+    const auto within = [&](int low, int high) {
+      const int middle = cell_of(has_a_corner ? std::clamp((low + high) / 2, 0, extent) : (low + high) / 2);
       return std::pair(std::min(cell_at(low + kCell / 2), middle),
                        std::max(cell_at(high - kCell / 2), middle));
     };
@@ -118,14 +126,14 @@ void Canvas::mark(const Source& source, Dots path, const Measures& measures) {
     for (int row = top; row <= bottom; ++row) mark(source, row, left, right);
     return;
   }
-  int row = cell_at(path.front().y), left = cell_at(path.front().x), right = left;
+  int row = cell_of(path.front().y), left = cell_of(path.front().x), right = left;
   for (size_t i = 1; i < path.size(); ++i) {
     const Dot from = path[i - 1];
     const int east = path[i].x - from.x, south = path[i].y - from.y;
     const int steps = cell_at(std::max(std::abs(east), std::abs(south))) + 1;
     for (int step = 1; step <= steps; ++step) {
-      const int column = cell_at(from.x + east * step / steps),
-                next_row = cell_at(from.y + south * step / steps);
+      const int column = cell_of(from.x + east * step / steps),
+                next_row = cell_of(from.y + south * step / steps);
       if (next_row != row) {
         mark(source, std::exchange(row, next_row), left, right);
         left = right = column;
