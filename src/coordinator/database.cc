@@ -97,7 +97,7 @@ Task<Status> Database::await_format(Format format, Instant deadline) {
 Task<Result<Workspace>> Database::open_workspace(Session& session, Workspace workspace, PinScope scope,
                                                  std::string retry_key) {
   return parts_->workspaces.open(session, std::move(workspace), scope, std::move(retry_key),
-                                 parts_->context.deadline());
+                                 parts_->context.deadline() - session.spent);
 }
 
 Task<Result<Workspace>> Database::workspace(Session& session, WorkspaceId id) {

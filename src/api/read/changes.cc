@@ -105,6 +105,7 @@ Reply list_changes(Call& call) {
   if (call.wants_binary()) co_return Error{Errc::invalid, "the feed has no binary encoding"};
   Request request = CO_TRY(co_await look_up(call, [&call] { return parse_request(call); }));
   FeedPage page = CO_TRY(co_await call.database.changes(call.session, request.feed));
+  CO_TRY(time_in(call, "since"));  // It may have waited for an override.
   const size_t count = page.changes.size();
   LongTexts long_texts;
   Meter meter(call.env);

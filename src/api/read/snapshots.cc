@@ -71,7 +71,9 @@ Reply create_snapshot(Call& call) {
   const Duration lifetime = CO_TRY(body.find<Duration>("seconds")).value_or(kDefaultLifetime);
   const std::string key = CO_TRY(call.retry_key_with_body());
   // The collections fix the area for good.
-  if (bbox) CO_TRY(co_await call.catalog.refresh(call.env.now() + kCatalogPatience));
+  const Instant began = call.env.now();
+  if (bbox) CO_TRY(co_await call.catalog.refresh(began + kCatalogPatience));
+  call.session.spent += call.env.now() - began;
   const PinScope scope = CO_TRY(co_await pin_scope(call, bbox));
   const Snapshot snapshot = CO_TRY(
       co_await call.database.pin_snapshot(call.session, scope, lifetime, key, call.keyed, call.earlier));

@@ -206,7 +206,9 @@ Reply open_workspace(Call& call) {
   // The collections of this moment decide for good what it tracks, and where its history is kept.
   if (!parsed || parsed->bbox || parsed->tracking.collections || parsed->tracking.area ||
       !parsed->reviewers.empty() || !parsed->editors.empty() || call.catalog.format() < kFormat) {
-    const Status fresh = co_await call.catalog.refresh(call.env.now() + kRefreshPatience);
+    const Instant began = call.env.now();
+    const Status fresh = co_await call.catalog.refresh(began + kRefreshPatience);
+    call.session.spent += call.env.now() - began;
     parsed = parse_workspace(call);
     if (!fresh && (parsed ? parsed->bbox || parsed->tracking.collections : parsed.is(Errc::not_found)))
       co_return Error{Errc::unavailable, fresh.error().detail};

@@ -6,6 +6,7 @@ namespace varde {
 namespace {
 
 constexpr Duration kLease = 5s, kShortestRenewal = 1s;
+constexpr Duration kTimeForVotes = 1s;  // One that was lost is asked for again within this.
 
 }  // namespace
 
@@ -55,7 +56,11 @@ Task<Result<Duration>> Lander::hold() {
   const Duration lease(raw(held.hold_until) - raw(now));
   CO_TRY(
       co_await sweep(context_, held.extent, HoldRequest{0, id_, held.hold_taken, false, lease}, deadline_));
-  co_return lease;
+  // A commit that has its votes here goes ahead, and the next listing of clashes must be above it.
+  const Instant began = context_.env.now();
+  std::ignore = co_await sweep(context_, held.extent, StampRequest{.area = kEverywhere},
+                               std::min<Instant>(deadline_, began + kTimeForVotes));
+  co_return lease - std::min<Duration>(context_.env.now() - began, lease);
 }
 
 Task<Status> Lander::release_hold() {

@@ -47,6 +47,37 @@ TEST(Hold, OutlastsAChangeOfItsShardsLeader) {
   }
 }
 
+// The write has the vote of the held shard, and gets its other one, and so its time, only later.
+TEST(Hold, BeginsAfterTheCommitsThatItCannotStop) {
+  Stage stage;
+  constexpr int32_t kOther = kTowns - 1;
+  const NodeId far = stage.shard_of(kOther).leader;
+  int32_t read = 0;
+  while (stage.shard_of(read).leader == far) ++read;
+  const NodeId near = stage.shard_of(read).leader, third = 6 - near - far;
+  const std::string root = watcher_of(stage, {0, 0, town(kOther - 1).east, 6});
+  stage.world.cut(third, far);
+  const auto keep_reading = [&]() -> Task<> {
+    const HttpRequest search = check::get(check::items_target({.area = town(kOther)}, 10));
+    for (;; co_await stage.cluster.sleep(10ms))
+      std::ignore = co_await stage.cluster.send(far - 1, search, 1s);
+  };
+  Scope reader;
+  reader.spawn(keep_reading());
+  std::optional<size_t> clashes;
+  const Answered built = stage.commit(third, {house_in(town(read)), house_in(town(kOther))}, {}, [&] {
+    stage.world.run_for(10ms);
+    stage.world.heal();
+    const HttpResponse held = *stage.cluster.call(near, check::post(root + "/hold"));
+    ASSERT_EQ(held.status, 200);
+    const std::string token(find_header(held.headers, "varde-session"));
+    clashes =
+        stage.ask(near, {"GET", root + "/conflicts", {{"varde-session", token}}}).document.conflicts.size();
+  });
+  ASSERT_EQ(built.status, 200) << built.body;
+  EXPECT_EQ(clashes, 1);
+}
+
 // It forgets past leaps.
 TEST(OpenHold, OutlastsARestartOfItsShardsLeader) {
   Stage stage;

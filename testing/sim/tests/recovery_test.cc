@@ -804,10 +804,8 @@ TEST_F(RecoveryOfThree, AnOverrideThatLostNothingWritesNothing) {
 
 // The mirror has a commit that is now on no disk, and no feed will take it back.
 TEST_F(RecoveryOfThree, AMirrorFromBeforeAnOverrideMustLoadTheMapAgain) {
-  const auto poll = [&](const std::string& since) {
-    return stage_.ask(
-        4, check::get("/changes?collections=" + check::collection_name("roads") + "&since=" + since));
-  };
+  const std::string feed = "/changes?collections=" + check::collection_name("roads") + "&since=";
+  const auto poll = [&](const std::string& since) { return stage_.ask(4, check::get(feed + since)); };
   const auto token_of = [](const Answered& page) {
     simdjson::dom::parser parser;
     return std::string(std::string_view(parser.parse(page.body)["resume"]));
@@ -817,8 +815,18 @@ TEST_F(RecoveryOfThree, AMirrorFromBeforeAnOverrideMustLoadTheMapAgain) {
   const std::string before = token_of(poll("now"));
   ASSERT_EQ(poll(before).status, 200);
   lose_disks({2, 3});
+  int answers = 0;
+  const auto keep_polling = [&]() -> Task<> {
+    for (;; co_await stage_.cluster.sleep(5ms)) {
+      const auto reply = co_await stage_.cluster.send(3, check::get(feed + before), 11s);
+      answers += reply && reply->status == 200 ? 1 : 0;
+    }
+  };
+  Scope mirror;
+  mirror.spawn(keep_polling());
   start_and_overrule({1, 2, 3});
   expect_houses(kTowns);
+  EXPECT_EQ(answers, 0);
   const Answered refused = poll(before);
   EXPECT_EQ(refused.status, 410);
   EXPECT_THAT(refused.body, HasSubstr("override"));

@@ -61,5 +61,16 @@ TEST(Waits, APatchIsAnsweredInTimeWheneverItsNodeIsCutOff) {
   EXPECT_GT(late_successes, 0);
 }
 
+TEST(ANodeApart, CountsItsWaitsForTheCatalogueAgainstARequestsTime) {
+  Stage stage;
+  stage.cluster.node(1).crash(Crash::process);
+  stage.world.isolate(1);
+  stage.cluster.node(1).start();
+  const HttpRequest open = check::post("/workspaces", R"({"name":"a","track":{"area":[9,59,11,61]}})");
+  const Duration began = stage.world.now();
+  EXPECT_EQ(stage.ask(1, check::with_retry_key(open, 1)).status / 100, 5);
+  EXPECT_LT((stage.world.now() - began) / 1ms, 9000);
+}
+
 }  // namespace
 }  // namespace varde::sim

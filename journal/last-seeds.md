@@ -1,0 +1,39 @@
+# The seeds of 0.4.0, and the last wrong answers
+
+**Problem.** No large set of seeds had been played since 0.3.0, and the README listed seven wrong answers, six without a test. [testing.md](../docs/internals/testing.md#seeds-played) has the counts.
+
+## What the seeds found
+
+Seeds are of `798afb31` unless another commit is named. Each fix has a script that failed without it, unless the row says otherwise.
+
+| Seeds | Fault | Fix |
+| --- | --- | --- |
+| `--archive` 7003238, 7029943 | **Wrong answer.** A restore dropped a version when shards merged | See [archive.md](archive.md#what-went-wrong) |
+| 7047130 | **Wrong answer.** A founder came back from an image of its days alone. A wide search asked every host that it knew for the time, which was itself, and was later answered from that old snapshot | A host asks the shards instead, until the catalogue has answered it |
+| `--archive` 7009298, and three more | With no fault, a search waited 8 s and got 503. It named its shard, which then split, and the new half's leader passed it to its follower of the old half | Only a follower that has the key takes it |
+| `--archive` 7043458; 7101006 at `96d6ed4f` | A lone editor held, rebased, and still got 409. A commit had its vote before the hold, and its time after the listing. Asking shards for the present waits for such commits, but asking hosts does not | A hold waits for them, for a second at most. That is one more round |
+| 7011480, and several more | A count was unanswered after 10 s, since a shard that was merely late earned it more time | Mended in three of the five seeds that were replayed. No script |
+| 7023099, `--indexes` 7018321, and others | So were a later page by distance, a pin, an opening and the start of an archive. Each step had a deadline of its own | They share one. Only the opening has a script |
+
+Not fixed:
+
+| Seeds | What happens |
+| --- | --- |
+| `--indexes` 7051968, 7071737, and others | Under faults, a transaction, revert, count or search by distance is unanswered after 10 s. Not traced. Most of these clusters have accounts, but my guess that signing in takes the time was wrong for the admin's token |
+| `--destroy` 7050753; 7090300 at `61ec849f` | A voter with a slow or full disk had never had a copy of a new shard when another was destroyed. The shard waits for an operator, although nothing rebooted |
+| `--destroy` 7016845, 7051817 | Overruled shards were still closed when the checker began to demand progress |
+| `--zones` 7099916, 7107867 | A pin of the whole map took over 5 s after a zone was lost. In the second, every shard had a leader. Not traced |
+| 7002773; 7106379 at `96d6ed4f` | Histories got 503 for "the nodes' clocks keep changing" 12 s after the healing. Clocks had raced, and the simulator does not set them right, so probably no majority agreed |
+
+## The README's rows
+
+| Row | Outcome |
+| --- | --- |
+| `track.area` and versions of PROJ | [Fixed](fixed-conversions.md) |
+| Reads from before a mending | [A mirror is refused](closed-after-an-override.md#reads-of-the-time-before-the-mending). Pins and history are not, since a harmless override would then end them |
+| `trust-disk` beside 0.3.0 | Refused by an upgraded node. 0.3.0 itself cannot be made to. The price: a reboot beside a dead node during an upgrade now forces the shard's other nodes to upgrade |
+| A GIS client's list | A refusal would keep these clients from every layer while the catalogue is away, and telling every shard would stop new collections while any shard is. Both are promised to work |
+| Two copies of one export | The test shows that the second copy has the bytes of a second round in the first. A file's inode tells nothing, since `cp` keeps it and editors replace it |
+| Wrong clocks at a start apart, or in an upgrade | The only refusal is to take no commits without a majority of all nodes |
+
+What is left of them is in [fault-model.md](../docs/reference/fault-model.md).
