@@ -11,7 +11,7 @@ Seeds are of `798afb31` unless another commit is named. Each fix has a script th
 | `--archive` 7003238, 7029943 | **Wrong answer.** A restore dropped a version when shards merged | See [archive.md](archive.md#what-went-wrong) |
 | 7047130 | **Wrong answer.** A founder came back from an image of its days alone. A wide search asked every host that it knew for the time, which was itself, and was later answered from that old snapshot | A host asks the shards instead, until the catalogue has answered it |
 | `--archive` 7009298, and three more | With no fault, a search waited 8 s and got 503. It named its shard, which then split, and the new half's leader passed it to its follower of the old half | Only a follower that has the key takes it |
-| `--archive` 7043458; 7101006 at `96d6ed4f` | A lone editor held, rebased, and still got 409. A commit had its vote before the hold, and its time after the listing. Asking shards for the present waits for such commits, but asking hosts does not | A hold waits for them, for a second at most. That is one more round |
+| `--archive` 7043458; 7101006 at `96d6ed4f` | A lone editor held, rebased, and still got 409. A commit had its vote before the hold, and its time after the listing. Asking shards for the present waits for such commits, but asking hosts does not | A hold waits for them, for a second at most. That is one more round. Two earlier scripts missed the race, since a hold already waits for commits that come before its record is written. The seeds cannot be replayed with the fix |
 | 7011480, and several more | A count was unanswered after 10 s, since a shard that was merely late earned it more time | Mended in three of the five seeds that were replayed. No script |
 | 7023099, `--indexes` 7018321, and others | So were a later page by distance, a pin, an opening and the start of an archive. Each step had a deadline of its own | They share one. Only the opening has a script |
 

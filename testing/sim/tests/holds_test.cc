@@ -55,26 +55,35 @@ TEST(Hold, BeginsAfterTheCommitsThatItCannotStop) {
   int32_t read = 0;
   while (stage.shard_of(read).leader == far) ++read;
   const NodeId near = stage.shard_of(read).leader, third = 6 - near - far;
-  const std::string root = watcher_of(stage, {0, 0, town(kOther - 1).east, 6});
-  stage.world.cut(third, far);
+  const std::string root = watcher_of(stage, town(read));
+  std::set<Verb> to_lose{HoldRequest::kVerb};  // Once each, which delays it by half a second.
+  stage.world.watch = [&](HostId from, HostId to, BytesView message) {
+    const Verb verb = Decoder(message).read<Verb>();
+    if ((verb == VoteRequest::kVerb && node_of(to) != far) || to_lose.erase(verb) == 0) return;
+    stage.world.cut(node_of(from), node_of(to));
+    stage.world.after(1ms, [&] { stage.world.heal(); });
+  };
   const auto keep_reading = [&]() -> Task<> {
     const HttpRequest search = check::get(check::items_target({.area = town(kOther)}, 10));
     for (;; co_await stage.cluster.sleep(10ms))
       std::ignore = co_await stage.cluster.send(far - 1, search, 1s);
   };
-  Scope reader;
-  reader.spawn(keep_reading());
-  std::optional<size_t> clashes;
-  const Answered built = stage.commit(third, {house_in(town(read)), house_in(town(kOther))}, {}, [&] {
-    stage.world.run_for(10ms);
-    stage.world.heal();
-    const HttpResponse held = *stage.cluster.call(near, check::post(root + "/hold"));
-    ASSERT_EQ(held.status, 200);
-    const std::string token(find_header(held.headers, "varde-session"));
-    clashes =
-        stage.ask(near, {"GET", root + "/conflicts", {{"varde-session", token}}}).document.conflicts.size();
-  });
-  ASSERT_EQ(built.status, 200) << built.body;
+  int built = 0;
+  const auto build = [&]() -> Task<> {
+    co_await stage.cluster.sleep(300ms);
+    to_lose.insert(VoteRequest::kVerb);
+    const HttpRequest houses = check::post(
+        "/transactions", check::transaction_body({}, {house_in(town(read)), house_in(town(kOther))}));
+    built = (co_await stage.cluster.send(third - 1, check::with_retry_key(houses, 1), 11s))->status;
+  };
+  Scope clients;
+  clients.spawn(keep_reading());
+  clients.spawn(build());
+  ASSERT_EQ(stage.ask(third, check::post(root + "/hold")).status, 200);
+  const size_t clashes = stage.ask(third, check::get(root + "/conflicts")).document.conflicts.size();
+  stage.world.run_for(1s);
+  stage.world.watch = nullptr;
+  ASSERT_EQ(built, 200);
   EXPECT_EQ(clashes, 1);
 }
 
