@@ -1,13 +1,30 @@
 // Finding the present of an area: from its hosts if it has many shards, and else from those.
+#include "coordinator/search/present.h"
+
 #include "coordinator/search/canvass.h"
 #include "coordinator/search/cells.h"
 #include "coordinator/search/reader.h"
 
 namespace varde {
+namespace {
+
+GridBox around(const std::vector<GridBox>& areas) {
+  GridBox whole = areas.empty() ? kEverywhere : areas.front();
+  for (const GridBox& area : areas) whole = whole.merged(area);
+  return whole;
+}
+
+}  // namespace
+
+Task<Result<Timestamp>> ask_leaders_the_time(const Context& context, std::vector<GridBox> areas,
+                                             std::vector<KeyRange> keys, Instant deadline) {
+  const auto stamps =
+      CO_TRY(co_await sweep(context, areas, StampRequest{.area = around(areas)}, deadline, keys));
+  for (const StampRequest::Reply& stamp : stamps) context.clock.observe(stamp.at);
+  co_return context.clock.now();
+}
 
 Task<Result<Timestamp>> Reader::fresh_time(std::vector<GridBox> areas) {
-  StampRequest request{.area = areas.empty() ? kEverywhere : areas.front()};
-  for (const GridBox& area : areas) request.area = request.area.merged(area);
   const bool asks_hosts =
       std::ranges::any_of(areas, [&](const GridBox& area) { return is_worth_a_canvass(context_, area); });
   if (asks_hosts) {
@@ -15,10 +32,8 @@ Task<Result<Timestamp>> Reader::fresh_time(std::vector<GridBox> areas) {
   }
   const auto round = [&]() -> Task<Result<Timestamp>> {
     Canvassed unsure = nobody_canvassed();
-    if (asks_hosts) unsure = co_await canvass(context_, {.confirm = true, .area = request.area});
-    const auto stamps = CO_TRY(co_await sweep(context_, areas, request, deadline_, unsure.rest));
-    for (const StampRequest::Reply& stamp : stamps) context_.clock.observe(stamp.at);
-    co_return context_.clock.now();
+    if (asks_hosts) unsure = co_await canvass(context_, {.confirm = true, .area = around(areas)});
+    co_return co_await ask_leaders_the_time(context_, areas, std::move(unsure.rest), deadline_);
   };
   const bool everywhere = std::ranges::count(areas, kEverywhere) > 0;
   co_return co_await (everywhere ? context_.fresh_everywhere.join(deadline_, round) : round());

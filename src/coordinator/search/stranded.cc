@@ -1,6 +1,7 @@
 #include "coordinator/search/stranded.h"
 
 #include "coordinator/search/cells.h"
+#include "coordinator/search/present.h"
 
 namespace varde {
 namespace {
@@ -41,11 +42,10 @@ Task<Result<std::optional<Page>>> sample_beside_stranded(Reader& reader, Query q
   Canvassed answer = co_await canvass(context, {.confirm = true});
   std::vector<KeyRange> stranded = joined(co_await take_stranded(context, answer));
   if (stranded.empty()) co_return std::nullopt;
-  // Each reply moves the clock.
-  CO_TRY(co_await sweep(context, {kEverywhere}, StampRequest{.area = kEverywhere}, reader.deadline(),
-                        answer.rest));
+  const Timestamp at =
+      CO_TRY(co_await ask_leaders_the_time(context, {kEverywhere}, answer.rest, reader.deadline()));
   stranded.push_back({kEndKey, kEndKey});
-  const View view{.time = ReadTime::exactly(context.clock.now()), .ordered = search.ordered};
+  const View view{.time = ReadTime::exactly(at), .ordered = search.ordered};
   for (Key next = 0; const KeyRange& gap : stranded) {
     const Key from = std::exchange(next, gap.end);
     if (from == gap.begin) continue;
