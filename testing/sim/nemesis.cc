@@ -156,7 +156,10 @@ Nemesis::Undo Nemesis::strike_process(Fault fault, SimNode& node) {
     return {};
   }
   if (fault == Fault::saturation) {
-    node.for_each_env([](SimEnv& env) { env.looks_busy = true; });
+    node.for_each_env([](SimEnv& env) {
+      env.looks_busy = true;
+      env.spare_share = 0;
+    });
     return [&node] { node.for_each_env([](SimEnv& env) { env.looks_busy = false; }); };
   }
   if (fault == Fault::pause) {

@@ -220,6 +220,7 @@ Task<> CatalogClient::beat(bool urgent) {
                       .warning = format() >= kRollCallFormat ? warning_of(replicas_) : ""};
   const ClockReading clocks = rpc_.clock().reading();
   if (format() >= kMajorityTimeFormat) heartbeat.clocks = clocks;
+  if (format() < 4) heartbeat.host.overhead = 0;
   heartbeat.shards = reporter_->take_news(state().nodes.size(), format());
   active_ = !heartbeat.shards.empty();
   const bool quiet = !active_ && heartbeat.trouble.empty() && heartbeat.waiting.empty() &&
