@@ -50,7 +50,7 @@ class Intake {
   Loop& loop_;
   Roll& sidelined_;
   size_t most_;
-  Door reads_{*this, kClientAdmission}, writes_{*this, kClientAdmission}, openings_{*this, kBurstAdmission};
+  Door reads_{*this, kReadAdmission}, writes_{*this, kWriteAdmission}, openings_{*this, kBurstAdmission};
 };
 
 }  // namespace varde

@@ -1,6 +1,7 @@
 #include "coordinator/tiles/overviews.h"
 
 #include <ranges>
+#include <thread>
 
 #include "base/hash.h"
 #include "coordinator/search/canvass.h"
@@ -19,15 +20,16 @@ using State = SheetRequest::Reply::State;
 // bounds.
 constexpr int kRestPerWork = 50;
 constexpr Duration kShortestPeriod = 4s, kLongestPeriod = 38s, kPoll = 2s;
-// A round sweeps the map at this pace for each host, since all at once it would hold up the searches.
-constexpr double kWeightPerSecond = 30e6;
-constexpr Duration kLongestSweep = 12s;
+// A round sweeps the map at this pace for each host, since all at once it would overload busy ones. A picture
+// lags by a period, a poll and a sweep.
+constexpr double kWeightPerSecond = 15e6;
+constexpr Duration kLongestSweep = 15s;
 // A sheet that no round has reached renews itself, and a client waits for that once it is old.
 constexpr Duration kOverdue = 50s, kOld = 1min;
 constexpr Duration kPatience = 1s;     // Then the asker comes again.
 constexpr Duration kSilence = 2500ms;  // Then it asks another host.
 constexpr Duration kKeptUp = 24h, kUnused = 10min, kTidying = 1s;
-constexpr Duration kRedrawnAfter = 6h;  // Features that an override has lost leave no trace in the feed.
+constexpr Duration kRedrawnAfter = 6h;  // In case one was drawn before an override took effect.
 constexpr Duration kJoining = 10ms;
 constexpr size_t kMostSheets = 100'000;
 constexpr uint64_t kMostChanges = 8192;
@@ -62,6 +64,7 @@ struct Overviews::Quarter {
   uint64_t source = 0;      // which had this digest.
   Timestamp as_of{};
   Instant drawn;
+  size_t overrides = 0;  // By then. Features that one has lost leave no trace in the feed.
   Weight weight = 0;
   uint64_t digest = 0;
   // These are dropped when memory is short.
@@ -86,7 +89,7 @@ struct Overviews::Sheet {
   std::optional<std::pair<uint64_t, Bytes>> tile;  // With the digest that it was made at.
   Instant used, shown;
 
-  bool is_renewing = false;
+  bool is_renewing = false, is_making_tile = false;
   // Of the last renewal:
   Timestamp until{};
   Instant began;
@@ -247,7 +250,11 @@ Task<Result<SheetRequest::Reply>> Overviews::serve(const SheetRequest& request) 
         for_a_client ? !is_older_than(kOld) || env.now() >= deadline : sheet->until >= request.news.until;
     const bool has_enough =
         sheet->is_whole() || (for_a_client ? sheet->has_tile() : request.known == sheet->digest());
-    if (is_drawn && is_current && has_enough) co_return co_await reply_to(request, sheet);
+    if (is_drawn && is_current && has_enough) {
+      if (!for_a_client || !sheet->is_making_tile) co_return co_await reply_to(request, sheet);
+      if (co_await sheet->renewed.wait_until(deadline)) continue;
+      co_return SheetRequest::Reply{State::being_drawn};
+    }
     if (has_waited && !sheet->is_renewing) CO_TRY(harmless(sheet->outcome));
     if (env.now() >= deadline) co_return SheetRequest::Reply{State::being_drawn};
     begin(for_a_client || is_current || !request.known);
@@ -266,9 +273,18 @@ Task<SheetRequest::Reply> Overviews::reply_to(const SheetRequest& request, std::
   for (size_t i = 0; i < sketches.size(); ++i) sketches[i] = *sheet->quarters[i].sketch;
   auto join = [sketches = std::move(sketches), wants_tile, layer = sheet->look.layer] {
     Canvas canvas(wants_tile ? tile::kExtent : Canvas::kSketchExtent);
-    for (size_t i = 0; i < sketches.size(); ++i) canvas.add_sketch(i, sketches[i]);
+    for (size_t i = 0; i < sketches.size(); ++i) {
+      canvas.add_sketch(i, sketches[i]);
+      std::this_thread::yield();  // A loop that shares the processor would wait for the kernel's next tick.
+    }
     return wants_tile ? std::move(canvas).tile(layer) : std::move(canvas).sketch();
   };
+  sheet->is_making_tile |= wants_tile;
+  const Finally made([&] {
+    if (!wants_tile) return;
+    sheet->is_making_tile = false;
+    sheet->renewed.notify();
+  });
   reply.bytes = co_await run_whole(context_.env, kJoining, std::move(join));
   if (wants_tile) sheet->tile.emplace(reply.digest, reply.bytes);
   co_return reply;
@@ -316,7 +332,8 @@ Task<Status> Overviews::renew_quarter(const Look& look, TileId id, Quarter& quar
   if (delay > 0s) co_await sleep(context_.env, delay);
   const bool is_lacking = quarter.as_of == kNever || (fills && !quarter.sketch);
   if (!quarter.is_divided) {
-    if (!is_lacking && context_.env.now() < quarter.drawn + kRedrawnAfter &&
+    const size_t overrides = context_.catalog.view().history.overrides.size();
+    if (!is_lacking && quarter.overrides == overrides && context_.env.now() < quarter.drawn + kRedrawnAfter &&
         CO_TRY(co_await amend(look, id, quarter, news)))
       co_return Done{};
     if (std::optional<Drawing> drawing =
@@ -327,6 +344,7 @@ Task<Status> Overviews::renew_quarter(const Look& look, TileId id, Quarter& quar
       quarter.canvas = std::move(drawing->canvas);
       quarter.most_at_once = std::min(drawing->features / 2, kMostChanges);
       quarter.most_in_all = 2 * std::min(drawing->features, 4 * kMostChanges);
+      quarter.overrides = overrides;
       quarter.drawn = context_.env.now() - context_.env.random().between(0s, kRedrawnAfter / 2);
       co_return Done{};
     }

@@ -3,6 +3,7 @@
 #include <gtest/gtest-spi.h>
 #include <simdjson.h>
 
+#include "check/timeline.h"
 #include "shard/protocol/copies.h"
 #include "sim/backup.h"
 #include "sim/rolling_upgrade.h"
@@ -33,7 +34,7 @@ class Recovery : public testing::Test {
       node(id).replace_disks();
     }
   }
-  int overrule(NodeId id) {
+  virtual int overrule(NodeId id) {
     const std::string path = fmt::format("/cluster/nodes/{}/trust-disk", id);
     return stage_.ask(id, check::post(path, R"({"acceptLoss":true})")).status;
   }
@@ -278,6 +279,22 @@ TEST_F(RecoveryInAnUpgrade, TheCacheOfAnOldNodeThatWasAwayIsReplaced) {
   node(4).start();
   world_.run_for(10s);
   expect_one_map("not-found");
+}
+
+// It would serve before its copies have been compared.
+TEST_F(RecoveryInAnUpgrade, WaitsUntilNoOldNodeCanLeadWhatItOverrules) {
+  node(1).install(kOldRelease);
+  for (const NodeId id : {1, 2, 3}) node(id).start();
+  world_.run_for(10s);
+  for (const NodeId id : {1, 2, 3}) {
+    const Answered refused =
+        stage_.ask(2, check::post(fmt::format("/cluster/nodes/{}/trust-disk", id), R"({"acceptLoss":true})"));
+    EXPECT_EQ(refused.status, 409);
+    EXPECT_THAT(refused.body, HasSubstr("upgrade node 1 "));
+  }
+  upgrade(1);
+  start_and_overrule({1, 2, 3});
+  expect_houses(kTowns);
 }
 
 class RecoveryOfAnOldFolder : public RecoveryOfThree {
@@ -672,6 +689,13 @@ class TornInAnUpgrade : public TornCommits {
       if (id != last_) upgrade(id);
     }
   }
+  // Where the old node is a survivor, it leads only if it was silent when the override came.
+  int overrule(NodeId id) override {
+    if (const int status = Recovery::overrule(id); status != 409) return status;
+    node(last_).pause(true);
+    const Finally wake([&] { node(last_).pause(false); });
+    return Recovery::overrule(id);
+  }
   // To where the lost commits had put them, so that shards with a stray copy get a new one.
   HttpRequest move_of_all(const std::string& root) {
     std::vector<check::Write> writes;
@@ -776,6 +800,29 @@ TEST_F(RecoveryOfThree, AnOverrideThatLostNothingWritesNothing) {
   EXPECT_THAT(stage_.ask(1, check::get("/cluster")).body, HasSubstr(R"("mending":false)"));
   const Answered feed = stage_.ask(1, check::get(check::changes_target({.area = kValley}, before, 10)));
   EXPECT_EQ(feed.document.commits.size(), 1) << feed.body;
+}
+
+// The mirror has a commit that is now on no disk, and no feed will take it back.
+TEST_F(RecoveryOfThree, AMirrorFromBeforeAnOverrideMustLoadTheMapAgain) {
+  const auto poll = [&](const std::string& since) {
+    return stage_.ask(
+        4, check::get("/changes?collections=" + check::collection_name("roads") + "&since=" + since));
+  };
+  const auto token_of = [](const Answered& page) {
+    simdjson::dom::parser parser;
+    return std::string(std::string_view(parser.parse(page.body)["resume"]));
+  };
+  node(1).crash(Crash::process);
+  build_in_every_town();
+  const std::string before = token_of(poll("now"));
+  ASSERT_EQ(poll(before).status, 200);
+  lose_disks({2, 3});
+  start_and_overrule({1, 2, 3});
+  expect_houses(kTowns);
+  const Answered refused = poll(before);
+  EXPECT_EQ(refused.status, 410);
+  EXPECT_THAT(refused.body, HasSubstr("override"));
+  EXPECT_EQ(poll(token_of(poll("now"))).status, 200);
 }
 
 class Override : public Recovery {
@@ -884,6 +931,23 @@ TEST_F(OpenOverride, KeepsAllOfACommitOrNone) {
   EXPECT_NONFATAL_FAILURE(EXPECT_THAT(kept, testing::AnyOf(0U, houses.size())), "");
 }
 
+TEST_F(OpenOverride, LeavesOneMapAtAPinOfTheLostTime) {
+  node(team_[0]).crash(Crash::process);
+  world_.run_for(5s);
+  ASSERT_EQ(stage_.commit(team_[1], {river()}).status, 200);
+  const Timestamp pin = stage_.ask(team_[1], check::post("/snapshots", "{}")).document.snapshot.value();
+  world_.run_for(2s);
+  lose_disks({team_[1], team_[2]});
+  start_and_overrule(team_);
+  std::set<size_t> rivers;
+  for (int32_t index = 0; index < kTowns; ++index) {
+    const Answered found = stage_.search(team_[0], town(index), "&snapshot=" + check::describe(pin));
+    ASSERT_EQ(found.status, 200) << found.body;
+    rivers.insert(found.document.features.size());
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(rivers, testing::SizeIs(1)), "{ 0, 1 }");
+}
+
 TEST_F(OpenOverride, DoesNotReopenAWorkspaceThatIsInTheMap) {
   const std::vector<NodeId> team = stage_.cluster.shards(1).back().replicas;  // It has the record.
   const std::string workspace = stage_.open_workspace();
@@ -910,6 +974,42 @@ TEST_F(OpenOverrideOfThree, LeavesADiscardedWorkspaceOutOfTheWayOfBackups) {
   override_after_a_discard();
   const Answered begun = stage_.ask(1, {"POST", "/cluster/backups"});
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(begun.status / 100, 2) << "status " << begun.status, "status 409");
+}
+
+// The survivor's leftover of the parent is the child's only copy, and never leads.
+TEST_F(OpenOverrideOfThree, ServesAChildWhoseParentHasMovedOffTheSurvivor) {
+  node(1).crash(Crash::process);
+  const GroupId parent = stage_.shard_of(0, 2).id;
+  ASSERT_EQ(stage_.ask(2, split_request({key_at({3, 3})})).status, 204);
+  ASSERT_EQ(stage_.ask(2, {"DELETE", "/cluster/nodes/4/drain"}).status, 204);
+  ASSERT_EQ(stage_.ask(2, {"PUT", "/cluster/nodes/1/drain"}).status, 204);
+  const GroupId child = stage_.shard_of(1, 2).id;
+  std::set<GroupId> moved;
+  for (const Duration end = world_.now() + 1min; !moved.contains(parent); world_.run_for(100us)) {
+    ASSERT_LT(world_.now(), end);
+    node(4).for_each_group([&](const Group& group) {
+      if (group.members().votes(host_id(4, 0))) moved.insert(group.id());
+    });
+  }
+  ASSERT_FALSE(moved.contains(child));
+  lose_disks({2, 3});
+  start_and_overrule({1, 2, 3, 4});
+  const int status = stage_.search(1, town(0)).status;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status, 200), "503");
+}
+
+// A new leader must log an entry, on a majority.
+TEST(OpenFullDisks, LeaveAShardReadableWhenItsLeaderDies) {
+  Stage stage;
+  const NodeId leader = stage.shard_of(0).leader, other = leader % 3 + 1;
+  stage.cluster.node(other).for_each_env(
+      [](SimEnv& env) { env.disk().faults.capacity -= env.disk().free_bytes(); });
+  stage.world.run_for(5s);
+  ASSERT_EQ(stage.search(other, town(0)).status, 200);
+  stage.cluster.node(leader).crash(Crash::process);
+  stage.world.run_for(10s);
+  const int status = stage.search(other, town(0)).status;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status, 200), "503");
 }
 
 }  // namespace
