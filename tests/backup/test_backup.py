@@ -266,6 +266,13 @@ def test_a_node_whose_disk_is_nearly_full_can_be_backed_up(make_cluster, tmp_pat
             process.kill()
 
 
+def test_a_repeat_of_a_finished_restore_says_so(make_cluster, small_backup):
+    restored = make_cluster(nodes=1)
+    varde("restore", "--url", restored.url, small_backup)
+    again = varde("restore", "--url", restored.url, small_backup, check=False)
+    assert again.returncode != 0 and "has already finished" in again.stderr
+
+
 def test_never_overwrites(cluster, small_backup):
     assert "needs a new cluster" in varde("restore", "--url", cluster.url, small_backup, check=False).stderr
     assert "not empty" in varde("backup", "--url", cluster.url, small_backup, check=False).stderr

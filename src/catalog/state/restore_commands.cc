@@ -12,6 +12,8 @@ namespace varde::catalog {
 Result<uint64_t> run(CatalogState& state, const command::BeginRestore& begin) {
   CatalogView& view = state.view;
   if (view.restoring() && view.restore->backup == begin.backup) return 0;
+  if (view.restore && view.restore->backup == begin.backup)
+    return Error{Errc::exists, "a restore needs a new cluster, and this backup's has already finished here"};
   if (view.restore || state.last_collection != 0) {
     return Error{Errc::exists,
                  "a restore needs a new cluster, and this one has data or part of another backup"};
