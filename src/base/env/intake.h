@@ -12,7 +12,8 @@ inline constexpr size_t kMostRequests = 4096;
 // and one of writes are therefore in progress, and the rest wait where that costs nothing.
 //
 // So that slow requests cannot shut out quick ones, a request leaves its window after Roll::kLately, and
-// those that are sidelined (see Env) count for no limit. `Loop` is as for AdmissionQueue.
+// those that are sidelined (see Env) count for no limit. But writes that have left it keep most of it shut,
+// or a thread would start a thousand a second however few it finished. `Loop` is as for AdmissionQueue.
 template <class Loop>
 class Intake {
  public:
@@ -39,12 +40,16 @@ class Intake {
   Door& openings() { return openings_; }  // Editors open their workspaces when their day begins.
 
  private:
-  static constexpr size_t kWindow = 256;
+  static constexpr size_t kWindow = 256, kLeastWindow = 32;
 
   bool is_full(Roll& kind) {
     const Instant now = loop_.turn_began();
     const size_t started = reads_.started_.size() + writes_.started_.size() + openings_.started_.size();
-    return started >= most_ + sidelined_.size() || kind.newcomers(now) >= kWindow + sidelined_.newcomers(now);
+    const size_t newcomers = kind.newcomers(now);
+    const size_t overdue = kind.size() - std::min(kind.size(), newcomers + sidelined_.size());
+    const size_t narrowing = &kind == &writes_.started_ ? std::min(overdue, kWindow - kLeastWindow) : 0;
+    return started >= most_ + sidelined_.size() ||
+           newcomers + narrowing >= kWindow + sidelined_.newcomers(now);
   }
 
   Loop& loop_;

@@ -19,6 +19,12 @@ constexpr Duration kTooShortToTell = 1s, kLongSilence = 3 * kLongestInquiryGap;
 constexpr uint32_t kFreeRedirects = 3;
 constexpr size_t kMaxInquiries = 4096;
 
+// Each sidelined call lets another request start, so none may stay so while it is being worked on.
+void sideline_if(bool is_stranded, Env& env, std::optional<Roll::Entry>& entry) {
+  if (!is_stranded) entry.reset();
+  if (is_stranded && !entry) entry.emplace(env.sidelined(), env.now());
+}
+
 }  // namespace
 
 Router::Router(Rpc& rpc) : rpc_(rpc), env_(rpc.env()) {
@@ -134,7 +140,7 @@ Task<> Router::watch(Errand& errand, FunctionRef<void()> resend, FunctionRef<voi
     locate(errand.key, kWatchPeriod / 2);
     const bool silent =
         inquired.value_or(env_.now()) > last_heard_[errand.asked] + 2 * kWatchPeriod + inquiry_gap_;
-    if (silent && inquired && !errand.sidelined) errand.sidelined.emplace(env_.sidelined(), env_.now());
+    if (inquired) sideline_if(silent, env_, errand.sidelined);
     inquired = env_.now();
     // A host that answers no inquiry may be sending a long reply, which a repeat would only double.
     if (env_.now() < resend_at || silent) continue;
@@ -175,11 +181,16 @@ Task<bool> Router::find_leader(Errand& errand) {
   if (next == kNoHost || next == errand.asked || tries >= kFreeRedirects) {
     const Duration backoff = 500us * (1 << std::min(tries, 10U));
     locate(errand.key, std::min(backoff, kLongestPause) / 2);
-    if (!errand.sidelined && env_.now() > errand.began + kLongestPause)
-      errand.sidelined.emplace(env_.sidelined(), env_.now());
-    if (errand.sidelined) thread_stats.slow_call = {env_.now(), map_.at(errand.key).shard.id, next};
+    if (env_.now() > errand.began + kLongestPause) {
+      // A leader that hands over or splits is soon back at work, and its calls with it.
+      sideline_if(next == kNoHost || !inquiries_[map_.at(errand.key).shard.id].trouble.empty(), env_,
+                  errand.sidelined);
+      thread_stats.slow_call = {env_.now(), map_.at(errand.key).shard.id, next};
+    }
     co_await pause(errand, std::min({backoff, longest_pause(kLongestPause), errand.deadline - env_.now()}));
   }
+  if (const HostId found = leader_for(errand.key); found != kNoHost && found != errand.asked && found != next)
+    errand.sidelined.reset();
   // A leader that was at work for so long has not been missed.
   if (env_.now() > errand.asked_at + kLongestAtALeader) errand.gives_up = env_.now() + kRequestTime;
   co_return env_.now() < std::min(errand.deadline, errand.gives_up);

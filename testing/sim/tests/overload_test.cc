@@ -93,6 +93,19 @@ TEST_F(Crowd, OfWideCommitsIsTakenAWindowAtATime) {
   EXPECT_EQ(statuses_[200], 1000);
 }
 
+TEST_F(Crowd, OfSlowCommitsIsJoinedByFewUntilTheyHaveEnded) {
+  stage_.world.network = {140ms, 140ms};
+  gather(1000, 1, check::post("/transactions", check::transaction_body({}, {river()})), 0s);
+  stage_.world.run_for(200ms);
+  const size_t first_window = sent_[VoteRequest::kVerb];
+  ASSERT_GT(first_window, 100);
+  stage_.world.run_for(250ms);
+  EXPECT_LT(sent_[VoteRequest::kVerb], first_window * 5 / 4);
+  stage_.world.network = {1ms, 1ms};
+  stage_.world.run_for(2s);
+  EXPECT_EQ(statuses_[200], 1000);
+}
+
 TEST_F(Crowd, OfImpatientWritersOfOneHouseCommitsAsMuchAsAFew) {
   const Write house = house_in(town(2));
   const check::Ref ref{house.ref.layer, stage_.commit(1, {house}).document.ids.at(0)};
