@@ -13,7 +13,7 @@ constexpr Duration kPollGap = 250us, kLongestPauseInACrowd = 500ms;
 // A crowd that has waited for a leader comes to it no faster than it can serve them.
 constexpr int64_t kWokenAtOnce = 256;
 constexpr Duration kWakeGap = 100us;
-constexpr Duration kTroubleLifetime = 1s;
+constexpr Duration kTroubleLifetime = 1s, kLongestHandover = 1s;
 constexpr Duration kLongestInquiryGap = 1s;
 constexpr Duration kTooShortToTell = 1s, kLongSilence = 3 * kLongestInquiryGap;
 constexpr uint32_t kFreeRedirects = 3;
@@ -175,7 +175,7 @@ std::optional<Error> Router::give_up_on(Errand& errand, const Error& error) {
 }
 
 Task<bool> Router::find_leader(Errand& errand) {
-  locate_here(errand.key);
+  const Located here = locate_here(errand.key);
   const HostId next = leader_for(errand.key);
   const uint32_t tries = errand.tries++;
   if (next == kNoHost || next == errand.asked || tries >= kFreeRedirects) {
@@ -183,8 +183,9 @@ Task<bool> Router::find_leader(Errand& errand) {
     locate(errand.key, std::min(backoff, kLongestPause) / 2);
     if (env_.now() > errand.began + kLongestPause) {
       // A leader that hands over or splits is soon back at work, and its calls with it.
-      sideline_if(next == kNoHost || !inquiries_[map_.at(errand.key).shard.id].trouble.empty(), env_,
-                  errand.sidelined);
+      const bool troubled = !here.trouble.empty() || !inquiries_[here.troubled].trouble.empty();
+      const bool stuck = env_.now() > errand.began + kLongestHandover;
+      sideline_if(next == kNoHost || troubled || stuck, env_, errand.sidelined);
       thread_stats.slow_call = {env_.now(), map_.at(errand.key).shard.id, next};
     }
     co_await pause(errand, std::min({backoff, longest_pause(kLongestPause), errand.deadline - env_.now()}));
