@@ -111,6 +111,9 @@ void Router::locate(Key key, Duration gap) {
   hosts.insert(shard.leader);
   for (const HostId host : hosts) {
     if (host == kNoHost || host == rpc_.self() || env_.now() < next_inquiry_[host]) continue;
+    // Its silence counts from the first inquiry that it has not answered.
+    if (Instant& heard = last_heard_[host]; heard > next_inquiry_[host] - inquiry_gap_ || heard == Instant())
+      heard = env_.now();
     next_inquiry_[host] = env_.now() + inquiry_gap_;
     rpc_.send(host, Locate{key});
   }
