@@ -20,8 +20,9 @@ Not fixed:
 | Seeds | What happens |
 | --- | --- |
 | `--indexes` 7051968, 7071737, and others | Under faults, a transaction, revert, count or search by distance is unanswered after 10 s. Not traced. Most of these clusters have accounts, but my guess that signing in takes the time was wrong for the admin's token |
-| `--destroy` 7050753; 7090300 at `61ec849f` | A voter with a slow or full disk had never had a copy of a new shard when another was destroyed. The shard waits for an operator, although nothing rebooted |
+| `--destroy` 7050753; 7090300 at `61ec849f`; 7123276 at `af34817f` | A voter that was cut off, or had a slow or full disk, had never had a copy of a new shard when another was destroyed. The shard waits for an operator, although nothing rebooted |
 | `--destroy` 7016845, 7051817 | Overruled shards were still closed when the checker began to demand progress |
+| `--destroy` 7123287 at `af34817f` | The new check for 0.3.0 waits for a silent node, so during an upgrade `trust-disk` took 4 s on two threads, half of it in that check. Four in turn outlasted the checker's patience |
 | `--zones` 7099916, 7107867 | A pin of the whole map took over 5 s after a zone was lost. In the second, every shard had a leader. Not traced |
 | 7002773; 7106379 at `96d6ed4f` | Histories got 503 for "the nodes' clocks keep changing" 12 s after the healing. Clocks had raced, and the simulator does not set them right, so probably no majority agreed |
 
