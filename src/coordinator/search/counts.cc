@@ -29,6 +29,7 @@ class Counter {
       workers.push_back(work());
       return ++cells < width;
     });
+    has_queue_ = cells == width;
     for (const Status& ended : co_await all(context_.env, std::move(workers))) CO_TRY(ended);
     CO_TRY(co_await reader_.in_batches(unsure_.size(), [&](size_t first, size_t count) {
       return add_whole(std::span(unsure_).subspan(first, count));
@@ -68,9 +69,12 @@ class Counter {
       if (answer_.count <= kRosterFeatures)
         std::ranges::move(reply.roster, std::back_inserter(answer_.roster));
       for (const Position& stub : reply.unsure) unsure_.push_back({read_.query().collection, stub.id});
+      // The shard has much to test or to read from its disk, or others wait their turn. One that was only
+      // late, as after an election, earns no time.
+      if (reply.end < std::min(keys.end, context_.router.cell_of(*key).end) || has_queue_)
+        reader_.allow_more_time();
       key = next_key_in(read_.area(), reply.end);
       if (!key) break;
-      reader_.allow_more_time();  // The shard is at work, and has much to test or to read from its disk.
       CO_TRY(co_await reader_.pause());
     }
     co_return Done{};
@@ -101,7 +105,7 @@ class Counter {
   Answer answer_;
   std::vector<KeyRange> keys_;  // Of the shards that may have any.
   Key next_ = 0;
-  bool failed_ = false;
+  bool has_queue_ = false, failed_ = false;
   std::vector<FeatureKey> unsure_;
 };
 
