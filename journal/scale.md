@@ -236,6 +236,88 @@ Varde's CPU includes what an idle node uses, so an operation is dearer in a larg
 | 981 | The day for a minute, with a zone of 327 cut off after 14 s | No operation failed. Search p99 was 1 to 5 s for 8 s, and **2 to 4 s** in the last 12 s |
 | 981 | Three times the day | **154,749 of 204,000 a second completed.** The catalogue refused 9,000 new workspaces in 15 s, and generators could not connect |
 
+## Figures from one machine, before 0.4.0
+
+### Many nodes on one machine
+
+`scripts/bench/national.py`, on a 32-vCPU AMD EPYC virtual machine that ran nothing else. All nodes and the generators
+shared its cores and one disk. One run each.
+
+| Nodes, features | Load | Search p50, p99 (ms) | Fix p50, p99 (ms) | Nodes' cores | Gates |
+| --- | --- | --- | --- | --- | --- |
+| 1,000, 15 million | 17,000 a second for 60 s, from 44,000 connections | 0.4, 1.8 | 2.2, 14 | 10.1 | Passed |
+| The same | Beside `varde check`, losing a zone of 333, which was rebuilt after 23 s | 10, 893 | 77, 1,262 | Not read | Missed |
+
+No operation failed, no checked answer was wrong, and the history kept every promise. In the first run the busiest of the 1,000 nodes was
+the catalogue's leader, at 10% of a core.
+
+### Growing, shrinking and hot spots
+
+At `70e688b`, on a 32-vCPU AMD EPYC virtual machine with one disk. Three runs each. No operation failed, and no checked
+answer was wrong.
+
+**Six one-core nodes grow to twelve and shrink back** (`scripts/bench/elastic.py resize --seconds 55 --rate 11250`), with 3 million
+features, at about half the highest rate inside the gates. Each second has its own p99, in ms.
+
+| Phase | Took | Search p99, median second | Worst second | Fix p99, median second | Worst second |
+| --- | --- | --- | --- | --- | --- |
+| Before | | 1.1, 1.1, 1.2 | 1.6, 1.6, 1.4 | 5.0, 5.5, 5.4 | 11.6, 7.7, 6.9 |
+| Growing | 7 to 8 s | 1.1, 1.2, 1.4 | 14.3, 3.4, 2.4 | 6.0, 5.2, 5.8 | 20.0, 15.5, 15.5 |
+| Shrinking | 9 to 13 s | 1.0, 1.5, 1.4 | 1.4, 2.0, 1.9 | 4.6, 6.6, 6.4 | 5.9, 30.2, 10.0 |
+
+The median second is at most 1.4 times as slow as before. Single seconds were more than twice as slow.
+
+**The hot spot jumps** (`elastic.py hot-spot --rate 30000 --seconds 75`): 12 nodes, with all traffic on one town, which
+changes twice in a run. p99 was back inside the gates after 2 to 4 s. After five of the six jumps, up to eight later seconds
+missed a gate again, with a p99 of up to 1.3 s.
+
+**One city starts as one shard** (`scripts/bench/hot_city.py --nodes 12 --seconds 50`) and gets 5,000 fixes and 20,000
+inserts a second. One workspace has read all its roads. Another has searched the map for planted features. Meanwhile pairs
+of clients each find a place empty and then build in the other's.
+
+| Measure | Three runs on the disk | One on a file system in memory |
+| --- | --- | --- |
+| Commits a second | 24,978, 24,984, 25,002 | 24,994 |
+| Shards at the end | 48, 52, 49 | |
+| Phantoms planted | 1,727, 1,714, 1,741 | 1,759 |
+| Caught, both by refusing the second client and in the workspace's conflicts, which listed nothing else | All | All |
+| The first second inside the gates | 9, 14, 7 | 5 |
+| Seconds outside them after that | 27, 25, 26, with a fix p99 of up to 1.4 s | None |
+
+The later stalls come from twelve nodes sharing one disk. On 24 separate one-core machines the same traffic, on a town of
+a few shards, spread within 12 s, and fix p99 then stayed near 11 ms.
+
+### Many nodes at rest
+
+`scripts/bench/elastic.py idle --seconds 60`, one run at `2f0c31a`: with 200 processes and 25,000 shards on one
+machine, the median node uses 0.32% of a core, the busiest 0.71%, and the catalogue's leader 0.79%. A run at `70e688b`, beside
+other benchmarks, gave 0.61, 1.19 and 1.23%.
+
+`varde-scale --nodes N --shards S` simulates a cluster with empty shards, in virtual time and without counting CPU. It
+cuts one shard into all the others, spreads them, and loses a zone. Rebuilding includes the 20 s of grace. The largest
+run takes 11 minutes and 13 GB.
+
+| Nodes, shards | All up | Spread | All led again | Rebuilt, from the loss | The catalogue's leader: messages a second when idle | MB a second while shards spread |
+| --- | --- | --- | --- | --- | --- | --- |
+| 10, 250 | 0.5 s | 1.5 s | 2.0 s | 22 s | 56 | 1.1 |
+| 100, 2,500 | 1.5 s | 1.8 s | 3.0 s | 22 s | 120 | 5.9 |
+| 1,000, 25,000 | 2.0 s | 32 s | 2.9 s | 29 s | 315 | 2.9 |
+
+### Twice the peak
+
+With `scripts/bench/overload.py --features 1M --seconds 7 --loads`, three one-core nodes are offered twice the mix's closed-loop peak that was
+just measured, 16,000 to 27,000 operations a second. Three runs on the same machine. The peak itself varies by a fifth between
+measurements. [testing.md](../docs/internals/testing.md#on-separate-machines) has the same test on separate machines, where a crowd of connections does worse.
+
+| Clients | Completed, as a share of the peak | A new request that is served takes | One that gets 429 |
+| --- | --- | --- | --- |
+| A pool of 240 connections to each node | 96, 88, 109% | 13 to 22 ms | None did |
+| Up to 8,192 connections, no retries | 111, 89, 114% | 9 to 12 ms | 1.9 to 2 s |
+| The same, retrying | 114, 96, 95% | 38 to 56 ms | Not timed |
+| No retries, through any node | 120, 104, 89% | 17 to 21 ms | 1.9 to 2 s |
+
+No node was taken for dead, no turn of a loop took over 0.1 s, and no checked answer was wrong.
+
 ## Open
 
 One node with four threads once left a shard without a leader for five minutes during a bulk load, with no fault

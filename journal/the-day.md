@@ -104,3 +104,25 @@ The capture of packets came back empty, so the last question is open. The kernel
 ## The four rows again
 
 **With that gap, and repair paced by the whole machine's time, which of the four rows hold on 120 machines? Where one collapses, what share of its load holds?** Each is run for two or three minutes first, and the day for 30 only if it is near the gates.
+
+The first rows ran `05fb516a`, with the fix of searches that outlive a split. [scale.md](../docs/reference/scale.md) has them all.
+
+| 120 machines | The first visit | This one |
+| --- | --- | --- |
+| The floor's gates, ms; median machine busy | 36, 91; 32% | 35, 88; 29% |
+| The day: search and fix p99; busy; microseconds an operation | 73, 158; 67%; 392 | 30, 74; 54%; 344 |
+| The three failures | Collapsed. At half the load 115, 197, with locks free in 1.7 to 3.3 s, a clean history and the mix unchecked | 115, 227 at the whole load, all checked |
+| A lost zone | At half the day nothing failed, and search p99 was 455 | See below |
+| Half the day from plain clients | Collapsed | See below |
+
+**We cannot say how much of that is the gap.** Many other changes lie between the visits, and the machines were others. The trial on 21 suggests about half of the 13 points.
+
+**One neighbour inherits a dead node's leaders.** After the last power cut one machine held 113 elections in a second, and it and another were saturated for ten. A host has only about four peers, so at 73% busy none of them has room for its share.
+That, and not the election, is why a fault costs more than 2 s.
+
+### What went wrong
+
+- **The gap hurt a quiet machine,** which we had argued that it could not. On three one-core nodes at 21,000 a second, the loop's own queue made rounds slow enough: in two of eight seconds with the rule on, fix p99 was 36 and 37 ms, and no CPU was saved.
+  Now the gap also needs `Vitals::lag`, as first planned, and ends at ten commits. The lag of the 21 machines was 3.9 ms in the middle, and over 2.2 in 95% of samples. Three samples on loopback had 0.4 to 0.8.
+- **The new field in the heartbeat stalled upgrades from 0.3.0.** We sent it before the cluster had reached format 4. The simulator's machines had no overhead, so its check of early fields saw nothing. An independent tester (a model) found it within the hour.
+- **A run of plain clients and a floor were void.** We started the generators again at once, and ten of eleven read the terms of the run before from its first generator, which was still leaving. Terms now go by a ticket.
