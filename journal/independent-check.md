@@ -67,3 +67,96 @@ may still make a version, and after a rebase a search by distance keeps its circ
 
 Power cuts that drop unsynced writes, full disks, upgrades, projected collections, slanted geometry, the binary encoding, `track` limits, workspaces with a `bbox`,
 `"merge"` answers, and the workspaces and pins in a restored backup. A crashed client's hold was only seen not to fail other requests; its end was not timed.
+
+## 0.4.0
+
+A model that wrote none of the product made a new recorder and checker from the brief and the manual. They are not kept in the repository either.
+Nodes were real processes with their data on the disk: 3 to 12 nodes of one to four threads, with three or five replicas, with and without TLS and accounts.
+A run had 5 to 36 clients and 50 to 150 s of faults, mostly on four cores of a machine whose load average was over 50. So the load was light: about 200 requests a second, and 1,200 in one run.
+
+### Promises
+
+The map is built from the clients' acknowledged writes. Only the outcome of an unanswered write without a key is taken from the server.
+
+| Promise | What was compared |
+| --- | --- |
+| Durable, serializable, one snapshot, sessions, retries | As above, with searches of the past and a cause for each refusal |
+| Plain clients' reads | At any node and thread, without a token: no commit missing that was acknowledged to anyone, or seen before. No reply was a redirect |
+| Indexes | Searches, counts and write skew by value, list and prefix, while indexes come and go |
+| Unique keys | No key twice after any commit, a staged one included. Of a new key and a racing duplicate, just one succeeds |
+| Tiles | A detailed tile, also after a 304, has its snapshot's features. An overview has every commit up to its timestamp, and no mark without a cause |
+| Grants and areas | The old and new version of each write touch the area, while others move the features. Hidden collections stay hidden |
+| Tokens | No node accepts one that has expired, or whose revocation, replacement or loss of a grant all had confirmed |
+| Pins | They outlast a window of 20 to 30 s, name their owner, and no other editor can renew or release them |
+| Shared workspaces | Each editor sees the other's writes and cannot overwrite them unseen. Clashes, authors and approval are right |
+| Offline sync | The copy equals its snapshot, and no colleague's change is lost. After `varde sync` is killed, each edit is once in the map and in the GeoPackage |
+| Archive and backup | A restore at a random commit, of everything or one collection, has that map, with pins, a workspace, history and retry keys |
+| Delete and undelete | No node serves a deleted collection. It returns with every write that raced the deletion, its ETags and its key |
+| Feed and history | Every listing |
+| Locks and progress | No 503 or 504 from 10 s after the last fault, nor at the other nodes from 10 s into one node's outage |
+
+Records were doctored in 23 ways, such as a lost commit, a stale plain read, a key twice and a write beyond an area. Each was reported under the right name, with the first build and the last.
+
+### Runs
+
+| | `def6f6ce` to `e09184d9` | `b81a2411`, on new seeds |
+| --- | --: | --: |
+| Runs | 15 | 3 |
+| Requests | 433,734 | 69,383 |
+| Of those, unanswered, 503 or 504 | 34,737 | 6,823 |
+| Commits | 42,324 | 6,885 |
+| Of those: workspaces, syncs, repeated until known | 1,000; 2,300; 5,215 | 113; 592; 857 |
+| Reads | 247,728 | 32,999 |
+| Detailed tiles, overviews | 16,284; 2,816 | 3,500; 309 |
+| Faults | 328 | 46 |
+| Kills of one or two nodes, kills or reboots of all, orderly stops | 63; 31; 31 | 8; 6; 3 |
+| Pauses, partitions | 52; 115 | 11; 13 |
+| Disks emptied, rolled back | 26; 10 | 2; 3 |
+| Splits, merges and moves that a poll saw | 1,850; 144; 4,498 | 166; 1; 456 |
+| Restores killed, `varde sync` killed | 70; 145 | 16; 0 |
+| Runs with `varde check` beside them, and its requests. It found nothing | 7; 46,104 | 3; 16,373 |
+
+### Found
+
+No acknowledged commit was lost, torn or out of order, and no search was wrong. The last three runs broke no promise. An overview lagged by 36 s at most.
+
+| Finding | Cause | State |
+| --- | --- | --- |
+| **A rolling upgrade from 0.3.0 stalled.** Upgraded nodes counted as down for a minute or more, in three runs of three | Since `48db8547` a busy node's heartbeat had a field of format 4, which an old leader cannot read | Fixed in `b7d872f5`, and the upgrade then passed |
+| An overview lacked points just north or west of a seam. Two runs showed it, and then 20 of 56 chosen points | Probably their rounding onto the tile's edge | Fixed in `41346957`; all 56 are drawn |
+| A restore that was killed just as it ended was refused when run again, as if the cluster had other data. In the reproduction its count was right | A finished restore was not told from another's | The message was changed in `4e340131`. Not tried again |
+| While the shard off the map has no majority, GDAL gets 503 for a box that a plain search can read. The manual promises that read | Not traced | Open at `b81a2411`, and in `def6f6ce` too |
+
+The tester first blamed the stalled upgrade on a crowded machine, and lost ten minutes. Only printing what `varde status` said showed the nodes as down.
+
+One of the 15 runs had the lowest priority on saturated cores, and hundreds of shards. It made 217 commits, and 68 times missed the promise of progress. Clients gave up on commits in doubt, so its last read differed from the model in 7 features;
+the four that were looked at had those commits. The same seed passed on four cores at normal priority. Four more runs are not counted, since the recorder itself failed.
+
+### Upgrades, old data and earlier bugs
+
+`varde bench` ran at 1,500 operations a second on 300,000 features while each node went from the real 0.3.0 to 0.4.0. Both runs missed the latency gates on these cores.
+
+| Build | Nodes | Client | Failed | Answers checked | Wrong | Search p99 |
+| --- | --- | --- | --: | --: | --: | --: |
+| `def6f6ce` | 3 | 0.3.0 | 0 | 26,889 | 0 | 44 ms |
+| Just after `b7d872f5` | 5, with TLS | 0.4.0 | 0 | 40,870 | 0 | 147 ms |
+
+`tests/upgrade/test_kept_*.py` open a node, a killed cluster and a backup of each of 0.1.0, 0.2.0 and 0.3.0. All 19 passed at `def6f6ce`.
+Of the tests of `make test-qgis`, 104 passed and 15 failed as expected.
+
+Of earlier testers' 161 scripts, 150 held at `def6f6ce`. The other 11:
+
+| Script | What is wrong | When that is put right |
+| --- | --- | --- |
+| agency/1 | QGIS | |
+| agency/4, outside/5, outside/11 | The script has the manual's former recipe: for a mirror, `/health`, and nginx without keys | They hold |
+| disks/14 | The script does not purge the collection that it deletes | It holds |
+| operator/3, operator/14 | The script waits for the former requests of a restore, or files of a backup | They hold |
+| outside/1 | The script does not expect the documented 503, which names the missing grid | It holds, and ends there |
+| edits/19 | It needs 0.1.0's program | It holds |
+| load/1, load/3 | Probably the crowded machine. One could not make its load; in the other 1 request of 160 got 429, and 11 took over 0.5 s | Each held once on four cores, at `62fb770a` |
+
+### Not covered
+
+Power cuts that drop unsynced writes, full or corrupt disks, wrong clocks, overrides, separate machines and overload. Sign-on, buckets, rules about geometry, and lines and polygons in overviews.
+The new checker has only points and straight lines, in degrees. Reverts, merges, projections and the binary encoding had one run of an earlier tester's checker, with 1,681 commits and 20 faults, which found nothing.
