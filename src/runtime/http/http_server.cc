@@ -83,7 +83,6 @@ Task<> HttpServer::converse(Stream& stream, Backlog backlog) {
       if (input.status != Io::ok) co_return;
       HttpParser& parser = backlog.request.emplace(take_parser());
       if (const auto refusal = co_await receive(stream, parser, input.bytes, backlog.unread)) {
-        co_await idle_time(loop_);  // Thousands of clients may hang up at once.
         co_await reply(stream, refusal->response(), parser.request().method != "HEAD", false);
         break;
       }
