@@ -82,6 +82,24 @@ To test that guess, the script now also holds the best small crowd for the same 
 It does not bear the guess out, and it settles nothing: the two hot loads have the same peak by construction, and measured 2,861 and 5,493. After the impatient crowd, the gates did not hold for three seconds in a row within 13 s.
 Nothing in admission had changed, so the higher shares are no gain.
 
+## Slower nodes still collapsed
+
+Four nodes on two cores, with data in memory and runs of 12 s, fell to a tenth of their peak of cross-shard writes. The window had two leaks.
+
+- Writes left it by age, so each thread started 1,024 a second however few ended. Overdue writes now close it, down to 32.
+- Each sidelined call lets another request start, and a commit has a call for each shard. A call was sidelined for good after 50 ms behind a handover, or when a host that had not been
+  asked lately took 0.1 s to answer. It is now sidelined only while its shard has no leader, is in trouble or has been stuck for a second, or its host is silent.
+
+| Three runs, mostly in turn, on a busy machine | Done a second | Share of the short peak | In the last 5 s | Seconds until inside the gates |
+| --- | --- | --- | --- | --- |
+| `def6f6ce` | 1,862; 3,630; 3,095 | 24, 37, 34% | 10, 11, 14% | 10.3; twice not within 13 |
+| Now | 5,565; 5,859; 6,321 | 73, 70, 64% | 66, 71, 54% | 2.3, 2.3, 5.3 |
+
+A fourth run, which measured no peak, did 5,108. The [growing slices](floods.md) alone did 1,830, and with the rule for handovers 2,558, in one run each. So closing the window is needed. It was not timed alone.
+The rule for silence showed no gain: three runs without it did 5,657 to 7,153. `Crowd.OfSlowCommitsIsJoinedByFewUntilTheyHaveEnded` fails without it.
+
+The impatient crowd got 39% of the peak on these nodes before, and 41% and 32% on the way here. Its profile is flat, with over a third in the kernel. The other loads were not run again.
+
 ## What remains
 
 - Windows and lines are for each host. A hundred hosts that all want one shard meet its bound of 4,096 and get 429; on one feature, they make a queue of 1,600. Neither was measured.

@@ -103,3 +103,25 @@ on a busy machine. The last row had three cores, a real disk and 7,000 a second.
 The noise may hide a gain of the last three. The whole list of cases has not been run again.
 
 The rest are single steps of 20 to 90 ms, each of its own kind: copying a feature of 16 MB between buffers six times, merging maps of 49,000 names, encoding and decoding 10,000 premises, and passing over a pile.
+
+## Beside 9,000 operations a second
+
+Three nodes with a core each, disks in memory, and priority over the compilers that shared the machine. One run of 35 cases each: 18 were inside the gates at `def6f6ce`, whose loops were being sampled, and 19 are now.
+**That is no gain,** since cases near a gate fall on either side of it. The earlier 11 of 41 were at 12,000 a second.
+
+| Cause | Cases | Search p99 in ms, before and now |
+| --- | --- | --- |
+| Long turns starved the reads ([floods.md](floods.md)). The turns remain | `schema-of-most-names` | 336; 53 and 43 |
+| The same. Each change makes every shard log all definitions, and changes could share a `SharedRound` | `most-collections` | 266; 42 |
+| A commit on 2,300 shards is replicated without slices | `write-on-most-shards` | 926 and 631; 3,572, 401 and 3,080. It may have become worse |
+| Megabytes are copied in one step | `read-long-texts`, `write-most-json`, `commit-of-most-bytes`, `longest-url` | 71, 42, 33, 20; 127, 40, 26, 15 |
+| 10,000 premises are divided and decoded in one step | `receipts-of-values`, `-ranges`, `-patterns` | 12, 22, 13; 14, 20, 11 |
+| 10,000 clients hang up, and each is sent a refusal | `many-connections` | 110; unchanged code |
+
+- Sending those refusals in idle time gave 5 ms. It failed five tests of the HTTP server and was taken out, so that case counts as a miss.
+- Keeping large allocations from the system (`oversize_threshold:0,dirty_decay_ms:5000`) brought none of four cases inside the gates, and cost one 140 MB.
+- Four more cases ran only at `def6f6ce`. `most-pins` and the restart passed. `most-accounts` had a p99 of 14 s and failed 31,209 operations. `receipts-of-longest-filters` spared the bystanders, but itself got 429 for a minute.
+- `tablets-reconnect` and `backup` were stopped unfinished after some minutes, for causes that we did not find. `drain` and `fixed-pages` did not run.
+- `write-most-vertices` took 672 and 730 MB, and `most-collections` 559 and 711, where 640 are allowed.
+
+We had believed that a review ends when its client has gone. The first test of that showed it running until the request's deadline. A listing's review now ends at once. Those of a commit or a rebase still run to their deadline.
