@@ -55,5 +55,7 @@ Storing them there too was not tried, since every small flush would pay for it. 
 
 - **The first schema is slower than before:** 5 to 7 s against 1.9. These shards have 40 features, too few for stored witnesses, and each is surveyed once. On a cluster that was still moving shards it took 18 s:
   slow hosts were taken for silent, and their followers were surveyed too. Plain requests no longer do that, and the coordinator now waits for hosts that are still surveying.
+  One later run at 28,402 shards, on four cores, took 1.3 s and 4.8 s of processor time.
+- The hold of a workspace that has read without a box still visits every shard.
 - The longest of 200 requests is mostly over 100 ms. We put that down to 5,700 replicas on a fifth of a core, and did not check.
 - A count of a large collection, a filter that matches nothing, and the feed of a busy map still visit each shard that has rows or changes.

@@ -18,8 +18,26 @@ A run without an index is scanned, and the filter judges every row that an index
 Old snapshots work because history is runs too. For a file the hits become a bitmap of rows to skip, and the ordinary walk does the rest.
 
 The canvass already vouches for shards without asking them, with the lock and the ceiling. It now also leaves out those whose indexes have nothing, which serves pages, counts, searches by distance,
-receipts and a workspace's review alike. A host still probes each of its shards' runs in memory. One sorted list for the host would end that, at twice the memory, and was not built.
-That is the likely reason why a look-up among 28,473 shards on 15 nodes takes 62 ms, against a target of 20. It was not profiled.
+receipts and a workspace's review alike.
+
+## Among very many shards
+
+A host at first probed each of its shards' runs, which was about half of a profile at 28,402 shards on 15 nodes.
+
+| Design | Verdict |
+| --- | --- |
+| One sorted list or hash table of all the host's keys | One seek. But twice the memory, and upkeep on the loop at every flush, merge and move. Not built |
+| **A Bloom filter for each run, and one flat table of them for the host** | Chosen. Two bytes a key, made with the index. The table forgets a shard that has changed, and learns it again at the next look-up. It still reads a word or two for each run, and is no help to patterns |
+
+Median ms of 200, in two runs each, on four cores. Compilers shared those for the first two rows, so compare a page with the count beside it.
+
+| Step | A page | A count |
+| --- | --: | --: |
+| Before | 135; 150 | 64; 73 |
+| The filters | 24; 24 | 12; 12 |
+| A page is [read once](#the-scan) | 5.6; 6.2 | 4.6; 4.6 |
+
+With the forgetting taken out on purpose, the simulator reported wrong answers and repeated unique keys within 30 seeds.
 
 ## Keys
 
@@ -36,6 +54,11 @@ It costs three canvasses for each commit that takes a key, so a cluster's rate o
 - The first version let any pending write of the collection stand in the way of such a premise. Eight clients that inserted different keys had 520 of 1,251 attempts refused. Comparing keys made that 16 of 756.
 - A tester's landing that permuted 60,000 keys never ended, since each shard parsed each list. Keys that only change hands now need no search, and a host parses a list once. New keys still cost keys times shards.
 - While a new key is being checked, a write is checked even if its key stays. Otherwise two duplicates could both move behind the check's cursor.
+- The check of a new index searched for every key: 17 s a million. It now notes the keys in Bloom filters, and searches only for one that it may have met: 2.8 s on the same busy cores, and 1.9 s later.
+  The runs' own filters came in the same step. Commits check what is written meanwhile, so it need only meet both of two features that nobody touches.
+- A landing of 60,000 new keys once got 503. It now took 0.7 s among 13 shards and 0.9 s among 33. The refusal was not reproduced first, and many shards were not tried.
+
+Before the filters, the mix at 4,000 operations a second did 3,955, 5,217 and 5,128 of them in a second of processor time without indexes, and 5,151, 5,088 and 4,649 with two. That was not run again.
 
 ## The scan
 
@@ -51,4 +74,7 @@ Leaving the cost of loading leaves out of a stretch's time made stretches too lo
 Counting an index's probes shortened stretches to one row each, and a check of 150,000 keys under two indexes had not ended after 130 s. It now takes 6 s.
 
 Asking five times as many shards in the second wave gained nothing for a rare value (1,295 and 1,274 ms at 8 million), and made a common one five times slower. It is at `cb0f4d25`.
-At 8 million a page still takes twice the processor time of a count, and so loses to PostGIS, which a count matches. We have not found why.
+
+A page still took twice the processor time of a count: 1,295 ms at 8 million, against PostGIS's 703. It was read twice. Rows from other nodes came in the compact form, which cannot hold a stub,
+so a page that met a large river began again with plain rows. A filtered page without a box now asks for plain rows from the start, and costs what a count does: 446 and 459 ms of processor time at 4 million.
+Its rows are larger on the way, also to a client that asks for compact ones. That is a tie with PostGIS, and the aim was to beat it. 8 million was not run again.

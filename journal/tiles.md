@@ -51,25 +51,77 @@ The last gained nothing, and stayed since it is shorter. Properties are still tw
   cluster. A quarter now keeps which feature made each mark, and fetches only those that changed. Joining the sketches above it is now most of the upkeep.
 - **That a sheet belongs with the leader of the shard at its middle.** Its reads are then local. But leaders move, and a whole subtree moves with each, so clients waited for it to be drawn again.
   A keeper is now chosen by lot among the hosts that answer.
-- **That background threads keep out of the way.** On 3 million features at 15,000 operations a second, a round took 30% of the cores for four seconds, and search p99 was 2.9 s. A round now sweeps the map over up to 12 s.
+- **That background threads keep out of the way.** On 3 million features at 15,000 operations a second, a round took 30% of the cores for four seconds, and search p99 was 2.9 s. A round now sweeps the map over up to 15 s.
 - **That GEOS should keep a picture's polygons valid at each level.** It was slow, and left gaps in narrow rivers, where it drops what has collapsed. A narrow area now marks cells, and the rest is repaired once, when a tile is written.
 - **That GDAL 3.6 needed only the members of the first standard for tile matrices.** With them it still failed to open a collection, without a message. The cause was not found, and they were taken out.
 - **That projecting the vertices is enough.** A tester (a model) found a Pacific polygon drawn the long way round the world, a polar one missing, and edges that jumped by 25 km between zooms. Edges are now followed as searches follow them.
   The same tester got an overview of a deleted collection, since that path asked no shard, and waited 32 s for four polygons with saws for edges, which GEOS was given to repair whole.
+- **That a tile answers in time because each of its steps does.** Once the simulator's clients read tiles, 4 of 150 seeds had one unanswered after 10 s: the call to a keeper and the search each had a deadline of their own.
+  The whole request now has one, and 1,200 new seeds passed. With `Varde-Snapshot` made 20 ms too old on purpose, the checker objected to tiles 12 times in 30 seeds. It compares ids and fields, and not the drawn shapes.
+- **That every feature falls in some cell.** A tester (a model) lost 20 of 56 points beside seams. They were rounded onto a quarter's far edge, and the next quarter's search did not find them. Short lines and slivers went the same way.
+
+## Memory
+
+A tile reserved memory only once it was large, and waited for that with its rows in hand. With 400 clients on one tile of 4 MB, a node of 128 MB reached 709 MB.
+A tile that finds no room is now dropped, and begun again when there is some. Each figure is one run of 800 requests.
+
+| It waits for | Peak, MB | Served |
+| --- | --: | --: |
+| As it was | 709 | 800 |
+| Twice what it lacked, perhaps several times | 89 | 392 |
+| The most that its kind can need (chosen, since it begins again only once) | 85 and 87 | 414 and 453 |
+
+## Beside the mix
+
+9,000 operations a second for 60 s, on 3 million features. The first three pairs ran on cores that compilers shared, and seemed to show that overviews ruin latency:
+
+| Overviews | Operations a CPU-second | Search p99, ms | Fix p99 | Most lag, s | Slowest tile, ms |
+| --- | --: | --: | --: | --: | --: |
+| Without, with | 6,027; 5,750 | 6.7; 56 | 24; 7,733 | 46 | 111 |
+| Without, with | 5,465; 6,035 | 24; 705 | 88; 680 | 47 | 707 |
+| Without, with | 6,113; 6,242 | 1,770; 6,029 | 1,638; 5,767 | 46 | 600 |
+
+Most of that was the machine. Runs without overviews reach a p99 of seconds when compilers share their cores. `schedstat` then has the three loops waiting 1.5 s in each second for a processor, against 0.15 s on free cores.
+On free cores the same build had a search p99 of 2 to 5 ms in each second of a round, and its slow seconds were those in which the hypervisor took the cores away.
+The fix of 7.7 s beside quick searches did not come again. The later runs had their data in memory, so a stalled disk remains a guess.
+
+Part of it was ours. A round took 9 s of every 38, and added about a fifth to the nodes' work meanwhile. With three nodes on two cores at 14,000 a second, the loops alone used three quarters of them,
+and the median second's p99 was 26 ms in a round and 13 outside. Two changes, one run each:
+
+| | Sketching threads, ms in each second of a round | In all, s | Most lag, s |
+| --- | --: | --: | --: |
+| Before | 140-215 | 1.7 | 46 |
+| Cells as bits, sketches as plain arrays, shapes merged instead of sorted, and a yield after each quarter. Not timed apart | 110-145 | 1.1 | 47 |
+| And a sweep of 15 s (this run at 9,000 a second) | 60-120 | 1.3 | 53 |
+
+The run on two cores had a p99 of 58 ms before and 34 after the first change. It was not repeated after the second.
+
+Nine pairs after both changes. In the last three, the run with overviews came first.
+
+| Operations a CPU-second: without; with | Search p99, ms | Fix p99 | The cores |
+| --: | --: | --: | --- |
+| 7,839; 6,909 | 4.3; 3.9 | 9.1; 7.9 | |
+| 7,278; 6,902 | 328; 3,998 | 225; 3,211 | Compilers were found on them afterwards |
+| 7,886; 7,536 | 918; 909 | 623; 573 | Likewise |
+| 7,410; 6,644 | 5.1; 5.6 | 9.9; 12.7 | |
+| 7,078; 6,534 | 5.0; 43 | 12.4; 76 | Not explained |
+| 7,018; 6,168 | 2,097; 1,688 | 1,573; 1,294 | Not explained. The load generator was late too |
+| 6,896; 7,034 | 5.1; 4.4 | 11.8; 9.5 | |
+| 6,739; 6,417 | 852; 6.2 | 623; 13.8 | The loops waited 0.6 and 0.2 s a second |
+| 8,064; 7,879 | 45; 336 | 90; 311 | They waited 1.2 and 1.1 s |
+
+Two more runs with overviews, under `perf`, had a search p99 of 5.6 ms before the changes and 44 after, with more time taken by the hypervisor.
+They put upkeep at 3.7 to 5.0% of the samples before, and 2.7 to 4.1% after. The higher figures count the fixes' own fetches too. The pairs say 7%, and we do not know where the rest goes.
+
+Two guesses were not borne out. Seven runs with restarts between them did not get worse, so nothing piles up that would explain why later pairs are slower.
+And the loop's yield to the log's thread might have handed its core to a compiler. But beside a busy process, not yielding for a while after a slow yield gave a p99 of 21 and 590 ms, against 20 and 19.
+That was tried with a preloaded library, and never in the source.
 
 ## What is not solved
 
-- A detailed tile costs about a quarter of `ST_AsMVT` at zoom 14, and half at zoom 18, where the request itself is most of it. The aim was a fifth.
-- Upkeep is 5.1 to 6.4% of the processor time under the mix, by one profile of 72 s. The higher figure counts every fetch by id, also the fixes' own. Two thirds is making and joining sketches, which goes with the changed area and not with the changes. The aim was 5%, with an index.
-- What the sweep does for search latency is not known. In its one run the machine was short of cores, a backlog began during a round, and p99 was 8.5 s. There was no run without overviews to compare.
-  `tiles.py --mix 9000 --seconds 60` then ran on 3 million features, on cores that compilers shared. The noise hides the cost in processor time, but **latency was worse with overviews in each pair**, and the cause was not found.
-  The second run's slow fixes beside quick searches look like a stalled disk, which was not checked.
-
-  | Overviews | Operations a CPU-second | Search p99, ms | Fix p99 | Most lag, s | Slowest tile, ms |
-  | --- | --: | --: | --: | --: | --: |
-  | Without, with | 6,027; 5,750 | 6.7; 56 | 24; 7,733 | 46 | 111 |
-  | Without, with | 5,465; 6,035 | 24; 705 | 88; 680 | 47 | 707 |
-  | Without, with | 6,113; 6,242 | 1,770; 6,029 | 1,638; 5,767 | 46 | 600 |
-
-- The slowest wide tiles, at 50 to 78 ms in some runs, are among those that are drawn on request.
+- A detailed tile costs a little over a fifth of `ST_AsMVT` at zoom 14, and half at zoom 18, where the request itself is most of it. The aim was a fifth. At zoom 14 no function has over 8% of the profile.
+- The mix loses about 7% to overviews. The aim was 5%, with an index.
+- Wide tiles that are drawn on request take up to 48 ms beside the mix, and longer when the cores are short.
+- At 8 million features the pyramid took 26 s to draw, and the slowest tile 45 ms. That was before the changes above.
 - Nothing was measured on more than three nodes, or on the heavy map. Where canvases do not fit in memory, a changed quarter is drawn anew at several times the cost.
+- Quarters are drawn anew after an operator's override, whose losses are in no feed. No test does that.
