@@ -86,7 +86,7 @@ On free cores the same build had a search p99 of 2 to 5 ms in each second of a r
 The fix of 7.7 s beside quick searches did not come again. The later runs had their data in memory, so a stalled disk remains a guess.
 
 Part of it was ours. A round took 9 s of every 38, and added about a fifth to the nodes' work meanwhile. With three nodes on two cores at 14,000 a second, the loops alone used three quarters of them,
-and the median second's p99 was 26 ms in a round and 13 outside. Two changes, one run each:
+and the median second's p99 was 26 ms in a round and 12 outside. Two changes, one run each:
 
 | | Sketching threads, ms in each second of a round | In all, s | Most lag, s |
 | --- | --: | --: | --: |
@@ -111,7 +111,7 @@ Nine pairs after both changes. In the last three, the run with overviews came fi
 | 8,064; 7,879 | 45; 336 | 90; 311 | They waited 1.2 and 1.1 s |
 
 Two more runs with overviews, under `perf`, had a search p99 of 5.6 ms before the changes and 44 after, with more time taken by the hypervisor.
-They put upkeep at 3.7 to 5.0% of the samples before, and 2.7 to 4.1% after. The higher figures count the fixes' own fetches too. The pairs say 7%, and we do not know where the rest goes.
+They put upkeep at 3.7 to 5.0% of the samples before, and 2.7 to 4.1% after. The higher figures count the fixes' own fetches too. The pairs say 6%, and we do not know where the rest goes.
 
 Two guesses were not borne out. Seven runs with restarts between them did not get worse, so nothing piles up that would explain why later pairs are slower.
 And the loop's yield to the log's thread might have handed its core to a compiler. But beside a busy process, not yielding for a while after a slow yield gave a p99 of 21 and 590 ms, against 20 and 19.
@@ -120,7 +120,7 @@ That was tried with a preloaded library, and never in the source.
 ## What is not solved
 
 - A detailed tile costs a little over a fifth of `ST_AsMVT` at zoom 14, and half at zoom 18, where the request itself is most of it. The aim was a fifth. At zoom 14 no function has over 8% of the profile.
-- The mix loses about 7% to overviews. The aim was 5%, with an index.
+- The mix loses about 6% to overviews. The aim was 5%, with an index.
 - Wide tiles that are drawn on request take up to 48 ms beside the mix, and longer when the cores are short.
 - At 8 million features the pyramid took 26 s to draw, and the slowest tile 45 ms. That was before the changes above.
 - Nothing was measured on more than three nodes, or on the heavy map. Where canvases do not fit in memory, a changed quarter is drawn anew at several times the cost.
