@@ -83,6 +83,7 @@ One file for each key decision: the problem, the options with their figures, and
 - [Pages within the memory budget](page-memory.md)
 - [Overload: whom to refuse, and when](overload.md)
 - [Backlogs that feed themselves](backlogs.md)
+- [A flood of writes beside the day](floods.md)
 - [Overload under a seed](cpu-model.md)
 
 ## Features and clients
