@@ -95,7 +95,7 @@ The map is built from the clients' acknowledged writes. Only the outcome of an u
 | Feed and history | Every listing |
 | Locks and progress | No 503 or 504 from 10 s after the last fault, nor at the other nodes from 10 s into one node's outage |
 
-Records were doctored in 23 ways, such as a lost commit, a stale plain read, a key twice and a write beyond an area. Each was reported under the right name, with the first build and the last.
+Records were doctored in 23 ways, such as a lost commit, a stale plain read, a key twice and a write beyond an area. Each was reported under the right name, at `def6f6ce` and at `b81a2411`.
 
 ### Runs
 
@@ -116,16 +116,18 @@ Records were doctored in 23 ways, such as a lost commit, a stale plain read, a k
 | Restores killed, `varde sync` killed | 70; 145 | 16; 0 |
 | Runs with `varde check` beside them, and its requests. It found nothing | 7; 46,104 | 3; 16,373 |
 
+Two more runs on new seeds at `e4e78e18`, with 49,247 requests, 5,151 commits and 27 faults, broke no promise, by this checker or by `varde check`.
+
 ### Found
 
-No acknowledged commit was lost, torn or out of order, and no search was wrong. The last three runs broke no promise. An overview lagged by 36 s at most.
+No acknowledged commit was lost, torn or out of order, and no search was wrong. The last five runs broke no promise. An overview lagged by 36 s at most.
 
 | Finding | Cause | State |
 | --- | --- | --- |
 | **A rolling upgrade from 0.3.0 stalled.** Upgraded nodes counted as down for a minute or more, in three runs of three | Since `48db8547` a busy node's heartbeat had a field of format 4, which an old leader cannot read | Fixed in `b7d872f5`, and the upgrade then passed |
 | An overview lacked points just north or west of a seam. Two runs showed it, and then 20 of 56 chosen points | Probably their rounding onto the tile's edge | Fixed in `41346957`; all 56 are drawn |
 | A restore that was killed just as it ended was refused when run again, as if the cluster had other data. In the reproduction its count was right | A finished restore was not told from another's | The message was changed in `4e340131`. Not tried again |
-| While the shard off the map has no majority, GDAL gets 503 for a box that a plain search can read. The manual promises that read | Not traced | Open at `b81a2411`, and in `def6f6ce` too |
+| While the shard off the map has no majority, GDAL gets 503 for a box that a plain search can read. The manual promises that read | Not traced | Open, and listed as a known issue. `def6f6ce` has it too |
 
 The tester first blamed the stalled upgrade on a crowded machine, and lost ten minutes. Only printing what `varde status` said showed the nodes as down.
 
@@ -141,8 +143,8 @@ the four that were looked at had those commits. The same seed passed on four cor
 | `def6f6ce` | 3 | 0.3.0 | 0 | 26,889 | 0 | 44 ms |
 | Just after `b7d872f5` | 5, with TLS | 0.4.0 | 0 | 40,870 | 0 | 147 ms |
 
-`tests/upgrade/test_kept_*.py` open a node, a killed cluster and a backup of each of 0.1.0, 0.2.0 and 0.3.0. All 19 passed at `def6f6ce`.
-Of the tests of `make test-qgis`, 104 passed and 15 failed as expected.
+`tests/upgrade/test_kept_*.py` open a node, a killed cluster and a backup of each of 0.1.0, 0.2.0 and 0.3.0. All 19 passed at `def6f6ce` and at `b81a2411`.
+Of the tests of `make test-qgis`, 104 passed and 15 failed as expected, at both.
 
 Of earlier testers' 161 scripts, 150 held at `def6f6ce`. The other 11:
 
@@ -154,7 +156,10 @@ Of earlier testers' 161 scripts, 150 held at `def6f6ce`. The other 11:
 | operator/3, operator/14 | The script waits for the former requests of a restore, or files of a backup | They hold |
 | outside/1 | The script does not expect the documented 503, which names the missing grid | It holds, and ends there |
 | edits/19 | It needs 0.1.0's program | It holds |
-| load/1, load/3 | Probably the crowded machine. One could not make its load; in the other 1 request of 160 got 429, and 11 took over 0.5 s | Each held once on four cores, at `62fb770a` |
+| load/1, load/3 | Probably the crowded machine. One could not make its load; in the other 1 request of 160 got 429, and 11 took over 0.5 s | Each held twice at normal priority |
+
+At `b81a2411`, at low priority under a load average of 100, 148 held. Those above failed again, except edits/19; in load/3, 4 requests got 429 and 51 took over 0.5 s.
+clients/26, core/8 and edits/21 could not set up, and held at normal priority. agency/7 failed, and there the product is wrong: it is the last finding above, and shows only if the dead nodes hold the shard off the map.
 
 ### Not covered
 
