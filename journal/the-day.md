@@ -105,22 +105,31 @@ The capture of packets came back empty, so the last question is open. The kernel
 
 **With that gap, and repair paced by the whole machine's time, which of the four rows hold on 120 machines? Where one collapses, what share of its load holds?** Each is run for two or three minutes first, and the day for 30 only if it is near the gates.
 
-The first rows ran `05fb516a`, with the fix of searches that outlive a split. [scale.md](../docs/reference/scale.md) has them all.
+The first rows ran `05fb516a`, with the fix of searches that outlive a split. [scale.md](../docs/reference/scale.md) has them all. Its rows with † ran `caa648e2`, which has the mended gap and the [growing slice for reads](floods.md).
+The visit cost 183 core-hours. About 17 of them were idle, between runs that we had not queued. We did not try 1,000 machines, since a row collapsed on 120.
 
 | 120 machines | The first visit | This one |
 | --- | --- | --- |
 | The floor's gates, ms; median machine busy | 36, 91; 32% | 35, 88; 29% |
 | The day: search and fix p99; busy; microseconds an operation | 73, 158; 67%; 392 | 30, 74; 54%; 344 |
 | The three failures | Collapsed. At half the load 115, 197, with locks free in 1.7 to 3.3 s, a clean history and the mix unchecked | 115, 227 at the whole load, all checked |
-| A lost zone | At half the day nothing failed, and search p99 was 455 | See below |
-| Half the day from plain clients | Collapsed | See below |
+| A lost zone | At half the day nothing failed, and search p99 was 455 | At the whole day nothing failed, and it was 248 |
+| Half the day from plain clients | Collapsed | Collapsed. A quarter completes, outside the gates |
 
 **We cannot say how much of that is the gap.** Many other changes lie between the visits, and the machines were others. The trial on 21 suggests about half of the 13 points.
 
 **One neighbour inherits a dead node's leaders.** After the last power cut one machine held 113 elections in a second, and it and another were saturated for ten. A host has only about four peers, so at 73% busy none of them has room for its share.
-That, and not the election, is why a fault costs more than 2 s.
+We take that, and not the election, for the reason why a fault costs more than 2 s.
 
-### What went wrong
+**Thirty minutes missed by 1 ms,** with a median second of 25 and 66 ms. The harness printed "inside", by gates of 39 and 97 from the void floor below. We go by the sound floor, from a quarter of an hour before the run.
+
+**The growing slice shows no clear gain here:** 91 and 207 ms against 115 and 227, in single runs of different builds. The collapse had gone before it came.
+
+**Repair may now be too gentle.** While a zone was being rebuilt, the median second had 41 and 111 ms, which is within twice the gates. But the cluster copied 6 shards a second, where the first visit had 100 to 130 at half the load.
+That is 70 minutes for a zone. The slowest pace is a guess, and we had no run left to try a quicker one, or to time this pacing apart from the earlier slowing.
+The bad seconds were the 9 after the cut, 7 at the next change of towns, 2 after the end of the grace and 3 at the return.
+
+### What went wrong this time
 
 - **The gap hurt a quiet machine,** which we had argued that it could not. On three one-core nodes at 21,000 a second, the loop's own queue made rounds slow enough: in two of eight seconds with the rule on, fix p99 was 36 and 37 ms, and no CPU was saved.
   Now the gap also needs `Vitals::lag`, as first planned, and ends at ten commits. The lag of the 21 machines was 3.9 ms in the middle, and over 2.2 in 95% of samples. Three samples on loopback had 0.4 to 0.8.
