@@ -25,7 +25,7 @@ Not fixed:
 | `--destroy` 7123287 at `af34817f` | The new check for 0.3.0 waits for a silent node, so during an upgrade `trust-disk` took 4 s on two threads, half of it in that check. Four in turn outlasted the checker's patience |
 | 7134892 at `b81a2411` | During a move, one voter was away, a second restarted in doubt, and the third lost its disk. With all three running, two shards still waited 20 s after the healing. Not traced further |
 | 7133782 at `af34817f` | With a recent window of 2 s, a page that came 1.98 s after the first got 410. Why the checker expected more is not traced |
-| `--destroy` 7152873 at `b81a2411` | A search got 503 after the destruction. Not traced |
+| `--destroy` 7152873 at `b81a2411` | During an upgrade, an overruled shard was still closed. That slower `trust-disk` may be the cause |
 | `--zones` 7099916, 7107867 | A pin of the whole map took over 5 s after a zone was lost. In the second, every shard had a leader. Not traced |
 | 7002773; 7106379 at `96d6ed4f` | Histories got 503 for "the nodes' clocks keep changing" 12 s after the healing. Clocks had raced, and the simulator does not set them right, so probably no majority agreed |
 
