@@ -14,7 +14,7 @@ import time
 import urllib.request
 from collections import Counter
 from collections.abc import Callable, Iterator, Sequence
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from dataclasses import dataclass, replace
 from pathlib import Path
 from typing import Any
@@ -211,6 +211,12 @@ class Varde(Database):
     def forget_peak_memory(self) -> None:
         for node in self.listing():
             Path(f"/proc/{node['pid']}/clear_refs").write_text("5")
+
+    def empty_page_cache(self) -> None:
+        for folder, _, names in os.walk(self.folder):
+            for name in names:
+                with suppress(FileNotFoundError), Path(folder, name).open("rb") as file:
+                    os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
 
     def wait_for(self, holds: Callable[[dict[str, Any]], bool], limit: float = 600) -> float:
         """The seconds until no move is under way and the status is as asked."""

@@ -6,7 +6,6 @@ import os
 import signal
 import statistics
 import time
-from contextlib import suppress
 from dataclasses import replace
 from pathlib import Path
 
@@ -29,12 +28,6 @@ COLUMNS = (
 )
 
 
-def empty_page_cache(node: OneNode) -> None:
-    for path in Path(node.listing()[0]["data"]).rglob("*"):
-        with suppress(FileNotFoundError, IsADirectoryError), path.open("rb") as file:
-            os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
-
-
 def idle_percent(node: OneNode, seconds: int = 10) -> float:
     before = node.cpu_seconds()
     time.sleep(seconds)
@@ -46,7 +39,7 @@ def restart_seconds(node: OneNode) -> float:
     pid = node.pid
     os.kill(pid, signal.SIGKILL)
     seconds_until(lambda: not Path(f"/proc/{pid}/fd/0").exists())
-    empty_page_cache(node)
+    node.empty_page_cache()
     started = time.monotonic()
     node.cluster("start", "--node", 1)
     node.call("GET", "/collections/nordkart/items?limit=1")
@@ -64,7 +57,7 @@ def measure(node: OneNode) -> list[object]:
     before = node.search(2000)
     restart = restart_seconds(node)
     # So few that they seldom meet a block that an earlier one has read.
-    empty_page_cache(node)
+    node.empty_page_cache()
     disk = node.search(200, seed=7)
     if node.search(2000).versions != before.versions:
         raise AssertionError("answers changed in the restart")
