@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/variant.h"
+
 namespace varde {
 namespace {
 
@@ -45,7 +47,7 @@ void ReaderChoice::note_reply(Duration took, Instant now) {
   noted_at_ = now;
 }
 
-Duration ReaderChoice::prompt() const { return std::max(2 * quickest_, kHarmlessDelay); }
+Duration ReaderChoice::prompt() const { return std::max(2 * quickest_, variant() == 's' ? kHarmlessDelay * 2 / 5 : kHarmlessDelay); }
 
 // A share goes by the inverse square of the delay. A follower's fades in as the leader falls behind it, so
 // that many callers who decide at once do not all leap.
