@@ -100,7 +100,7 @@ def print_seconds(report: Report, totals: list[Sample]) -> None:
     for index, second in enumerate(report["timeline"]):
         one = totals[index + 1] - totals[index]
         print(
-            f"{second['time']:12}{p99(second, 'search'):12.1f}{p99(second, 'fix'):9.1f}{one.metrics[SYNCS]:7}"
+            f"{index:6}{p99(second, 'search'):12.1f}{p99(second, 'fix'):9.1f}{one.metrics[SYNCS]:7}"
             f"{one.slow_syncs():6}{one.metrics['varde_elections_total']:11} ",
             *(f"{100 * loop:3.0f}" for loop in one.loops()),
         )
@@ -127,12 +127,6 @@ def main() -> None:
             timing = ("--seconds", given.seconds, "--warm-up", given.warm_up)
             report, totals = trial(cluster, *load, *timing, *given.mix.split())
             print_seconds(report, totals)
-            import os
-            order = os.environ.get("VARIANTS", "0")
-            for letter in sorted(set(order)):
-                own = [(s, totals[i + 1] - totals[i]) for i, s in enumerate(report["timeline"]) if order[s["time"] % len(order)] == letter]
-                middle = lambda figure: statistics.median(figure(*each) for each in own)
-                lines.append(f"{letter}: search p99 {middle(lambda s, t: p99(s, 'search')):.1f}, fix {middle(lambda s, t: p99(s, 'fix')):.1f}, {middle(lambda s, t: 1e6 * t.running.total() / s['operations']):.1f} us, busiest {middle(lambda s, t: max(t.loops())):.0%}, syncs {middle(lambda s, t: t.metrics[SYNCS]):.0f}, followers {middle(lambda s, t: t.metrics['varde_follower_searches_total']):.0f}")
             lines.append(summary(report, totals))
     print("", *lines, sep="\n")
 

@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "base/variant.h"
-
 namespace varde {
 namespace {
 
@@ -47,7 +45,7 @@ void ReaderChoice::note_reply(Duration took, Instant now) {
   noted_at_ = now;
 }
 
-Duration ReaderChoice::prompt() const { return std::max(2 * quickest_, variant() == 's' ? kHarmlessDelay * 2 / 5 : kHarmlessDelay); }
+Duration ReaderChoice::prompt() const { return std::max(2 * quickest_, kHarmlessDelay); }
 
 // A share goes by the inverse square of the delay. A follower's fades in as the leader falls behind it, so
 // that many callers who decide at once do not all leap.

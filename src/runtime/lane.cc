@@ -6,8 +6,6 @@
 #include "base/codec.h"
 #include "runtime/objects/object_stores.h"
 
-#include "base/variant.h"
-
 namespace varde {
 
 Lane::Lane(std::unique_ptr<Disk> disk, Workers& background, const PeerContext& context, uint8_t lane)
@@ -21,7 +19,7 @@ Lane::Lane(std::unique_ptr<Disk> disk, Workers& background, const PeerContext& c
     metrics_.longest_turn.note_turn(loop_.turn_began() + took);
     // If the log's thread is waiting for this processor, it would otherwise wait until the kernel's next
     // tick.
-    if (logging_ && variant() != 'y') std::this_thread::yield();
+    if (logging_) std::this_thread::yield();
     if (took > 1s) spdlog::warn("lane {} was busy or paused for {} ms", lane, took / 1ms);
   });
 }

@@ -10,8 +10,6 @@
 
 #include "runtime/posix.h"
 
-#include "base/variant.h"
-
 namespace varde {
 namespace {
 
@@ -201,10 +199,6 @@ void Loop::post_from_any_thread(Callback callback) {
 
 void Loop::wait_for_input() {
   const bool idle = slices_.empty() && !has_work(turn_ended_);
-  if (idle && variant() == 'n' && turn_ended_ < turn_began_ + 250us) {
-    const timespec nap{0, (turn_began_ + 300us - turn_ended_).count()};
-    nanosleep(&nap, nullptr);
-  }
   if (idle) reactor_->ring_at(timers_.empty() ? Instant::max() : due(timers_.begin()->first));
   for (const epoll_event& event : reactor_->poll(idle)) {
     if (event.data.ptr == &reactor_->alarm) {

@@ -2,8 +2,6 @@
 
 #include "replication/group/hub.h"
 
-#include "base/variant.h"
-
 namespace varde::replica {
 namespace {
 
@@ -86,11 +84,10 @@ Duration Pacer::patience() const { return std::max(kLeastPatience, gap_of_slow_r
 Duration Pacer::gap(size_t commits) const {
   const auto whole =
       std::chrono::duration_cast<Duration>(kLongestGap * pressure(hub_.vitals.busy(), kCalm, kBusy));
-  return std::max(commits < kFairRound ? whole : std::min<Duration>(whole, variant() == 'g' ? 4ms : kFairGap), gap_of_slow_rounds());
+  return std::max(commits < kFairRound ? whole : std::min(whole, kFairGap), gap_of_slow_rounds());
 }
 
 Duration Pacer::gap_of_slow_rounds() const {
-  if (variant() != '0') return {};
   const Duration longest = std::min(kGapToSlowness * (usual_round_ - kQuickRound), kLongestSlowGap);
   return std::chrono::duration_cast<Duration>(longest *
                                               pressure(hub_.vitals.load(), kCalmMachine, kBusyMachine));
