@@ -30,6 +30,7 @@ OPENING_RATE = 4000
 # Short trials find the limit roughly. Only a long one counts, and each failure lowers the rate this much.
 STEP_DOWN = 0.07
 LATE_MS = 2  # A generator whose own p99 is above this takes too much of the gates.
+STOLEN = 0.01  # Of the processors' time. A host that takes more decides the p99.
 PARTS = ("costs", "gates", "heavy")
 
 
@@ -46,6 +47,8 @@ def describe_trial(run: Report) -> str:
     notes = [gate for gate in run["missed"] if "p99" not in gate]
     if run["lateP99"] > LATE_MS:
         notes.append(f"the generator was {run['lateP99']:.1f} ms late")
+    if run["stolen"] > STOLEN:
+        notes.append(f"the host took {run['stolen']:.0%} of the time")
     figures = f"{run['offered']:.0f}: {run['search']['p99']:.1f}/{run['fix']['p99']:.1f}"
     return figures + ("*" if run["passed"] else "") + "".join(f" ({note})" for note in notes)
 

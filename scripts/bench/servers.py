@@ -23,7 +23,7 @@ HERE = Path(__file__).resolve().parent
 PROGRAMS = Path(os.environ.get("VARDE", HERE.parent.parent / "build/bin/varde")).resolve().parent
 GATES = {"search": 10, "fix": 25, "insert": 25}  # Of p99, in milliseconds.
 
-Report = dict[str, Any]  # A line of `varde bench --json`.
+Report = dict[str, Any]  # A line of `varde bench --json`, and the share of time that was "stolen".
 
 
 @dataclass(frozen=True)
@@ -93,6 +93,12 @@ def pinned(cpus: str | None, command: Sequence[object]) -> list[str]:
 
 def run(command: Sequence[object], quiet: bool = False) -> None:
     subprocess.run(list(map(str, command)), check=True, cwd="/", stdout=subprocess.DEVNULL if quiet else None)
+
+
+def processor_ticks() -> tuple[int, int]:
+    """Since boot: those in which a virtual machine waited for its host, and all."""
+    ticks = list(map(int, Path("/proc/stat").read_text().split()[1:9]))
+    return ticks[-1], sum(ticks)
 
 
 def p99(second: Report, kind: str) -> float:
@@ -169,8 +175,10 @@ class Database:
         """Prints the reports too. Raises if an answer was wrong."""
         with tempfile.NamedTemporaryFile("r") as reports:
             common = ["--threads", self.setup.threads, "--json", reports.name]
+            before = processor_ticks()
             run(self.setup.as_client(*self.generator(), *common, *options))
-            return [json.loads(line) for line in reports]
+            stolen, passed = (now - then for now, then in zip(processor_ticks(), before, strict=True))
+            return [json.loads(line) | {"stolen": stolen / passed} for line in reports]
 
 
 class Varde(Database):
