@@ -35,9 +35,42 @@ Searches spill from 1 ms. On separate machines, twice the quickest reply is usua
 
 ## The result
 
-With all of 0.4.0's changes, data on disk and a plain build, 19,000 a second passed and 21,200 failed. That is [5.6 times PostGIS](../docs/reference/performance.md), and the target of 10 is missed.
+With all of 0.4.0's changes, data on disk and a plain build, 19,000 a second passed and 21,200 failed. That is [5.6 times PostGIS](past-performance.md), and the target of 10 is missed.
 Both passing trials had the old warm-up of 15 s. The towns changed at seconds 45 and 105, and of the 16 seconds outside the gates in those two trials, only one was within 8 s of a change.
 The failed trial was already behind in its first 35 s, before any change; its generator was 2.1 ms late, and I do not know the cause.
 
 The fix gate binds first: 20 of 25 ms, where searches used 4.2 of 10. In 11 of those 16 seconds, search p99 was 10 ms or less. The pacer's gap is still 12 ms, since the trials of 7 ms decided nothing.
 A shorter one is the next thing to try on a quiet machine.
+
+## Near the gated rate, a second at a time
+
+The commit "Switch the pacer, spilling, naps and yields each second" changes one thing for each second of one run, in the servers and the generator alike. Three one-core nodes, 3 million features, the plain build,
+a shared disk, and a machine whose other 24 cores were overloaded. Each figure is the median over a variant's seconds: 8 of them at 21,000 a second, 11 at 26,000 and 20 at 25,000.
+
+| Search p99 and fix p99 in ms; µs an operation | 21,000 | 26,000 | 25,000 |
+| --- | --- | --- | --- |
+| As it was | 3.3, 13.4; 100 | 5.3, 18.9; 95 | 4.9, 17.4; 96 |
+| Full rounds 4 ms apart, not 7 | 3.9, 13.6; 105 | | |
+| Searches spill from 0.4 ms, not 1 | 3.7, 16.7; 104 | 9.9, 24.1; 95 | |
+| An idle loop naps, so that turns begin 300 µs apart | 4.3, 15.7; 105 | | |
+| The loop does not yield while its log syncs | 2.6, 12.7; 101 | 4.5, 18.2; 89 | 4.8, 18.0; 99 |
+| The first gap for slow machines (`05fb516a`) | 3.2, 16.4; 102 | 6.1, 23.6; 91 | |
+
+**None was kept.** I had believed in not yielding after two runs, and the third and longest showed nothing. The shorter gap, which the section above proposed, adds half again as many syncs and gains no latency.
+The last row was a regression, found before any release: a busy loop made rounds look slow, syncs halved in some seconds, and fix p99 was then 33 to 57 ms. `39960d85` confines that gap to thin rounds on lagging machines.
+
+I also looked for work that only the bad seconds have, by comparing profiles of the six worst seconds at 25,000 with the better half. **There is none.** They had 3% more CPU, nearly all of it ordinary searching.
+Merges, folds, handovers and cold caches each added under 1% of a core. The loops are 80 to 95% busy, and the queues are what that gives. So the gated rate is now about three quarters of the closed loop's 33,000,
+and **balancing has little left to give: ten times PostGIS needs a cheaper operation.**
+
+| Of the servers' CPU at 19,000 a second | % |
+| --- | --: |
+| Sending replies. On loopback that includes receiving them | 24 |
+| ... of which waking the generator's threads | 11 |
+| Sleeping and reading requests | 8 |
+| Finding and writing rows | 19 |
+| Applying commits | 6 |
+| Flushes and merges | 3 |
+| The rest, in which no part has over 3% | 40 |
+
+A generator that polled would spare the servers those 11%. That would change the measurement and not the product, so it was not done.
