@@ -32,6 +32,13 @@ say(f"\n{name}:")
 with (postgis if kind == "pg" else varde)(setup) as db:
     say(f"load {db.load():.1f}s {db.bytes_per_replica() / 1e6:.0f}MB")
     db.bench("--seconds", 1 if quick else 5, "--warm-up", 0, *saturate, "--fixes", 0, "--shift-seconds", 0.1)
+    if "paired" in flags:
+        begin = int((folder / "runs").stat().st_mtime) + 50
+        rows = [("--rate", 9000), ("--rate", 4000, "--searches", 0), ("--rate", 3500, "--geojson", "--any-node", "--no-token")]
+        for i, row in enumerate(rows * 3):
+            [r] = db.bench(*row, "--edits", 0, "--seconds", 8, "--warm-up", 2, "--samples", 20, "--audit", 100, "--start-at", begin + 17 * i, "--seed", int(os.environ["SEED"]) + i)
+            say(f"{r['perCpuSecond']:.0f}")
+        sys.exit()
     if "costs" in flags:
         pg = kind == "pg"
         edits = ("--warm-up", 2) if pg else ("--edits", 8 if quick else 880, *opening(5, 3))
