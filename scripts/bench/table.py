@@ -32,20 +32,13 @@ say(f"\n{name}:")
 with (postgis if kind == "pg" else varde)(setup) as db:
     say(f"load {db.load():.1f}s {db.bytes_per_replica() / 1e6:.0f}MB")
     db.bench("--seconds", 1 if quick else 5, "--warm-up", 0, *saturate, "--fixes", 0, "--shift-seconds", 0.1)
-    if "paired" in flags:
-        begin = int((folder / "runs").stat().st_mtime) + 50
-        rows = [("--rate", 9000), ("--rate", 4000, "--searches", 0), ("--rate", 3500, "--geojson", "--any-node", "--no-token")]
-        for i, row in enumerate(rows * 3):
-            [r] = db.bench(*row, "--edits", 0, "--seconds", 8, "--warm-up", 2, "--samples", 20, "--audit", 100, "--start-at", begin + 17 * i, "--seed", int(os.environ["SEED"]) + i)
-            say(f"{r['perCpuSecond']:.0f}")
-        sys.exit()
     if "costs" in flags:
         pg = kind == "pg"
         edits = ("--warm-up", 2) if pg else ("--edits", 8 if quick else 880, *opening(5, 3))
         alone = ("--fixes", 0, "--warm-up", 2, *["--unedited"] * pg)
         for pool, row in ((8, alone), (8, (*alone, "--geojson")), (8, edits), (8, (*edits, "--geojson", *["--any-node", "--no-token"] * (not pg))), (16, ("--searches", 0, "--warm-up", 2))):
             db.pool = pool
-            say(f"{db.bench('--seconds', 1 if quick else int(os.environ.get('COST_SECONDS', 10)), *saturate, *row)[0]['perCpuSecond']:.0f}")
+            say(f"{db.bench('--seconds', 1 if quick else int(os.environ.get('COST_SECONDS', 8)), *saturate, *row)[0]['perCpuSecond']:.0f}")
     if "nogates" in flags: sys.exit()
     if kind != "pg": db.give_each_node_a_core()
     else:
@@ -57,7 +50,7 @@ with (postgis if kind == "pg" else varde)(setup) as db:
     # A failure while the host took over 2% of the time says nothing about the rate, and so does not lower it.
     if not state["long"]:
         rate, low, high = float(first), 0, 0
-        for _ in range(3):
+        for _ in range(2):
             rate, passed = trial(db, rate, 10)
             if passed is None: continue
             low, high = (rate, high) if passed else (low, rate)

@@ -13,11 +13,9 @@ case $(($(wc -l </tmp/table/runs) % 3)) in
     costs &
     ;;
   2)
-    lane v4 varde 0-11 12-21 4 10 7000 48000 &
+    lane v4 varde 0-11 12-23 4 12 7000 48000 &
     lane pg pg 24-26 30-31 1 3 9000 3600 &
-    export SEED=$RANDOM
-    lane hot varde 27-29 22-23 1 2 12000 0 paired &
-    VARDE=/tmp/usual/varde lane usual varde 27-29 22-23 1 2 13000 0 paired &
+    lane pgtls pg 27-29 30-31 1 3 10000 3200 tls &
     ;;
   0)
     lane v varde 0-2 3-7 1 8 7000 24000 &
