@@ -13,11 +13,17 @@ constexpr Duration kPollGap = 250us, kLongestPauseInACrowd = 500ms;
 // A crowd that has waited for a leader comes to it no faster than it can serve them.
 constexpr int64_t kWokenAtOnce = 256;
 constexpr Duration kWakeGap = 100us;
-constexpr Duration kTroubleLifetime = 1s;
+constexpr Duration kTroubleLifetime = 1s, kLongestHandover = 1s;
 constexpr Duration kLongestInquiryGap = 1s;
 constexpr Duration kTooShortToTell = 1s, kLongSilence = 3 * kLongestInquiryGap;
 constexpr uint32_t kFreeRedirects = 3;
 constexpr size_t kMaxInquiries = 4096;
+
+// Each sidelined call lets another request start, so none may stay so while it is being worked on.
+void sideline_if(bool is_stranded, Env& env, std::optional<Roll::Entry>& entry) {
+  if (!is_stranded) entry.reset();
+  if (is_stranded && !entry) entry.emplace(env.sidelined(), env.now());
+}
 
 }  // namespace
 
@@ -105,6 +111,9 @@ void Router::locate(Key key, Duration gap) {
   hosts.insert(shard.leader);
   for (const HostId host : hosts) {
     if (host == kNoHost || host == rpc_.self() || env_.now() < next_inquiry_[host]) continue;
+    // Its silence counts from the first inquiry that it has not answered.
+    if (Instant& heard = last_heard_[host]; heard > next_inquiry_[host] - inquiry_gap_ || heard == Instant())
+      heard = env_.now();
     next_inquiry_[host] = env_.now() + inquiry_gap_;
     rpc_.send(host, Locate{key});
   }
@@ -134,7 +143,7 @@ Task<> Router::watch(Errand& errand, FunctionRef<void()> resend, FunctionRef<voi
     locate(errand.key, kWatchPeriod / 2);
     const bool silent =
         inquired.value_or(env_.now()) > last_heard_[errand.asked] + 2 * kWatchPeriod + inquiry_gap_;
-    if (silent && inquired && !errand.sidelined) errand.sidelined.emplace(env_.sidelined(), env_.now());
+    if (inquired) sideline_if(silent, env_, errand.sidelined);
     inquired = env_.now();
     // A host that answers no inquiry may be sending a long reply, which a repeat would only double.
     if (env_.now() < resend_at || silent) continue;
@@ -169,17 +178,23 @@ std::optional<Error> Router::give_up_on(Errand& errand, const Error& error) {
 }
 
 Task<bool> Router::find_leader(Errand& errand) {
-  locate_here(errand.key);
+  const Located here = locate_here(errand.key);
   const HostId next = leader_for(errand.key);
   const uint32_t tries = errand.tries++;
   if (next == kNoHost || next == errand.asked || tries >= kFreeRedirects) {
     const Duration backoff = 500us * (1 << std::min(tries, 10U));
     locate(errand.key, std::min(backoff, kLongestPause) / 2);
-    if (!errand.sidelined && env_.now() > errand.began + kLongestPause)
-      errand.sidelined.emplace(env_.sidelined(), env_.now());
-    if (errand.sidelined) thread_stats.slow_call = {env_.now(), map_.at(errand.key).shard.id, next};
+    if (env_.now() > errand.began + kLongestPause) {
+      // A leader that hands over or splits is soon back at work, and its calls with it.
+      const bool troubled = !here.trouble.empty() || !inquiries_[here.troubled].trouble.empty();
+      const bool stuck = env_.now() > errand.began + kLongestHandover;
+      sideline_if(next == kNoHost || troubled || stuck, env_, errand.sidelined);
+      thread_stats.slow_call = {env_.now(), map_.at(errand.key).shard.id, next};
+    }
     co_await pause(errand, std::min({backoff, longest_pause(kLongestPause), errand.deadline - env_.now()}));
   }
+  if (const HostId found = leader_for(errand.key); found != kNoHost && found != errand.asked && found != next)
+    errand.sidelined.reset();
   // A leader that was at work for so long has not been missed.
   if (env_.now() > errand.asked_at + kLongestAtALeader) errand.gives_up = env_.now() + kRequestTime;
   co_return env_.now() < std::min(errand.deadline, errand.gives_up);

@@ -47,6 +47,46 @@ TEST(Hold, OutlastsAChangeOfItsShardsLeader) {
   }
 }
 
+// The write has the vote of the held shard, and gets its other one, and so its time, only later.
+TEST(Hold, BeginsAfterTheCommitsThatItCannotStop) {
+  Stage stage;
+  constexpr int32_t kOther = kTowns - 1;
+  const NodeId far = stage.shard_of(kOther).leader;
+  int32_t read = 0;
+  while (stage.shard_of(read).leader == far) ++read;
+  const NodeId near = stage.shard_of(read).leader, third = 6 - near - far;
+  const std::string root = watcher_of(stage, town(read));
+  std::set<Verb> to_lose{HoldRequest::kVerb};  // Once each, which delays it by half a second.
+  stage.world.watch = [&](HostId from, HostId to, BytesView message) {
+    const Verb verb = Decoder(message).read<Verb>();
+    if ((verb == VoteRequest::kVerb && node_of(to) != far) || to_lose.erase(verb) == 0) return;
+    stage.world.cut(node_of(from), node_of(to));
+    stage.world.after(1ms, [&] { stage.world.heal(); });
+  };
+  const auto keep_reading = [&]() -> Task<> {
+    const HttpRequest search = check::get(check::items_target({.area = town(kOther)}, 10));
+    for (;; co_await stage.cluster.sleep(10ms))
+      std::ignore = co_await stage.cluster.send(far - 1, search, 1s);
+  };
+  int built = 0;
+  const auto build = [&]() -> Task<> {
+    co_await stage.cluster.sleep(300ms);
+    to_lose.insert(VoteRequest::kVerb);
+    const HttpRequest houses = check::post(
+        "/transactions", check::transaction_body({}, {house_in(town(read)), house_in(town(kOther))}));
+    built = (co_await stage.cluster.send(third - 1, check::with_retry_key(houses, 1), 11s))->status;
+  };
+  Scope clients;
+  clients.spawn(keep_reading());
+  clients.spawn(build());
+  ASSERT_EQ(stage.ask(third, check::post(root + "/hold")).status, 200);
+  const size_t clashes = stage.ask(third, check::get(root + "/conflicts")).document.conflicts.size();
+  stage.world.run_for(1s);
+  stage.world.watch = nullptr;
+  ASSERT_EQ(built, 200);
+  EXPECT_EQ(clashes, 1);
+}
+
 // It forgets past leaps.
 TEST(OpenHold, OutlastsARestartOfItsShardsLeader) {
   Stage stage;
