@@ -2,7 +2,30 @@
 
 [The manual](../docs/reference/performance.md) has the figures of 0.4.0.
 
-## 0.3.0, in the same runs as 0.4.0
+## Running the rows side by side lost the gated table, twice
+
+To fit the table into an hour, "Time the rows of the comparison side by side" ran up to five clusters at once on separate cores. **Do not do that again: they share a disk.**
+
+The first attempt had tuned builds of 0.3.0 and `def6f6ce` in turn. In four runs of six the VM waited 1,250 to 2,950 processor-seconds for its host, and every trial failed, even PostGIS's at 1,000 a second.
+My search lowered the rate after each failure, so the last run was quiet but tried only 5,800. Only the first run says anything:
+
+| Passed for 120 s | A second | Search and fix p99, ms | Per CPU-second: binary; GeoJSON; the mix; plain; fixes |
+| --- | --: | --- | --- |
+| 0.3.0 | 11,300 | 2.0, 11 | 16,585; 4,597; 5,124; 3,066; 4,141 |
+| PostGIS | 3,000 | 4.2, 10 | 2,043; 1,567; 1,452; 1,433; 1,279 |
+| `def6f6ce`, four threads | 39,500 | 3.4, 13 | |
+
+`compare.py` now says when the host took a trial's time. The second attempt (`7fa1e3f5`) had a quiet host in five runs of six, and is in the manual. All twelve trials of 120 s that ran beside the loading of maps failed,
+and five of the other six passed. PostGIS's fixes took up to 9 s there while its searches took 4 ms, so I blame the disk, but I recorded no times of syncs. In Varde's failures the searches fell behind too, and the generator
+started operations seconds late. It has at most 8,192 under way, which 4 s of stalled fixes fill. Whether that is the whole cause is **not established**. Nor is the mix's 2,208 per CPU-second in one of those runs.
+
+The tuned build's training passes through the commit path 9,000 times, and the compiler's threshold for hot code came out at 27,000. More fixes in training raised the threshold too. "Count the commit path as hot in the tuned build"
+sets it outright, but fails to configure without `-fuse-ld=lld` among the linker's flags, and was never timed.
+
+`history.py --features 30M --pins 3000 --loops 5` reached 301 million pinned versions on a busy machine, and my time limit ended it before the snapshots' searches and the clean-up. A live search cost 1.63 yardsticks against 1.28 before,
+which is 27% more. **The files took 44 GB, where an earlier version held 502 million in 41 GB** and cost 14% more. The cause is not known.
+
+## 0.3.0, in the same runs as [an early 0.4.0](past-performance.md)
 
 The runs were driven by a throwaway script on `compare.py`, in the commit "Time two versions beside PostGIS, a trial at a time". There was no time for tuned builds.
 

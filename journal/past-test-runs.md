@@ -13,7 +13,7 @@ Unless it says otherwise, on one shared machine of 32 cores.
 | Rules caught when switched off | 54 of 54 |
 | The river, simulated: 572 runs, with a fault after each event of the commit | All or nothing. Writable again after a median of 0.01 to 1.3 s, by kind of fault, and 2.2 s at most |
 | A leader dies, simulated, 50 times each | Killed: 0.015 s at most. Without power: 1.25 s at most |
-| A node is killed or frozen at peak load | See [performance.md](../docs/reference/performance.md#a-node-dies) |
+| A node is killed or frozen at peak load | See [performance.md](past-performance.md#a-node-dies) |
 | `FAULT_SECONDS=60 FAULT_SEED=5 pytest tests/failures/test_faults.py` | 373,000 requests, 43,000 commits and 2,500 landed workspaces, with no violation |
 | `make test-guests`: five emulated machines | 35,000 requests and 2,400 commits, with no violation |
 

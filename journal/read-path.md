@@ -70,7 +70,7 @@ A read that missed the page cache stopped its whole event loop. The options:
 Only the last was built. The thread that waits reads one byte and hands nothing back, so the block cache stays with its
 loop and a split or merge meanwhile needs no care. Commits rehearse their look-ups the same way before they are
 applied, because a follower has seldom cached what a fix replaces. I have no measurement of the blocking version under
-a memory limit, so I cannot say how much of the [result](../docs/reference/performance.md#larger-than-memory) is due to this.
+a memory limit, so I cannot say how much of the [result](past-performance.md#larger-than-memory) is due to this.
 
 ## Other routes
 

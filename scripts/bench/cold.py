@@ -39,7 +39,7 @@ def main() -> None:
     parser.set_defaults(memory_mb=768)
     given = parser.parse_args()
     with varde(replace(Setup.of(given), heavy=True)) as cluster, ThreadPoolExecutor(1) as pool:
-        print(f"loaded in {cluster.load():.0f} s: {cluster.bytes_per_replica() >> 20:,} MB a node", flush=True)
+        print(f"load: {cluster.load():.0f} s, {cluster.bytes_per_replica() >> 20:,} MB a node", flush=True)
         cluster.forget_peak_memory()
         before, cached, drops = bytes_read(cluster), [], 0
         timing = ("--seconds", given.seconds, "--opening", OPENING, "--warm-up", WARM_UP)
@@ -54,11 +54,11 @@ def main() -> None:
         seconds = report["timeline"]
         print(f"A node's files: {cluster.bytes_per_replica() >> 20:,} MB")
         print(f"Its peak memory: {cluster.peak_memory_mb():,} MB")
-        print(f"Its page cache before a drop: {statistics.median(cached):.0f} MB, and {max(cached):.0f} at most")
+        print(f"Its page cache: {statistics.median(cached):.0f} MB, and {max(cached):.0f} at most")
         print(f"Read from the disk: {read / 1000:.0f} KB an operation, with merges, long edits and the audit")
         print(f"Seconds outside the gates: {len(outside_gates(seconds))} of {len(seconds)}")
         for kind in ("search", "fix"):
-            print(f"The median second's {kind} p99: {statistics.median(p99(s, kind) for s in seconds):.1f} ms")
+            print(f"Median {kind} p99: {statistics.median(p99(s, kind) for s in seconds):.1f} ms")
 
 
 if __name__ == "__main__":
