@@ -93,3 +93,16 @@ Only 0.2.0's gives every tablet a session. **0.2.0 takes more CPU an operation t
 | Fixes alone | 4,150 (3,722 to 4,169) | 4,328 (4,276 to 5,047) | 3,549 (3,392 to 3,710) |
 | A plain client | 2,875 (2,803 to 3,003) | 3,331 (2,768 to 4,051) | 3,155 (2,015 to 3,771) |
 | Bulk load, seconds | 13.9 (13.1 to 14.7) | 9.2 (8.4 to 10.1) | 9.7 (9.4 to 9.8) |
+
+## Has the gated rate fallen?
+
+No trial with one thread had passed on the shared disk. So `b364ab59`, which once passed at 19,000, and `ae98ddcb` took turns alone on one machine, as plain builds:
+`ops_per_cpu.py --server-cpus 0-2 --client-cpus 4-11 --threads 8 --rate 19000 --seconds 120 --warm-up 20`. No operation failed, and no checked answer was wrong.
+
+| Three runs | Search p99, ms | Fix p99 | Per CPU-second | Fixes' conflicts | Seconds that processors waited for the host |
+| --- | --- | --- | --- | --- | --- |
+| `b364ab59` | 14, 205, 44 | 35, 209, 65 | 8,242; 6,711; 7,703 | 59; 220; 235 | 0.5, 9.7, 0.4 |
+| `ae98ddcb` | 25, 34, 23 | 71, 135, 68 | 7,459; 6,924; 7,375 | 206; 4,273; 24,267 | 8.8, 6.1, 0.5 |
+
+All six missed, so 19,000 depends on the machine's day. The runs show neither a gain nor a loss of speed. **But fixes met far more conflicts,** and we have not traced that.
+The first suspect is that a much searched leader now answers beneath commits under way, which makes a fix's read older.
