@@ -219,11 +219,21 @@ Task<Status> Committer::wait_in_line(Standing& standing, TurnRequest place) {
   if (!standing.ticket || standing.ticket->row() != place.row)
     standing.ticket = std::make_unique<RowLines::Ticket>(lines_, place.row, place.first_tried);
   RowLines::Ticket& ticket = *standing.ticket;
-  while (!ticket.has_passed() && context_.env.now() < *standing.last_turn) {
-    co_await ticket.wait(std::min(*standing.last_turn, context_.env.now() + kLookAtClient));
-    if (standing.session && standing.session->gone && standing.session->gone()) co_return client_has_gone();
-  }
   if (ticket.has_passed()) co_return Done{};
+  Env& env = context_.env;
+  const Instant began = env.now();
+  const bool has_client = standing.session && standing.session->gone;
+  const std::optional<Duration> patience = has_client ? patience_.draw(env.random()) : std::nullopt;
+  while (env.now() < *standing.last_turn) {
+    co_await ticket.wait(std::min(*standing.last_turn, env.now() + patience.value_or(kLookAtClient)));
+    if (has_client && standing.session->gone()) {
+      if (!ticket.has_passed()) patience_.note_gone(env.now() - began);
+      co_return client_has_gone();
+    }
+    if (ticket.has_passed()) co_return Done{};
+    if (patience && ticket.is_passed_over()) co_return too_many_writers();
+  }
+  patience_.note_stayed();
   // The home says whether a fault is to blame.
   if (!ticket.line_moves())
     CO_TRY(harmless(co_await context_.router.call(standing.places.emplace_back(place), standing.deadline)));

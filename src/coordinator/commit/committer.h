@@ -1,6 +1,7 @@
 // The coordinator of a commit. It keeps nothing that the participants could not do without.
 #pragma once
 
+#include "coordinator/commit/client_patience.h"
 #include "coordinator/commit/plan.h"
 #include "coordinator/commit/row_lines.h"
 
@@ -60,6 +61,7 @@ class Committer {
 
   const Context& context_;
   RowLines lines_{context_.env};
+  ClientPatience patience_;  // Of those in the lines.
   Scope announcements_, apart_;
 };
 

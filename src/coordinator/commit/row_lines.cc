@@ -13,6 +13,10 @@ bool RowLines::is_crowded(const RowKey& row) const {
   return line != lines_.end() && line->second.passed > 1;
 }
 
+bool RowLines::Line::is_too_long(Instant now) const {
+  return waiting.size() > kShortLine && now > waiting.begin()->second->since_ + kLongWait;
+}
+
 RowLines::Ticket::Ticket(RowLines& lines, const RowKey& row, Timestamp first_tried)
     : lines_(lines),
       line_(lines.lines_.try_emplace(row).first),
@@ -31,8 +35,7 @@ RowLines::Ticket::~Ticket() {
   if (place_) {
     waiting.erase(*place_);
   } else if (!waiting.empty()) {
-    const bool too_long =
-        waiting.size() > kShortLine && lines_.env_.now() > waiting.begin()->second->since_ + kLongWait;
+    const bool too_long = line_->second.is_too_long(lines_.env_.now());
     Ticket& next = *(too_long ? std::prev(waiting.end()) : waiting.begin())->second;
     waiting.erase(*std::exchange(next.place_, std::nullopt));
     next.passed_.notify();
@@ -42,6 +45,10 @@ RowLines::Ticket::~Ticket() {
 }
 
 Task<> RowLines::Ticket::wait(Instant until) { co_await passed_.wait_until(until); }
+
+bool RowLines::Ticket::is_passed_over() const {
+  return line_->second.is_too_long(lines_.env_.now()) && line_moves();
+}
 
 bool RowLines::Ticket::line_moves() const {
   return line_->second.last_commit > lines_.env_.now() - kStandstill;

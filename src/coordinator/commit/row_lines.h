@@ -24,6 +24,8 @@ class RowLines {
     size_t passed = 0;
     Waiting waiting;
     std::optional<Instant> last_commit;
+
+    [[nodiscard]] bool is_too_long(Instant now) const;
   };
 
   Env& env_;
@@ -44,8 +46,11 @@ class RowLines::Ticket {
   void note_commit() { line_->second.last_commit = lines_.env_.now(); }
   // Whether another in the line has committed lately, so that no fault is holding it up.
   [[nodiscard]] bool line_moves() const;
+  // Whether newer ones keep going on before it.
+  [[nodiscard]] bool is_passed_over() const;
 
  private:
+  friend Line;
   RowLines& lines_;
   std::map<RowKey, Line>::iterator line_;
   std::optional<Waiting::iterator> place_;
