@@ -59,7 +59,7 @@ struct WatchState {
     bool armed = false, ready = false;
   };
 
-  WatchState(Loop& loop, int fd) : loop(loop), fd(fd) { control(EPOLL_CTL_ADD); }
+  WatchState(Loop& loop, int fd) : loop(loop), fd(fd) {}
 
   void control(int operation) {
     const uint32_t wanted = (sides[0].armed ? EPOLLIN : 0U) | (sides[1].armed ? EPOLLOUT : 0U);
@@ -74,7 +74,8 @@ struct WatchState {
   }
 
   void arm(bool write) {
-    if (!std::exchange(sides[write].armed, true)) control(EPOLL_CTL_MOD);
+    if (!std::exchange(sides[write].armed, true))
+      control(std::exchange(added, true) ? EPOLL_CTL_MOD : EPOLL_CTL_ADD);
   }
 
   void wake_from(std::vector<Loop::Callback>& queue, bool write) {
@@ -111,6 +112,7 @@ struct WatchState {
 
   Loop& loop;
   int fd;
+  bool added = false;
   std::array<Side, 2> sides;
   Instant check_at = Instant::max();
   Loop::TimerId timer = 0;
@@ -219,7 +221,7 @@ Watch::Watch(Loop& loop, int fd) : state_(std::make_unique<State>(loop, fd)) {}
 
 Watch::~Watch() {
   state_->loop.cancel_timer(state_->timer);
-  state_->control(EPOLL_CTL_DEL);
+  if (state_->added) state_->control(EPOLL_CTL_DEL);
   state_->loop.unwatched_.push_back(std::move(state_));
 }
 
