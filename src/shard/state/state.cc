@@ -8,6 +8,16 @@
 namespace varde {
 namespace {
 
+// As lower_bound, but from the end, so that it touches few of the old votes.
+Votes::iterator place_of_recent(Votes& votes, const VoteKey& key) {
+  auto low = votes.end(), high = low;
+  for (ptrdiff_t step = 1; low != votes.begin() && !(std::prev(low)->first < key); step *= 4) {
+    high = low;
+    low -= std::min(step, low - votes.begin());
+  }
+  return std::partition_point(low, high, [&](const auto& vote) { return vote.first < key; });
+}
+
 Checkpoint join(Bytes ledger, Checkpoint rows) {
   rows.state = std::move(ledger) + rows.state;
   return rows;
@@ -111,7 +121,8 @@ void ShardState::apply(const command::Accept& accept) {
   }
   const bool alone = part.others.empty();
   const size_t votes = ledger_.votes.size();
-  ledger_.votes.emplace_hint(ledger_.votes.end(), VoteKey{accept.txn, part.keys.begin},
+  const VoteKey key{accept.txn, part.keys.begin};
+  ledger_.votes.emplace_hint(place_of_recent(ledger_.votes, key), key,
                              VoteRecord{alone ? Vote::Kind::committed : Vote::Kind::accepted, accept.window});
   VARDE_CHECK(ledger_.votes.size() == votes + 1);  // A part votes once.
   if (alone) {
@@ -128,9 +139,11 @@ void ShardState::apply(const command::Refuse& refuse) {
 
 void ShardState::apply(const command::Finish& finish) {
   const auto prepared = ledger_.prepared.extract(finish.txn);
-  const auto found = ledger_.votes.find({finish.txn, ledger_.keys.begin});
-  if (!prepared && found == ledger_.votes.end()) return;
-  VARDE_CHECK(found != ledger_.votes.end());
+  const VoteKey key{finish.txn, ledger_.keys.begin};
+  const auto found = place_of_recent(ledger_.votes, key);
+  const bool has_voted = found != ledger_.votes.end() && found->first == key;
+  if (!prepared && !has_voted) return;
+  VARDE_CHECK(has_voted);
   VoteRecord& vote = found->second;
   if (!prepared) {  // All who finish a transaction reach the same outcome.
     if (finish.commit !=
