@@ -12,13 +12,11 @@ constexpr size_t kMostUnaskedBytes = 128 << 10;
 constexpr size_t kLeastJournalBytes = 256 << 10, kJournalBytesPerItem = 40, kJournalBytesPerCollection = 4096;
 
 // A new description is the state's, until the command that replaces it.
-size_t memory_of(const Command& command) {
-  size_t bytes = sizeof command + encoded_size(command);
+size_t shared_bytes_of(const Command& command) {
   if (const auto* create = std::get_if<command::CreateCollection>(&command))
-    bytes -= create->collection.description.size();
-  if (const auto* describe = std::get_if<command::DescribeCollection>(&command))
-    bytes -= describe->description.size();
-  return bytes;
+    return create->collection.description.size();
+  const auto* describe = std::get_if<command::DescribeCollection>(&command);
+  return describe ? describe->description.size() : 0;
 }
 
 void note(Editions::News& news, const Command& command) {
@@ -38,17 +36,31 @@ void note(Editions::News& news, const Command& command) {
 
 }  // namespace
 
+Editions::Entry::Entry(const Command& command) {
+  if (shared_bytes_of(command) > 0) {
+    whole = std::make_shared<const Command>(command);
+  } else {
+    encoded = encode(command);
+  }
+}
+
+size_t Editions::Entry::size() const { return whole ? encoded_size(*whole) : encoded.size(); }
+
+size_t Editions::Entry::memory() const {
+  return sizeof(Entry) + (whole ? sizeof(Command) + size() - shared_bytes_of(*whole) : size());
+}
+
 Result<uint64_t> Editions::execute(const Command& command) {
   const uint64_t made = TRY(catalog::execute(state_, command));
   if (std::holds_alternative<command::Resume>(command)) {
     forget_commands();
     return made;
   }
-  journal_bytes_ += memory_of(journal_.emplace_back(command));
+  journal_bytes_ += journal_.emplace_back(command).memory();
   const size_t room = kLeastJournalBytes + kJournalBytesPerItem * count_items(state_) +
                       kJournalBytesPerCollection * state_.view.collections.size();
   while (journal_.size() > 1 && journal_bytes_ > room) {
-    journal_bytes_ -= memory_of(journal_.front());
+    journal_bytes_ -= journal_.front().memory();
     journal_.pop_front();
   }
   return made;
@@ -101,8 +113,10 @@ CatalogUpdate Editions::briefly_since(uint64_t edition) const {
 
 CatalogUpdate Editions::commands_since(uint64_t edition, size_t bytes) const {
   CatalogUpdate update{.from = edition};
-  for (size_t i = edition - oldest_edition(), taken = 0; i < journal_.size() && taken < bytes; ++i)
-    taken += update.commands.emplace_back(encode(journal_[i])).size();
+  for (size_t i = edition - oldest_edition(), taken = 0; i < journal_.size() && taken < bytes; ++i) {
+    const Entry& entry = journal_[i];
+    taken += update.commands.emplace_back(entry.whole ? encode(*entry.whole) : entry.encoded).size();
+  }
   return update;
 }
 
@@ -112,7 +126,7 @@ bool Editions::commands_fit(uint64_t edition, size_t bytes) const {
   if (edition < oldest_edition()) return false;
   size_t taken = 0;
   for (size_t i = edition - oldest_edition(); i < journal_.size() && taken <= bytes; ++i)
-    taken += encoded_size(journal_[i]);
+    taken += journal_[i].size();
   return taken <= bytes;
 }
 

@@ -56,12 +56,22 @@ class Editions {
   [[nodiscard]] bool is_small_since(uint64_t edition) const;
 
  private:
+  // A command is kept encoded, which is far smaller, unless it shares a description with the state.
+  struct Entry {
+    explicit Entry(const Command& command);
+    [[nodiscard]] size_t size() const;  // When encoded.
+    [[nodiscard]] size_t memory() const;
+
+    Bytes encoded;
+    std::shared_ptr<const Command> whole;
+  };
+
   void forget_commands();
   [[nodiscard]] bool commands_fit(uint64_t edition, size_t bytes) const;
 
   HostId holder_;
   CatalogState state_;
-  std::deque<Command> journal_;
+  std::deque<Entry> journal_;
   size_t journal_bytes_ = 0;
 };
 
