@@ -26,14 +26,15 @@ Task<Status> give_up(std::string why) { co_return Error{Errc::outcome_unknown, s
 
 constexpr auto kNothingToFold = [] { return true; };
 
-// The newest time up to `at` at which no pending part can write in the region.
-Timestamp beneath_pending(const Concurrency& concurrency, const Region& region, Timestamp at) {
+// The newest time up to `at` at which no pending part can write in the region, if none of those can have been
+// acknowledged, and otherwise `at`. A part that is alone is applied here before anybody hears its outcome.
+Timestamp beneath_unacknowledged(const Concurrency& concurrency, const Region& region, Timestamp at) {
+  Timestamp clear = at;
   const auto step_down = [&](const Pending& part) {
-    at = std::min(at, part.window.earliest - 1ns);
-    return false;
+    clear = std::min(clear, part.window.earliest - 1ns);
+    return !part.alone();
   };
-  std::ignore = concurrency.pending().first(Blocks(region, step_down));
-  return at;
+  return concurrency.pending().first(Blocks(region, step_down)) == nullptr ? clear : at;
 }
 
 }  // namespace
@@ -164,10 +165,11 @@ Task<Result<SearchReply>> Leader::serve(const SearchRequest& request) {
       if (ledger().newest > request.time.at && enforced("fresh-guess")) co_return Error{Errc::stale};
     }
     at = CO_TRY(co_await choose_time(request.key, request.time, writes_map, request.witness));
-    // A follower could have answered from as long ago. Waiting would take a round of the log.
-    if (request.replica != 0 && request.time.mode == ReadTime::Mode::current) {
-      const Timestamp clear = beneath_pending(concurrency_, map, at);
-      if (clear >= request.time.at && clear + stalest_answer(catalog_.view()) >= at) at = clear;
+    // Waiting would take a round of the log. A search by distance takes its time on to other shards.
+    if (request.replica != 0 && request.time.mode == ReadTime::Mode::current && !request.nearest) {
+      const Timestamp clear = beneath_unacknowledged(concurrency_, map, at);
+      if (clear >= std::max({request.time.at, ledger().newest, at - stalest_answer(catalog_.view())}))
+        at = clear;
     }
     concurrency_.lock(map, at);
     CO_TRY(co_await admit(request.key, at, writes_map, kNothingToFold));

@@ -240,6 +240,16 @@ TEST_F(LeaderBesideACommit, WaitsForItRatherThanBeAQuarterOfASecondBehind) {
   during_a_commit(250ms, [&] { EXPECT_EQ(search(shard_.leader, token_).houses, 1); });
 }
 
+// The outcome of a commit to several shards is acknowledged before they have applied it.
+TEST_F(Followers, AMuchSearchedLeaderShowsAnOldSessionEveryAcknowledgedCommit) {
+  make_popular();
+  for (size_t built = 1; built <= 10; ++built) {
+    ASSERT_EQ(stage_.commit(shard_.leader, {house_in(town(0)), house_in(town(1))}).status, 200);
+    EXPECT_EQ(search(shard_.leader, token_).houses, built);
+    stage_.world.run_for(20ms);
+  }
+}
+
 TEST_F(Followers, AreAskedForInOneOfThreeWords) {
   EXPECT_EQ(search(follower_, token_, "nearest").status, 400);
 }
