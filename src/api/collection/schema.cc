@@ -6,14 +6,17 @@
 #include "api/collection/field_types.h"
 #include "api/collection/outage.h"
 #include "api/routes.h"
+#include "base/env/meter.h"
 #include "map/feature/json.h"
 
 namespace varde::api {
 namespace {
 
+constexpr Duration kField = 300ns;
+
 // Declared fields come first, and the others in the order in which features have them. Where those would be
 // too many, the declaration chooses.
-Schema combine(BytesView declared, Traits traits) {
+Task<Schema> combine(Env& env, BytesView declared, Traits traits) {
   const auto take = [&](BytesView key) {
     const auto found = traits.fields.extract(Bytes(key));
     return found ? found.mapped().kinds : 0;
@@ -23,11 +26,22 @@ Schema combine(BytesView declared, Traits traits) {
   for (const auto& [key, definition] : json::members(declared)) {
     if (key != kGeometryKey) schema.fields.push_back({Bytes(key), take(key), definition});
   }
-  if (!schema.fields.empty() && schema.fields.size() + traits.fields.size() > kMostFields) return schema;
+  if (!schema.fields.empty() && schema.fields.size() + traits.fields.size() > kMostFields) co_return schema;
+  Meter meter(env);
   std::multimap<uint32_t, Schema::Field> others;
-  for (const auto& [key, field] : traits.fields) others.insert({field.place, {key, field.kinds}});
-  for (auto& [place, field] : others) schema.fields.push_back(std::move(field));
-  return schema;
+  for (; !traits.fields.empty(); traits.fields.erase(traits.fields.begin())) {
+    if (meter.spent()) co_await meter.refill();
+    charge(kField);
+    const auto& [key, field] = *traits.fields.begin();
+    others.insert({field.place, {key, field.kinds}});
+  }
+  schema.fields.reserve(schema.fields.size() + others.size());
+  for (; !others.empty(); others.erase(others.begin())) {
+    if (meter.spent()) co_await meter.refill();
+    charge(kField);
+    schema.fields.push_back(std::move(others.begin()->second));
+  }
+  co_return schema;
 }
 
 // Clients know the geometry by its role, so it gives way to a property that has its name.
@@ -45,7 +59,8 @@ Task<Result<Schema>> schema_of(Call& call, Collection& collection) {
   const BytesView declared = Description::of(collection).properties;
   Result<Traits> traits = co_await traits_of(call, collection.id);
   if (traits.is(Errc::too_large) && !declared.empty()) traits = Traits{};
-  co_return combine(declared, CO_TRY(std::move(traits)));
+  if (!traits) co_return traits.error();
+  co_return co_await combine(call.env, declared, *std::move(traits));
 }
 
 HttpResponse schema_document(const Call& call, std::string_view path, const JsonText& properties,
@@ -68,13 +83,16 @@ HttpResponse schema_document(const Call& call, std::string_view path, const Json
           .text());
 }
 
-JsonText flat_properties(const Schema& schema, BytesView geometry, DefineField define) {
+Task<JsonText> flat_properties(Env& env, const Schema& schema, BytesView geometry, DefineField define) {
   json::ObjectWriter properties;
   if (!geometry.empty()) properties.add({geometry, JsonText(schema.geometry).text()});
+  Meter meter(env);
   for (size_t place = 1; const auto& [key, kinds, declared] : schema.fields) {
+    if (meter.spent()) co_await meter.refill();
+    charge(kField);
     if (key != geometry) properties.add({key, define(kinds, declared, place++)});
   }
-  return JsonText::raw(properties.finish());
+  co_return JsonText::raw(properties.finish());
 }
 
 Reply describe_fields(Call& call, DefineField define) {
@@ -84,7 +102,8 @@ Reply describe_fields(Call& call, DefineField define) {
   if (form) co_return co_await feature_schema(call);
   Collection collection;
   const Schema schema = CO_TRY(co_await schema_of(call, collection));
-  co_return schema_document(call, "/schema", flat_properties(schema, geometry_key(schema), define),
+  const JsonText properties = co_await flat_properties(call.env, schema, geometry_key(schema), define);
+  co_return schema_document(call, "/schema", properties,
                             collection.rules ? BytesView(collection.rules->keywords) : "");
 }
 
@@ -94,7 +113,8 @@ Reply get_queryables(Call& call) {
   CO_TRY(co_await confirm_descriptions(call));
   Collection collection;
   const Schema schema = CO_TRY(co_await schema_of(call, collection));
-  co_return schema_document(call, "/queryables", flat_properties(schema, kGeometryKey, field_definition));
+  co_return schema_document(call, "/queryables",
+                            co_await flat_properties(call.env, schema, kGeometryKey, field_definition));
 }
 
 }  // namespace varde::api

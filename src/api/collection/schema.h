@@ -24,7 +24,7 @@ Task<Result<Schema>> schema_of(Call& call, Collection& collection);
 
 using DefineField = Bytes (*)(uint32_t kinds, BytesView declared, size_t place);  // See field_types.h.
 // `geometry` is the key of that, or empty to leave it out.
-JsonText flat_properties(const Schema& schema, BytesView geometry, DefineField define);
+Task<JsonText> flat_properties(Env& env, const Schema& schema, BytesView geometry, DefineField define);
 HttpResponse schema_document(const Call& call, std::string_view path, const JsonText& properties,
                              BytesView enforced = {});
 

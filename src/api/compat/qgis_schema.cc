@@ -116,8 +116,9 @@ Reply get_queryables_for_qgis(Call& call) {
   std::erase_if(schema.fields,
                 [&](const auto& field) { return !spellings.contains(json::unquote(field.key)); });
   for (Schema::Field& field : schema.fields) field.key = json::quote(spellings.at(json::unquote(field.key)));
-  co_return schema_document(call, "/queryables",
-                            flat_properties(schema, spellings.empty() ? "" : kGeometryKey, definer(call)));
+  co_return schema_document(
+      call, "/queryables",
+      co_await flat_properties(call.env, schema, spellings.empty() ? "" : kGeometryKey, definer(call)));
 }
 
 }  // namespace varde::api

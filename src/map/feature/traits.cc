@@ -2,6 +2,7 @@
 
 #include <chrono>
 
+#include "base/effort.h"
 #include "base/numbers.h"
 #include "map/feature/json.h"
 #include "map/feature/layout.h"
@@ -72,6 +73,10 @@ void visit_geometry(Feature feature, BytesView packed,
   if (geometry.scales().z != packed::kAbsent) visit(Traits::kGeometry, Traits::kHeights, 0);
 }
 
+void widen(Traits::Field& known, Traits::Field field) {
+  known = {known.kinds | field.kinds, std::max(known.place, field.place)};
+}
+
 }  // namespace
 
 ValueKind kind_of(BytesView stored_json) {
@@ -93,8 +98,20 @@ ValueKind kind_of(BytesView stored_json) {
 }
 
 void Traits::add(const Bytes& key, Field field) {
-  Field& known = fields.try_emplace(fields.end(), key)->second;  // They often come in order.
-  known = {known.kinds | field.kinds, std::max(known.place, field.place)};
+  charge(200ns);
+  widen(fields.try_emplace(fields.end(), key)->second, field);  // They often come in order.
+}
+
+void Traits::add(Traits more) {
+  if (more.fields.size() > fields.size()) std::swap(fields, more.fields);
+  charge(Duration(100ns) * more.fields.size());
+  for (auto next = fields.begin(); !more.fields.empty(); ++next) {
+    auto node = more.fields.extract(more.fields.begin());
+    const Field field = node.mapped();
+    for (int steps = 0; steps < 8 && next != fields.end() && next->first < node.key(); ++steps) ++next;
+    next = fields.insert(next, std::move(node));
+    widen(next->second, field);
+  }
 }
 
 Status Traits::check_size() const {

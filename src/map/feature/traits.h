@@ -44,6 +44,7 @@ struct Traits {
   std::map<Bytes, Field> fields;  // By key, with its quotes.
 
   void add(const Bytes& key, Field field);
+  void add(Traits more);
   [[nodiscard]] Status check_size() const;
 };
 

@@ -142,6 +142,7 @@ void Holdings::set_traits(GroupId shard, Layer layer, const Traits& traits) {
   if (!layers_.contains(layer) || layers_.at(layer).unsurveyed.erase(shard) == 0) return;
   Holders& holders = layers_.at(layer);
   Holding& held = holders.shards.at({shards_.at(shard).keys.end, shard});
+  charge(Duration(400ns) * traits.fields.size());
   for (const auto& [key, field] : traits.fields)
     ++held.fields.emplace_back(holders.fields.try_emplace({key, field.kinds, field.place}).first)->second;
 }

@@ -28,14 +28,13 @@ void Canvassed::merge(Canvassed other) {
   for (const auto& [collection, more] : other.totals) totals[collection].merge(more);
   has_too_many_traits |= other.has_too_many_traits;
   is_surveying |= other.is_surveying;
-  if (other.traits.fields.size() > traits.fields.size()) std::swap(traits, other.traits);
-  add(other.traits);
+  add(std::move(other.traits));
   coverage.merge(other.coverage);
   led.insert(led.end(), other.led.begin(), other.led.end());
 }
 
-void Canvassed::add(const Traits& more) {
-  for (const auto& [key, field] : more.fields) traits.add(key, field);
+void Canvassed::add(Traits more) {
+  traits.add(std::move(more));
   has_too_many_traits |= !traits.check_size();
   if (has_too_many_traits) traits = {};
 }

@@ -40,7 +40,7 @@ struct Canvassed {
   std::set<HostId> silent;
 
   void merge(Canvassed other);
-  void add(const Traits& more);
+  void add(Traits more);
 };
 
 struct Question {

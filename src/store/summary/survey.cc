@@ -2,6 +2,7 @@
 
 #include <thread>
 
+#include "base/env/meter.h"
 #include "store/merge/extract.h"
 #include "store/summary/examples.h"
 
@@ -134,6 +135,7 @@ Task<Result<Traits>> Surveyor::survey(const Store& store, View view) {
 Task<Status> Surveyor::add_traits(const Source& source, Traits& traits) {
   // A doubt about one run is mostly settled by another, so all are heard before any is read again.
   std::vector<const Extract*> doubtful;
+  Meter meter(env_);
   for (const Extract& extract : source.extracts) {
     Record& record = memory_->of(extract);
     if (!record.examples) co_await load_if_stored(env_, extract, record);
@@ -147,6 +149,7 @@ Task<Status> Surveyor::add_traits(const Source& source, Traits& traits) {
     if (!record.examples->testify(source.sight, extract.part.dead, traits) && !unread)
       doubtful.push_back(&extract);
     CO_TRY(traits.check_size());
+    co_await meter.pace();
   }
   for (const Extract* extract : doubtful) {
     Record& record = memory_->of(*extract);
