@@ -13,6 +13,7 @@ namespace {
 // Smaller bodies have room of their own, so that large ones cannot crowd them out.
 constexpr uint64_t kLargeBodyBytes = 64 << 10;
 constexpr Duration kLinger = 5s;
+constexpr Duration kTimeForHangUps = 300us;  // Of a turn.
 
 HttpRefusal overloaded(std::string_view what) {
   return {429, "overloaded", fmt::format("this node has too many {}; try again, or try another node", what)};
@@ -171,7 +172,11 @@ Task<std::optional<HttpRefusal>> HttpServer::receive(Stream& stream, HttpParser&
     const Duration earned = Duration(1s) * received / limits_.slowest_bytes_per_second;
     const Stream::Input more = co_await stream.read(std::min(began + earned, Loop::now()) + limits_.patience);
     if (more.status == Io::timed_out) co_return HttpRefusal{408, "timeout", "the request arrived too slowly"};
-    if (more.status != Io::ok) co_return HttpRefusal{400, "invalid", "the request was cut short"};
+    if (more.status != Io::ok) {
+      // Thousands may hang up together, and hardly any of them waits for this.
+      if (Loop::now() - loop_.turn_began() > kTimeForHangUps) co_await idle_time(loop_);
+      co_return HttpRefusal{400, "invalid", "the request was cut short"};
+    }
     input = unread.empty() ? more.bytes : BytesView(unread.append(more.bytes));
   }
 }
