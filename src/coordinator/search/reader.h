@@ -53,6 +53,8 @@ struct FeatureKey {
 // How many shards to ask at once, at most. Each is sent the query's text, and has to compile it.
 inline size_t widest_wave(const Query& query, size_t most) {
   constexpr Duration kWaveOfQueries = 100ms;
+  constexpr size_t kWaveOfNames = 50'000;  // Each is a string to copy.
+  if (query.fields) most = std::min(most, 1 + kWaveOfNames / (1 + query.fields->size()));
   return std::clamp<size_t>(kWaveOfQueries / Predicate::cost_to_compile(query), 1, most);
 }
 
