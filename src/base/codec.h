@@ -84,8 +84,11 @@ size_t encoded_size(const T& value) {
 template <class T>
 void encode_to(Bytes& out, const T& value) {
   codec::enrol<T>();
-  const size_t start = out.size();
-  out.resize(start + encoded_size(value));
+  constexpr size_t kLarge = 1 << 20;
+  const size_t start = out.size(), end = start + encoded_size(value);
+  // Or the next small value would have it all copied.
+  if (end > kLarge && end > out.capacity()) out.reserve(end + end / 8);
+  out.resize(end);
   codec::Writer writer{out.data() + start};
   codec::walk(writer, value);
 }
@@ -124,7 +127,7 @@ class Decoder {
 
  private:
   static constexpr size_t kLongestVarint = 10, kReadAhead = 2048;
-  static constexpr size_t kMostReserved = 8192;  // Elements, on the word of a length that may be false.
+  static constexpr size_t kMostReserved = 8 << 20;  // Bytes, on the word of a length that may be false.
 
   uint64_t long_varint() {
     uint64_t value = 0;
@@ -195,7 +198,7 @@ class Decoder {
     } else if constexpr (codec::kIs<T, std::vector>) {
       value.clear();
       uint64_t left = varint();
-      value.reserve(std::min({left, rest_.size(), kMostReserved}));
+      value.reserve(std::min({left, rest_.size(), kMostReserved / sizeof(typename T::value_type)}));
       for (; left > 0 && ok_; --left) read(value.emplace_back());
     } else if constexpr (codec::Container<T>) {
       value.clear();

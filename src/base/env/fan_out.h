@@ -4,15 +4,24 @@
 
 namespace varde {
 
+inline constexpr size_t kFewCalls = 64;
+
 // Like all(), for as many calls as a client cares to cause: it starts call(0) to call(count - 1) in slices.
+// Calls that cause much work elsewhere take a `spacing`: beyond the first few, they start no closer together.
 template <class Call, class T = decltype(std::declval<Call>()(0).await_resume())>
-Task<std::vector<T>> fan_out(Env& env, size_t count, Call call) {
-  constexpr Duration kCall = 5us;
+Task<std::vector<T>> fan_out(Env& env, size_t count, Call call, Duration spacing = {}) {
+  constexpr Duration kCall = 5us, kShortestPause = 3ms;
   Scope scope;
   Meter meter(env);
   std::vector<Future<T>> futures;
   futures.reserve(count);
+  Instant due = count > kFewCalls ? env.now() : Instant{};
   for (size_t index = 0; index < count; ++index) {
+    if (index >= kFewCalls && spacing > 0ns) {
+      const Instant now = env.now();
+      due = std::max(due, now - kShortestPause) + spacing;
+      if (due - now > kShortestPause) co_await sleep(env, due - now);
+    }
     if (meter.spent()) co_await meter.refill();
     charge(kCall);
     futures.push_back(start(env, scope, call(index)));

@@ -11,6 +11,14 @@ namespace {
 // While one part is awaited, the others are prepared and in everybody's way.
 constexpr Duration kVotePatience = 3s;
 
+// Each part wakes its shard's replicas. Thousands at once would stop the hosts of a small cluster.
+Duration spacing_of(const Parts& parts, const Catalog& catalog) {
+  constexpr Duration kAtOneHost = 900us, kInAll = kVotePatience / 4;
+  if (parts.size() <= kFewCalls) return 0ns;
+  return std::min(kAtOneHost / std::max<ptrdiff_t>(std::ssize(catalog.hosts()), 1),
+                  kInAll / std::ssize(parts));
+}
+
 }  // namespace
 
 Ballot::Ballot(const Context& context, Scope& announcements, const Parts& parts, Terms terms)
@@ -22,6 +30,7 @@ Ballot::Ballot(const Context& context, Scope& announcements, const Parts& parts,
 
 Task<Result<Vote>> Ballot::ask(size_t index, Instant until) const {
   const std::shared_ptr<const Part>& part = parts_[index];
+  charge(Duration(200ns) * part->premises.size());
   return context_.router.call(VoteRequest{part->keys.begin, txn_, part, terms_.expiry, terms_.has_a_queue},
                               until);
 }
@@ -40,7 +49,7 @@ Task<Result<Vote>> Ballot::ask_all() {
           announce(context_.router, context_.env, txn_, std::exchange(prepared, {}), std::nullopt));
     co_return vote;
   };
-  votes_ = co_await fan_out(context_.env, parts_.size(), ask_one);
+  votes_ = co_await fan_out(context_.env, parts_.size(), ask_one, spacing_of(parts_, context_.catalog));
   for (size_t i = 0; i < parts_.size(); ++i) {
     if (parts_[i]->vouches_until) votes_[i] = co_await ask_voucher(*parts_[i], terms_.last_vote);
   }
@@ -119,7 +128,8 @@ void Ballot::announce_outcome(const Result<Vote>& outcome) {
   }
   const bool committed = outcome && outcome->kind == Vote::Kind::committed;
   announcements_.spawn(announce(context_.router, context_.env, txn_, std::move(untold),
-                                committed ? std::optional(outcome->window.earliest) : std::nullopt));
+                                committed ? std::optional(outcome->window.earliest) : std::nullopt,
+                                spacing_of(parts_, context_.catalog)));
 }
 
 }  // namespace varde

@@ -1,5 +1,6 @@
 #include "coordinator/commit/committer.h"
 
+#include "base/env/meter.h"
 #include "base/thread_stats.h"
 #include "coordinator/commit/ballot.h"
 
@@ -20,6 +21,19 @@ Error too_many_writers() { return {Errc::overloaded, "too many commits are waiti
 RequestTrace& trace_of(const Session* session) {
   constinit thread_local RequestTrace unread;
   return session ? session->trace : unread;
+}
+
+Duration cost_to_free(std::span<const std::shared_ptr<const Part>> parts) {
+  size_t premises = 0;
+  for (const auto& part : parts) premises += part->premises.size();
+  return Duration(50ns) * premises;
+}
+
+Task<> free_in_slices(Env& env, Parts parts) {
+  for (Meter meter(env); !parts.empty(); parts.pop_back()) {
+    co_await meter.pace();
+    charge(cost_to_free({&parts.back(), 1}));
+  }
 }
 
 // Whether the leaders all say yes before `until`.
@@ -88,6 +102,8 @@ Task<Result<Timestamp>> Committer::keep_trying(Planner planner, Standing standin
       going = outcome.error();
     } else if (outcome->kind == Vote::Kind::committed) {
       if (standing.ticket) standing.ticket->note_commit();
+      if (is_too_long(context_.env, cost_to_free({parts.data(), parts.size()})))
+        announcements_.spawn(free_in_slices(context_.env, std::move(parts)));
       leave(standing.places);
       co_return outcome->window.earliest;
     } else {

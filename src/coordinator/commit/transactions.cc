@@ -260,6 +260,7 @@ class ShortTransaction {
     CO_TRY(added);
     plan.after = std::max({plan.after, session_.token.value_or(kNever), transaction_.successors.since});
     Meter meter(context_.env);
+    plan.premises.reserve(plan.premises.size() + receipts_.size());
     for (const Receipt& receipt : receipts_) {
       if (meter.spent()) co_await meter.refill();
       charge(200ns + per_kilobyte(500ns, receipt.query.filter.size()));

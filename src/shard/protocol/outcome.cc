@@ -56,11 +56,12 @@ Result<Vote> decide(std::span<const Result<Vote>> votes) {
   return Vote{committed, {window.earliest}};
 }
 
-Task<> announce(Router& router, Env& env, TxnId txn, std::vector<Key> parts,
-                std::optional<Timestamp> commit) {
-  co_await fan_out(env, parts.size(), [&](size_t index) {
+Task<> announce(Router& router, Env& env, TxnId txn, std::vector<Key> parts, std::optional<Timestamp> commit,
+                Duration spacing) {
+  const auto tell = [&](size_t index) {
     return router.call(FinishRequest{parts[index], txn, commit}, env.now() + 2s);
-  });
+  };
+  co_await fan_out(env, parts.size(), tell, spacing);
 }
 
 }  // namespace varde

@@ -20,7 +20,8 @@ Result<Vote> decide(std::span<const Result<Vote>> votes);
 // stopped for it would stop at every start.
 void report_torn_commit();
 
-// Tells the parts the outcome. One that it fails to reach will ask.
-Task<> announce(Router& router, Env& env, TxnId txn, std::vector<Key> parts, std::optional<Timestamp> commit);
+// Tells the parts the outcome. One that it fails to reach will ask. `spacing` is as for fan_out().
+Task<> announce(Router& router, Env& env, TxnId txn, std::vector<Key> parts, std::optional<Timestamp> commit,
+                Duration spacing = {});
 
 }  // namespace varde
