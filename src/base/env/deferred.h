@@ -6,6 +6,7 @@
 namespace varde {
 
 // Copies share the value. A job that nobody wants any more is not begun, or ends at its next spend().
+// If T has kSlowToFree, a value that another thread has made is also freed by one.
 template <class T>
 class Deferred {
   struct State {
@@ -33,6 +34,7 @@ class Deferred {
           if (const auto state = wanted.lock()) {
             state->value.emplace(std::move(**result));
             state->done.notify();
+            if constexpr (requires { T::kSlowToFree; }) free_when_unused(state, kFirstLook);
           }
         });
   }
@@ -44,6 +46,19 @@ class Deferred {
   [[nodiscard]] Task<> wait() const { return wait_for(state_); }
 
  private:
+  static constexpr Duration kFirstLook = 20ms, kLongestLook = 5s;
+
+  // Not from a destructor, which may run when the Env is gone.
+  static void free_when_unused(std::shared_ptr<State> state, Duration delay) {
+    Env& env = state->env;
+    env.start_timer(delay, [&env, state = std::move(state), delay]() mutable {
+      if (state.use_count() > 1) return free_when_unused(std::move(state), std::min(2 * delay, kLongestLook));
+      env.offload(
+          Work::costly, [last = std::make_shared<T>(*std::move(state->value))]() mutable { last.reset(); },
+          [] {});
+    });
+  }
+
   static Task<> wait_for(std::shared_ptr<State> state) {
     if (!state->value) co_await state->done.wait_until(state->env.now() + 100ms);
   }

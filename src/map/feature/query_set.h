@@ -10,6 +10,7 @@ namespace varde {
 class QuerySet {
  public:
   using Members = std::vector<uint32_t>;
+  static constexpr bool kSlowToFree = true;  // See Deferred.
 
   explicit QuerySet(std::vector<Query> queries);
 
