@@ -2,6 +2,7 @@
 // copy as its fence: see shard/README.md.
 #pragma once
 
+#include <boost/container/flat_map.hpp>
 #include <map>
 #include <optional>
 
@@ -14,8 +15,10 @@ namespace varde {
 inline constexpr Format kResiduesFormat = 3;
 
 struct Definitions {
-  uint64_t revision = 0;                         // Rises with each such change.
-  std::map<CollectionId, uint64_t> revised;      // The last revision that changed a collection, if any has.
+  uint64_t revision = 0;  // Rises with each such change.
+  // The last revision that changed a collection, if any has. Flat, since each change copies it to every
+  // shard.
+  boost::container::flat_map<CollectionId, uint64_t> revised;
   std::map<CollectionId, CollectionId> deleted;  // Runs of ids, first to last. No id is ever used again.
   // The timestamp of a later commit names its first collection: see residue_of() in shard/protocol/kept.h.
   std::optional<Timestamp> residues_from;
