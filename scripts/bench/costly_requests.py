@@ -462,7 +462,7 @@ def tablets_reconnect(client: Neighbour) -> Job:
     """40,000 with TLS. Their own half of the handshakes must not slow the mix's generator."""
     urls = [node["url"] for node in client.cluster.listing()]
     some = ("chrt", "--idle", 0, sys.executable, HERE / "reconnecting.py", 5000, *urls)
-    return lambda: side_by_side(run, [client.cluster.setup.as_client(*some)] * 8)
+    return lambda: side_by_side(run, [some] * 8)
 
 
 @case

@@ -80,6 +80,8 @@ def repeat(job: Job, client: Neighbour) -> tuple[bool, str]:
 def measure(cluster: Varde, name: str, rate: int) -> list[tuple[bool, str]]:
     """The cells of its row, each with whether it met its aim."""
     cluster.load()
+    if cluster.setup.server_cpus:
+        cluster.give_each_node_a_core()  # Beside other programs, the kernel may put them all on one.
     client = Neighbour(cluster)
     client.call("POST", "/collections", {"id": "c"})
     job = CASES[name](client)
@@ -118,6 +120,13 @@ def half_the_peak(setup: Setup) -> int:
         return int(cluster.bench("--clients", 128, "--seconds", 10, "--edits", 0)[0]["rate"] / 2)
 
 
+def keep_to_other_processors(setup: Setup) -> None:
+    """The neighbour's own work must slow neither the nodes nor the mix's generator."""
+    taken = {*setup.server_cores(), *replace(setup, server_cpus=setup.client_cpus).server_cores()}
+    if others := os.sched_getaffinity(0) - taken:
+        os.sched_setaffinity(0, others)
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     Setup.add_arguments(parser, features="300k")
@@ -126,6 +135,7 @@ def main() -> None:
     parser.add_argument("--only", default="", help=f"a regular expression for some of: {', '.join(CASES)}")
     given = parser.parse_args()
     setup = Setup.of(given)
+    keep_to_other_processors(setup)
     most_files = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
     resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
 
