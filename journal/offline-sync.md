@@ -48,9 +48,12 @@ The generated map misses the target, at 3.2 to 5.9 s. A few of its features are 
 | | 6,000 | 1.9, 5.1 | **31.0, 63.5** | 43 |
 | Only the exchanges in that minute; nodes and generator on three cores of a busy machine; later builds | 2,000 | 5.4, 9.1 | 6.5, 11.4 | 17 |
 | | 6,000 | **12.0, 26.6** | **12.5, 28.2** | 17 |
+| The same form at `dd1cbe95`, on a quiet machine, with four more cores for the generator | 6,000 | 2.1, 6.1 | 3.3, 10.5 | 20 |
+| | 6,000 | 2.4, 7.4 | 2.8, 8.1 | 13 |
+| | 6,000 | 2.3, 5.8 | 2.7, 8.1 | 15 |
 
 Bold is outside the gates. The benchmark was changed after the first misses, because real tablets read and write their files on their own processors. That their work caused those misses is a guess:
-the machine and the build changed too, and the new form has not run on a quiet machine. A profile of the nodes was flat, with no function of Varde's above 2%.
+the machine and the build changed too. A profile of the nodes was flat, with no function of Varde's above 2%.
 
 ## Exactly once
 
