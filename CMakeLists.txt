@@ -36,10 +36,16 @@ function(varde_library name)
   if(tests)
     add_executable(${name}_test ${tests})
     target_link_libraries(${name}_test varde_${name} GTest::gmock_main)
-    add_test(NAME ${name} COMMAND ${name}_test)
+    foreach(part RANGE 1 ${test_parts})
+      math(EXPR index "${part} - 1")
+      add_test(NAME ${name}-${part} COMMAND ${name}_test)
+      set_tests_properties(${name}-${part} PROPERTIES LABELS "${test_labels}"
+                           ENVIRONMENT "GTEST_TOTAL_SHARDS=${test_parts};GTEST_SHARD_INDEX=${index}")
+    endforeach()
   endif()
 endfunction()
 
+set(test_parts 1)  # A folder with slow tests sets more, which run side by side.
 file(GLOB folders CONFIGURE_DEPENDS src/*/CMakeLists.txt tools/*/CMakeLists.txt testing/*/CMakeLists.txt)
 foreach(folder ${folders})
   cmake_path(GET folder PARENT_PATH folder)
