@@ -81,6 +81,9 @@ class AdmissionQueue {
   }
 
   Wait wait() { return Wait(*this); }
+  // What its requests take outside their slice counts toward their share. If it passed for other work, each
+  // slice would earn a longer one, and a commit takes several turns (journal/floods.md).
+  void note_own_work(Duration took) { own_work_ += took; }
 
  private:
   static constexpr Duration kLatestStart = 2s, kLongestWait = 7s;
@@ -94,14 +97,15 @@ class AdmissionQueue {
 
   void schedule(Duration delay) {
     if (timer_) return;
+    own_work_ = {};
     timer_ = loop_.start_timer(delay, [this, due = loop_.now() + delay] { run_slice(due); });
   }
 
   void run_slice(Instant due) {
     timer_.reset();
     const Instant began = loop_.now();
-    const Duration slice = std::clamp(std::chrono::duration_cast<Duration>((began - due) * rules_.weight),
-                                      rules_.slice, rules_.longest_slice);
+    const auto share = std::chrono::duration_cast<Duration>((began - due - own_work_) * rules_.weight);
+    const Duration slice = std::clamp(share - own_work_, rules_.slice, rules_.longest_slice);
     for (Instant now = began; !waiting_.empty() && now - began < slice; now = loop_.now()) {
       const Duration waited = now - waiting_.front()->since_;
       const bool full = is_full(), standing = waiting_.size() > kShortQueue && waited > rules_.long_wait;
@@ -131,6 +135,7 @@ class AdmissionQueue {
   std::function<bool()> full_;
   std::list<Wait*> waiting_;
   double refusals_ = kMostSavedRefusals;  // That may be given early.
+  Duration own_work_{};                   // Since the next slice was scheduled.
   Instant last_full_ = Instant::min();
   std::optional<typename Loop::TimerId> timer_;
 };

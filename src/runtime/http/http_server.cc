@@ -136,11 +136,12 @@ Task<bool> HttpServer::exchange(Stream& stream, HttpParser parser) {
   request.age = [&stream] { return stream.silence(); };
   const bool with_body = request.method != "HEAD";
   if (!with_body) request.method = "GET";
+  const bool read = std::string_view(request.method) == "GET";
   const Charge counted(metrics_.requests, 1);
   HttpResponse response = co_await answer(request);
   const bool keep_alive = parser.keep_alive() && !winding_down_, chunked = parser.reads_chunks();
   give_back(std::move(parser));
-  if (!response.more) co_return co_await reply(stream, response, with_body, keep_alive);
+  if (!response.more) co_return co_await reply(stream, response, with_body, keep_alive, read);
   co_return co_await reply_in_parts(stream, std::move(response), with_body, keep_alive && chunked, chunked);
 }
 
@@ -224,7 +225,8 @@ void HttpServer::record(const HttpRequest& request, const HttpResponse& response
   slow_log_.note(request, response, began, admitted);
 }
 
-Task<bool> HttpServer::reply(Stream& stream, const HttpResponse& response, bool with_body, bool keep_alive) {
+Task<bool> HttpServer::reply(Stream& stream, const HttpResponse& response, bool with_body, bool keep_alive,
+                             bool read) {
   const Bytes head = format_head(response, keep_alive);
   std::array<BytesView, 3> pieces{head, response.body, response.tail};
   const size_t size = response.body.size() + response.tail.size();
@@ -234,7 +236,11 @@ Task<bool> HttpServer::reply(Stream& stream, const HttpResponse& response, bool 
   // Replies that leave together wake their readers less often, and the kernel stays in the processor's
   // caches.
   co_await stream.flush_time();
-  const Io sent = co_await stream.write(std::span(pieces).first(with_body ? 3 : 1), limits_.patience);
+  const Instant began = Loop::now();
+  Soon<Io> sending = stream.write(std::span(pieces).first(with_body ? 3 : 1), limits_.patience);
+  // Receiving and parsing the request took about half as long as this.
+  if (read) intake_.reads().queue().note_own_work((Loop::now() - began) * 3 / 2);
+  const Io sent = co_await sending;
   co_return sent == Io::ok&& keep_alive;
 }
 

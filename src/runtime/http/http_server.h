@@ -73,7 +73,8 @@ class HttpServer {
                                            Bytes& unread);
   Task<HttpResponse> answer(HttpRequest& request);
   void record(const HttpRequest& request, const HttpResponse& response, Instant began, Instant admitted);
-  Task<bool> reply(Stream& stream, const HttpResponse& response, bool with_body, bool keep_alive);
+  Task<bool> reply(Stream& stream, const HttpResponse& response, bool with_body, bool keep_alive,
+                   bool read = false);
   Task<bool> reply_in_parts(Stream& stream, HttpResponse response, bool with_body, bool keep_alive,
                             bool chunked);
   [[nodiscard]] bool can_buffer(uint64_t bytes) const;

@@ -47,7 +47,11 @@ class AdmissionTest : public testing::Test {
         if (requests_.size() < clients) requests_.spawn(request());
       }
       loop_.time += other_work_;
+      const size_t before = served_.size();
       if (loop_.timer) std::exchange(loop_.timer, nullptr)();
+      const Duration replying = reply_work_ * static_cast<int64_t>(served_.size() - before);
+      loop_.time += replying;
+      queue_.note_own_work(replying);
       longest_turn_ = std::max(longest_turn_, loop_.time - loop_.began);
     }
   }
@@ -55,6 +59,7 @@ class AdmissionTest : public testing::Test {
   CountedLoop loop_;
   AdmissionQueue<CountedLoop> queue_;
   Duration other_work_{};  // In each turn.
+  Duration reply_work_{};  // For each request of a slice, after it.
   std::vector<Duration> served_, refused_;
   Duration longest_turn_{};
   Scope requests_;
@@ -98,6 +103,12 @@ TEST_F(ReadAdmissionTest, LongTurnsOfOtherWorkStarveNoRead) {
   offer(0.5, 10s);
   EXPECT_TRUE(refused_.empty());
   EXPECT_LT(std::ranges::max(served_), 30ms);
+}
+
+TEST_F(ReadAdmissionTest, ABacklogOfReadsDoesNotLengthenItsOwnSlices) {
+  reply_work_ = kWork;
+  offer(0.6, 2s);
+  EXPECT_LT(longest_turn_, 4ms);
 }
 
 TEST_F(ReadAdmissionTest, ACrowdAddsLittleToATurnThatIsLongAlready) {
