@@ -22,6 +22,7 @@
 #include <numeric>
 
 #include "base/finally.h"
+#include "client/handshake_pace.h"
 
 namespace varde {
 namespace {
@@ -336,6 +337,7 @@ struct HttpClient::Origin : std::enable_shared_from_this<Origin> {
   std::list<Connection*> busy;
   std::deque<std::shared_ptr<Waiter>> waiters;
   size_t opening = 0;  // For them.
+  HandshakePace pace;
   Address address;
   std::optional<asio::ssl::context> tls;
   tcp::resolver::results_type endpoints;
@@ -436,6 +438,15 @@ Async<HttpClient::Origin::Opened> HttpClient::Origin::await_connection(Duration 
 void HttpClient::Origin::open_for_waiters(Duration limit) {
   constexpr size_t kMostAtOnce = 8;
   const auto open_one = [self = shared_from_this(), limit]() -> Async<> {
+    while (!self->waiters.empty()) {
+      const Duration delay = self->pace.ask(std::chrono::steady_clock::now());
+      if (delay == 0ns) break;
+      co_await sleep_for(delay);
+    }
+    if (self->waiters.empty()) {
+      --self->opening;
+      co_return;
+    }
     const auto entry = self->busy.emplace(self->busy.end());
     const Opened opened = co_await self->open(limit, *entry, nullptr);
     self->busy.erase(entry);
@@ -495,6 +506,7 @@ Async<Result<HttpResponse>> HttpClient::Origin::exchange(const HttpRequest& requ
     co_return fail(Errc::outcome_unknown, "no reply from {}: {}{}", url, error.message(),
                    hung_up ? " (a node with TLS needs https://)" : "");
   }
+  if (tls && connection->is_open()) pace.note_reply(std::chrono::steady_clock::now());
   if (connection->is_open()) release(std::move(connection));
   HttpResponse& response = parser.response;
   if (!response.body.empty() && find_header(response.headers, "content-encoding") == "gzip")
