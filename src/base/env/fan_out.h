@@ -7,7 +7,7 @@ namespace varde {
 inline constexpr size_t kFewCalls = 64;
 
 // Like all(), for as many calls as a client cares to cause: it starts call(0) to call(count - 1) in slices.
-// Calls that cause much work elsewhere take a `spacing`: beyond the first few, they start no closer together.
+// Calls that cause much work elsewhere take a `spacing`: beyond the first few, each is due that much later.
 template <class Call, class T = decltype(std::declval<Call>()(0).await_resume())>
 Task<std::vector<T>> fan_out(Env& env, size_t count, Call call, Duration spacing = {}) {
   constexpr Duration kCall = 5us, kShortestPause = 3ms;
@@ -18,9 +18,8 @@ Task<std::vector<T>> fan_out(Env& env, size_t count, Call call, Duration spacing
   Instant due = count > kFewCalls ? env.now() : Instant{};
   for (size_t index = 0; index < count; ++index) {
     if (index >= kFewCalls && spacing > 0ns) {
-      const Instant now = env.now();
-      due = std::max(due, now - kShortestPause) + spacing;
-      if (due - now > kShortestPause) co_await sleep(env, due - now);
+      due += spacing;
+      if (const Duration early = due - env.now(); early > kShortestPause) co_await sleep(env, early);
     }
     if (meter.spent()) co_await meter.refill();
     charge(kCall);
