@@ -52,6 +52,14 @@ Position after_last(const Predicate& read, BytesView rows) {
   return after(last);
 }
 
+// A large page grows once, to what it will probably need. The answer's count includes the `more` bytes.
+void make_room_for(size_t more, Answer& answer, uint32_t limit) {
+  constexpr size_t kQuickToMove = 1 << 20, kLargestGuess = 40 << 20;
+  const size_t bytes = answer.rows.size() + more;
+  if (bytes <= std::max(kQuickToMove, answer.rows.capacity()) || answer.count == 0) return;
+  answer.rows.reserve(std::min(bytes / answer.count * limit / 8 * 9, kLargestGuess));
+}
+
 }  // namespace
 
 Status Lookup::check_known() const {
@@ -261,6 +269,7 @@ Task<Result<Answer>> Reader::gather(const Predicate& read, View view, Position f
       if (answer.rows.empty()) {
         answer.rows = std::move(reply.rows);
       } else {
+        make_room_for(reply.rows.size(), answer, limit);
         answer.rows += reply.rows;
       }
       if (reply.more) {
