@@ -26,7 +26,7 @@ RowLines::Ticket::Ticket(RowLines& lines, const RowKey& row, Timestamp first_tri
   if (line.passed < kMostAtTheHome) {
     ++line.passed;
   } else {
-    place_ = line.waiting.emplace(first_tried, this);
+    place_ = line.waiting.emplace_hint(line.waiting.end(), first_tried, this);
   }
 }
 

@@ -80,9 +80,14 @@ class ShortTransaction {
     std::optional<RowKey> row;
     if (!transaction_.writes.empty())
       row = {live_layer(transaction_.writes.front().collection), outcome_.ids.front()};
+    awaits_first_turn_ = true;
+    const auto planner = [&](auto refusal) {
+      awaits_first_turn_ = false;
+      return plan(guard, refusal);
+    };
     for (;; staged_.reset()) {
-      Result<Timestamp> at = co_await committer_.commit_for(
-          session_, [&](auto refusal) { return plan(guard, refusal); }, deadline_, /*crowded=*/false, row);
+      Result<Timestamp> at =
+          co_await committer_.commit_for(session_, planner, deadline_, /*crowded=*/false, row);
       if (!at.is(Errc::history_gone) || !staged_ || context_.env.now() >= deadline_) co_return at;
     }
   }
@@ -177,6 +182,8 @@ class ShortTransaction {
   Task<Status> settle_failure() {
     if (retry_records_.empty() || error_->code == Errc::outcome_unknown) co_return Done{};
     if (invites_a_retry(*error_) && session_.gone && session_.gone()) co_return Done{};  // Nobody is told.
+    // It was only turned away from a line, like a request that is not admitted. A look would load the leader.
+    if (error_->code == Errc::overloaded && awaits_first_turn_) co_return Done{};
     const Instant deadline = last_look_deadline(context_.env, deadline_);
     if ((transaction_.retry.refusal || !invites_a_retry(*error_)) && enforced("final-refusals")) {
       const bool is_unread = transaction_.size() == 0 && context_.catalog.format() >= 4;
@@ -348,7 +355,7 @@ class ShortTransaction {
   std::vector<Change> retry_records_;
   Outcome outcome_;
   std::optional<Error> error_;
-  bool done_before_ = false;
+  bool done_before_ = false, awaits_first_turn_ = false;
   bool drafted_ = false;
 };
 
