@@ -285,7 +285,8 @@ bool Reshaper::awaits_mending() const {
 }
 
 Task<> Reshaper::offer_merge() {
-  if (awaits_mending()) co_return;
+  // A restore cuts and spreads its shards first, and may come to fill them only an hour later.
+  if (awaits_mending() || catalog_.view().restoring()) co_return;
   const StoreStats stats = state_.store().stats();
   const uint64_t epoch = ledger().epoch;
   const MergeOffer offer{ledger().keys.begin - 1, features_in(stats), stats.live_bytes};
