@@ -96,19 +96,8 @@ void Store::adopt(std::span<const LayerVersion> versions, bool replaces_retries)
     impl_->history.parts[ended.part].dead.add(ended.row.number);
     impl_->add(layer, {Feature(bytes), ended.row.version.begin, at});
   };
-  // Most ids are new. They are all looked up first, so that the cache misses overlap.
-  boost::unordered_flat_map<FeatureId, bool, FeatureIdHash> is_new(versions.size());
-  for (const auto& [layer, begin, end, bytes] : versions) {
-    const auto [entry, is_first] = is_new.try_emplace(Feature(bytes).id());
-    entry->second = is_first && !impl_->live.find(layer, entry->first, kLatest) &&
-                    !impl_->history.find(layer, entry->first, begin);
-  }
   for (auto [layer, begin, end, bytes] : versions) {
     const Feature feature(bytes);
-    if (is_new.at(feature.id())) {
-      impl_->add(layer, {feature, begin, end});
-      continue;
-    }
     // A version is taken to last until the next one that is known. So one in between, or its own end, can
     // come later and shorten it.
     for (std::optional<Tier::Found> ended; (ended = impl_->history.find(layer, feature.id(), begin));) {
