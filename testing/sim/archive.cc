@@ -24,7 +24,13 @@ Task<Status> restore(Cluster& cluster, RestorePlan plan) {
     if (!sent.empty() && random.chance(0.2))
       calls.push_back(insist(cluster, sent[random.below(sent.size())]));
     for (const archive::Part& part : batch.parts) {
-      const PartOrder order{{kLocation}, batch.mark.link, part, plan.selection_for(batch), /*loads=*/true};
+      PartOrder order{{kLocation}, batch.mark.link, part, plan.selection_for(batch)};
+      if (part.digest % 4 == 0) {
+        const HttpRequest check{"POST", path + "/parts", {}, binary::write(order)};
+        const Bytes report = CO_TRY(co_await insist(cluster, check));
+        order.voucher = CO_TRY(binary::read<archive::PartReport>(report)).voucher;
+      }
+      order.loads = true;
       sent.push_back({"POST", path + "/parts", {}, binary::write(order)});
       calls.push_back(insist(cluster, sent.back()));
     }

@@ -152,7 +152,13 @@ std::vector<Key> plan_cuts(LoadEstimate estimate, size_t hosts) {
 Async<Status> spread_shards(Client& client, LoadEstimate estimate, bool ask) {
   if (Status known = co_await client.refresh(); !known) co_return known;
   const size_t hosts = grain::hosts_to_cut_for(client.map().nodes.size(), client.map().hosts());
-  std::vector<Key> cuts = missing_cuts(client.map(), plan_cuts(std::move(estimate), hosts));
+  co_return co_await spread_shards_at(client, plan_cuts(std::move(estimate), hosts), ask);
+}
+
+Async<Status> spread_shards_at(Client& client, std::vector<Key> cuts, bool ask) {
+  if (Status known = co_await client.refresh(); !known) co_return known;
+  std::ranges::sort(cuts);
+  cuts = missing_cuts(client.map(), std::move(cuts));
   if (cuts.empty()) co_return Done{};
   if (!ask) {
     if (Status spread = co_await await_spread(client, cuts); !spread) co_return spread;

@@ -36,5 +36,6 @@ std::vector<Key> plan_cuts(LoadEstimate estimate, size_t hosts);
 // Waits until shards are cut as planned and have spread over the hosts, which is cheap while they are
 // empty. Of several loaders with the same estimate, only one need `ask` for the cuts.
 Async<Status> spread_shards(Client& client, LoadEstimate estimate, bool ask);
+Async<Status> spread_shards_at(Client& client, std::vector<Key> cuts, bool ask);
 
 }  // namespace varde

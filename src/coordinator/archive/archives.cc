@@ -74,10 +74,12 @@ Task<Result<std::optional<ArchiveState>>> Archives::stop(Instant deadline) {
   co_return last;
 }
 
-Task<Result<Counts>> Archives::take_part(uint64_t restore, PartOrder order) {
-  Result<Selected> selected = co_await outside_.run(
-      order.destination, kDestinationTime,
-      [order](ObjectStore& objects) { return select(objects, order.span, order.part, order.selection); });
+Task<Result<PartReport>> Archives::take_part(uint64_t restore, PartOrder order) {
+  Result<Selected> selected =
+      co_await outside_.run(order.destination, kDestinationTime,
+                            [order, secret = context_.catalog.view().secret](ObjectStore& objects) {
+                              return select(objects, order, secret);
+                            });
   if (selected.is(Errc::io) || selected.is(Errc::unavailable))
     co_return Error{Errc::not_found, selected.error().detail};  // The client may see it.
   if (!selected) co_return selected.error();
@@ -86,7 +88,7 @@ Task<Result<Counts>> Archives::take_part(uint64_t restore, PartOrder order) {
     if (blank.at != order.selection.at) co_return Error{Errc::conflict, "another time is being restored"};
     CO_TRY(co_await spread(context_, std::move(selected->versions), blank));
   }
-  co_return std::move(selected->counts);
+  co_return std::move(selected->report);
 }
 
 Task<Status> Archives::begin_arrival(Shelved copy, Timestamp whole_from, Instant deadline) {

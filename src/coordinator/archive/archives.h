@@ -15,7 +15,7 @@ class Archives {
   // Waits a few seconds for a last link, and returns the archive as it was left.
   Task<Result<std::optional<ArchiveState>>> stop(Instant deadline);
 
-  Task<Result<archive::Counts>> take_part(uint64_t restore, archive::PartOrder order);
+  Task<Result<archive::PartReport>> take_part(uint64_t restore, archive::PartOrder order);
 
   // For one collection, in a cluster that is in use. Its versions come between the two, as for any restore.
   Task<Status> begin_arrival(Shelved copy, Timestamp whole_from, Instant deadline);

@@ -88,9 +88,11 @@ Packed pack(BytesView content) {
   return {{hash64(stored), content.size()}, std::move(stored)};
 }
 
-Result<Bytes> read_part(ObjectStore& objects, TimeSpan span, const Part& part) {
+Result<Bytes> read_part(ObjectStore& objects, TimeSpan span, const Part& part, Hasher* witness) {
   const std::string name = part_name(span, part);
-  return expand(TRY(fetch(objects, name)), part.digest, name);
+  const Bytes stored = TRY(fetch(objects, name));
+  if (witness != nullptr) witness->add(stored);
+  return expand(stored, part.digest, name);
 }
 
 Result<Part> write_part(ObjectStore& objects, TimeSpan span, BytesView content) {

@@ -5,6 +5,7 @@
 //   parts/SINCE-UNTIL/DIGEST     a list of LayerVersion, or a CatalogueCopy
 #pragma once
 
+#include "base/hash.h"
 #include "coordinator/backup/manifest.h"
 
 namespace varde::archive {
@@ -67,7 +68,8 @@ struct Packed {
 };
 Packed pack(BytesView content);
 // Errors name the object that is damaged, or missing. The latter is Errc::not_found.
-Result<Bytes> read_part(ObjectStore& objects, TimeSpan span, const Part& part);
+// `witness` is given the part as it is stored.
+Result<Bytes> read_part(ObjectStore& objects, TimeSpan span, const Part& part, Hasher* witness = nullptr);
 Result<Part> write_part(ObjectStore& objects, TimeSpan span, BytesView content);
 
 // An object that nothing else vouches for. It starts with a line that names the format, and has a checksum.

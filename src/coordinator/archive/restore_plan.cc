@@ -18,15 +18,15 @@ bool adapt(LayerVersion& version, const Selection& selection) {
   return space == kLiveMap || selection.workspaces.contains(space);
 }
 
-Result<Selected> select_from(Bytes content, const Selection& selection) {
+Result<Selected> select_from(Bytes content, const Selection& selection, bool is_checked) {
   Selected selected{std::make_unique<const Bytes>(std::move(content))};
   for (LayerVersion version : TRY(framed_versions(*selected.content))) {
     if (!adapt(version, selection)) continue;
-    TRY(check_version(version, selection.at));
+    if (!is_checked) TRY(check_version(version, selection.at));
     const int gained = is_an_end(version) ? -1 : version.end == kForever ? 1 : 0;
-    if (version.layer.kind == Layer::Kind::workspaces) selected.counts[0] += gained;
+    if (version.layer.kind == Layer::Kind::workspaces) selected.report.counts[0] += gained;
     if (version.layer.kind == Layer::Kind::features && version.layer.space == kLiveMap)
-      selected.counts[version.layer.collection] += gained;
+      selected.report.counts[version.layer.collection] += gained;
     selected.versions.push_back(version);
   }
   return selected;
@@ -129,9 +129,15 @@ uint64_t id_of(const std::vector<TimeSpan>& chain, Timestamp at) {
 
 }  // namespace
 
-Result<Selected> select(ObjectStore& objects, TimeSpan span, const Part& part, const Selection& selection) {
-  Result<Selected> selected = select_from(TRY(read_part(objects, span, part)), selection);
-  if (!selected) return fail(Errc::invalid, "{}: {}", part_name(span, part), selected.error().detail);
+Result<Selected> select(ObjectStore& objects, const PartOrder& order, BytesView cluster_secret) {
+  Hasher witness;
+  witness.add(Bytes(cluster_secret) + "part" + encode(order.selection));
+  Bytes content = TRY(read_part(objects, order.span, order.part, &witness));
+  const Voucher voucher = witness.finish();
+  Result<Selected> selected = select_from(std::move(content), order.selection, order.voucher == voucher);
+  if (!selected)
+    return fail(Errc::invalid, "{}: {}", part_name(order.span, order.part), selected.error().detail);
+  selected->report.voucher = voucher;
   return selected;
 }
 

@@ -14,13 +14,19 @@ struct Selection {
 
 using Counts = std::map<CollectionId, int64_t>;  // Of live features gained. Zero stands for open workspaces.
 
+// A cluster's word that it has checked a selection from just these bytes. Nobody else can make one.
+using Voucher = std::array<uint64_t, 2>;
+
+struct PartReport {
+  Counts counts;
+  Voucher voucher{};
+};
+
 struct Selected {
   std::unique_ptr<const Bytes> content;
   std::vector<LayerVersion> versions;  // They point into it.
-  Counts counts;
+  PartReport report;
 };
-// Reads a part, and makes the checks of checked_versions().
-Result<Selected> select(ObjectStore& objects, TimeSpan span, const Part& part, const Selection& selection);
 
 // What a node is asked to do with a part.
 struct PartOrder {
@@ -29,7 +35,11 @@ struct PartOrder {
   Part part;
   Selection selection;
   bool loads = false;  // Otherwise it only checks and counts.
+  Voucher voucher{};   // From that check.
 };
+
+// Reads a part, and makes the checks of checked_versions(), unless the order has the voucher for them.
+Result<Selected> select(ObjectStore& objects, const PartOrder& order, BytesView cluster_secret);
 
 // What a cluster says of the restore that is under way.
 struct Resumption {

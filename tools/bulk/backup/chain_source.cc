@@ -24,33 +24,43 @@ using namespace archive;
 constexpr size_t kMostThreads = 512;
 constexpr Duration kNoteEvery = 1s;
 
-// Hands out the parts of a plan, none before all of the earlier batches are done.
+// Hands out the parts of a plan, none before all of the earlier batches are done. Those of one shard are
+// mostly listed together, so it passes over some to keep many shards, and so all nodes, at work.
 class Dealer {
  public:
   struct Hand {
     const RestorePlan::Batch* batch;
     size_t index;
   };
-  explicit Dealer(std::span<const RestorePlan::Batch> batches) : batches_(batches) {}
+  explicit Dealer(const RestorePlan& plan) : batches_(plan.batches), cuts_(plan.cuts) {
+    std::ranges::sort(cuts_);
+    begin_batch();
+  }
 
   std::optional<Hand> next() {
     std::unique_lock lock(mutex_);
-    changed_.wait(lock, [&] { return batches_.empty() || dealt_ < batches_.front().parts.size(); });
+    changed_.wait(lock, [&] { return batches_.empty() || !waiting_.empty(); });
     if (batches_.empty()) return std::nullopt;
-    open_.insert(dealt_);
-    return Hand{&batches_.front(), dealt_++};
+    auto best = waiting_.begin();
+    for (auto one = best; one != waiting_.end() && busy_with(*best) > 0 && *one < *best + kFurthestAhead;
+         ++one) {
+      if (busy_with(*one) < busy_with(*best)) best = one;
+    }
+    ++busy_with(*best);
+    return Hand{&batches_.front(), waiting_.extract(best).value()};
   }
 
   // Now and then it says how far all is done.
   std::optional<RestoreMark> finish(Hand hand) {
     const std::scoped_lock lock(mutex_);
     if (batches_.empty()) return std::nullopt;
-    open_.erase(hand.index);
+    --busy_with(hand.index);
+    unfinished_.erase(hand.index);
     RestoreMark mark = hand.batch->mark;
-    mark.parts += open_.empty() ? dealt_ : *open_.begin();
-    if (open_.empty() && dealt_ == hand.batch->parts.size()) {
+    mark.parts += unfinished_.empty() ? hand.batch->parts.size() : *unfinished_.begin();
+    if (unfinished_.empty()) {
       batches_ = batches_.subspan(1);
-      dealt_ = 0;
+      begin_batch();
       changed_.notify_all();
     }
     if (Instant::clock::now() < noted_ + kNoteEvery) return std::nullopt;
@@ -65,11 +75,25 @@ class Dealer {
   }
 
  private:
+  static constexpr size_t kFurthestAhead = 64 * kMostThreads;
+
+  void begin_batch() {
+    if (batches_.empty()) return;
+    for (size_t index = 0; index < batches_.front().parts.size(); ++index) waiting_.insert(index);
+    unfinished_ = waiting_;
+  }
+
+  // How many parts of its shard are being worked on.
+  size_t& busy_with(size_t index) {
+    return busy_[std::ranges::upper_bound(cuts_, batches_.front().parts[index].home) - cuts_.begin()];
+  }
+
   std::mutex mutex_;
   std::condition_variable changed_;
   std::span<const RestorePlan::Batch> batches_;
-  size_t dealt_ = 0;
-  std::set<size_t> open_;
+  std::vector<Key> cuts_;
+  std::vector<size_t> busy_ = std::vector<size_t>(cuts_.size() + 1);
+  std::set<size_t> waiting_, unfinished_;
   Instant noted_;
 };
 
@@ -79,7 +103,9 @@ class ChainSource final : public RestoreSource {
       : own_threads_(options.threads),
         place_(options.place),
         plan_(std::move(plan)),
-        is_resumed_(is_resumed) {}
+        is_resumed_(is_resumed) {
+    for (const RestorePlan::Batch& batch : plan_.batches) vouchers_.emplace_back(batch.parts.size());
+  }
 
   [[nodiscard]] const Manifest& manifest() const override { return plan_.manifest; }
   [[nodiscard]] const std::vector<Key>& cuts() const override { return plan_.cuts; }
@@ -107,7 +133,7 @@ class ChainSource final : public RestoreSource {
  private:
   // With `progress` it loads.
   Result<Counts> take_all(const RestoreTarget* target, Progress* progress) {
-    Dealer dealer(plan_.batches);
+    Dealer dealer(plan_);
     std::mutex mutex;
     Counts sum;
     int64_t features = 0, reported = 0;
@@ -116,17 +142,23 @@ class ChainSource final : public RestoreSource {
       std::optional<BlockingLine> line;
       if (target != nullptr) line.emplace(target->cluster);
       while (const std::optional<Dealer::Hand> hand = dealer.next()) {
-        const PartOrder order{place_, hand->batch->mark.link, hand->batch->parts[hand->index],
-                              plan_.selection_for(*hand->batch), progress != nullptr};
-        const Result<Counts> counts = take(order, line, target);
-        if (!counts) {
+        Voucher& voucher = vouchers_[hand->batch - plan_.batches.data()][hand->index];
+        const PartOrder order{place_,
+                              hand->batch->mark.link,
+                              hand->batch->parts[hand->index],
+                              plan_.selection_for(*hand->batch),
+                              progress != nullptr,
+                              voucher};
+        const Result<PartReport> report = take(order, line, target);
+        if (!report) {
           dealer.give_up();
-          return counts.error();
+          return report.error();
         }
+        voucher = report->voucher;
         if (const std::optional<RestoreMark> mark = dealer.finish(*hand); mark && order.loads)
           std::ignore = line->call("PUT", target->path + "/mark", binary::write(*mark));
         const std::scoped_lock lock(mutex);
-        for (const auto& [collection, count] : *counts) {
+        for (const auto& [collection, count] : report->counts) {
           sum[collection] += count;
           features += collection != 0 ? count : 0;
         }
@@ -137,25 +169,26 @@ class ChainSource final : public RestoreSource {
     return sum;
   }
 
-  Result<Counts> take(const PartOrder& order, std::optional<BlockingLine>& line,
-                      const RestoreTarget* target) {
+  Result<PartReport> take(const PartOrder& order, std::optional<BlockingLine>& line,
+                          const RestoreTarget* target) {
     if (line) {
       // Any node can check a part, and a new cluster has few leaders.
       const Result<Bytes> reply = line->call("POST", target->path + "/parts", binary::write(order),
                                              order.loads ? std::optional(order.part.home) : std::nullopt);
-      if (!reply.is(Errc::not_found)) return binary::read<Counts>(TRY(reply));
+      if (!reply.is(Errc::not_found)) return binary::read<PartReport>(TRY(reply));
     }
     own_turns_.wait();
     const Finally release([&] { own_turns_.post(); });
-    Selected selected = TRY(select(*objects_, order.span, order.part, order.selection));
+    Selected selected = TRY(select(*objects_, order, /*cluster_secret=*/"none"));
     if (order.loads) TRY(send_versions(*line, *target, selected.versions));
-    return std::move(selected.counts);
+    return std::move(selected.report);
   }
 
   unsigned own_threads_;
   Destination place_;
   std::shared_ptr<ObjectStore> objects_ = open_objects(place_);
   RestorePlan plan_;
+  std::vector<std::vector<Voucher>> vouchers_;  // Of each batch's parts.
   bool is_resumed_;
   boost::interprocess::interprocess_semaphore own_turns_{own_threads_};  // Bounds the parts in memory here.
 };

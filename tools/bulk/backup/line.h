@@ -1,5 +1,6 @@
 #pragma once
 
+#include "bulk/prepare.h"
 #include "client/client.h"
 
 namespace varde {
@@ -12,6 +13,10 @@ class BlockingLine {
   Result<Bytes> call(std::string method, std::string target, Bytes body = {}, std::optional<Key> near = {}) {
     HttpRequest request{std::move(method), std::move(target), {}, std::move(body)};
     return block_on(io_, client_.fetch(std::move(request), {.near = near, .repeatable = true}));
+  }
+
+  Status cut_and_spread(std::vector<Key> cuts) {
+    return block_on(io_, spread_shards_at(client_, std::move(cuts), /*ask=*/true));
   }
 
   Result<ClusterMap> map() {

@@ -11,19 +11,8 @@
 namespace varde {
 namespace {
 
-constexpr size_t kCutsAtOnce = 512, kCollectionBytesAtOnce = 8 << 20, kPageBytes = 1 << 20;
+constexpr size_t kCollectionBytesAtOnce = 8 << 20, kPageBytes = 1 << 20;
 constexpr size_t kPartsForAnIdleNode = 4;
-
-// So that the load spreads from the start. Shards that turn out too small merge again.
-Status split_like_the_source(BlockingLine& line, std::span<const Key> cuts) {
-  while (!cuts.empty()) {
-    const std::span<const Key> batch = cuts.first(std::min(cuts.size(), kCutsAtOnce));
-    TRY(line.call("POST", "/cluster/splits",
-                  fmt::format(R"({{"keys":["{:016x}"]}})", fmt::join(batch, R"(",")"))));
-    cuts = cuts.subspan(batch.size());
-  }
-  return Done{};
-}
 
 // Sends ahead the collections that would make the last request too large.
 Status finish_restore(BlockingLine& line, const std::string& path, Manifest manifest) {
@@ -80,7 +69,7 @@ Status restore_cluster(const BackupOptions& options, RestoreSource& source, cons
                                         .lead = Duration(raw(manifest.at) - raw(manifest.taken())),
                                         .format = manifest.format})));
   BlockingLine line(target.cluster);
-  TRY(split_like_the_source(line, source.cuts()));
+  TRY(line.cut_and_spread(source.cuts()));  // Shards that turn out too small merge again.
   return load(source, target, [&] { return finish_restore(line, target.path, manifest); });
 }
 
