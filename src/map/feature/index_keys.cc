@@ -1,6 +1,5 @@
 #include "map/feature/index_keys.h"
 
-#include <bit>
 #include <boost/algorithm/string/replace.hpp>
 
 #include "base/effort.h"
@@ -19,7 +18,7 @@ using cql::Value;
 constexpr char kEndOfValue = '\0';
 constexpr Duration kPrefix = 200ns;
 
-constexpr size_t kLongestStart = 48, kLargeFilter = 16 << 10;
+constexpr size_t kLongestStart = 48;
 
 // A hash stands for the rest of a long one.
 Bytes shortened(Bytes spelling) {
@@ -167,18 +166,6 @@ std::string coarsened(std::string_view text) {
   return coarse;
 }
 
-constexpr size_t kStartBytes = sizeof(uint64_t);
-
-// The first bytes of a key. Those beyond its end are as kEndOfValue.
-uint64_t load_start(BytesView text) {
-  uint64_t start = 0;
-  for (size_t at = std::min(text.size(), kStartBytes); at-- > 0;)
-    start = start << 8 | static_cast<uint8_t>(lower(text[at]));
-  return start;
-}
-
-size_t slot_of(uint64_t start) { return start * 0x9e3779b97f4a7c15 >> 52; }
-
 }  // namespace
 
 std::string coarse_text(std::string_view text) {
@@ -242,43 +229,6 @@ bool may_be_sought(const Sought& sought, Feature feature) {
   return std::ranges::all_of(sought, [&](const Probe& probe) {
     KeyMaker maker(probe.fields);
     return std::ranges::any_of(maker.keys_of(feature), [&](const Bytes& key) { return probe.admits(key); });
-  });
-}
-
-KeyScreen::KeyScreen(const Filter& filter) {
-  if (filter.bytes() > kLargeFilter) return;
-  std::vector<IndexFields> fields;
-  for (const std::string& name : filter.properties()) fields.push_back({name});
-  for (const Probe& probe : sought_by(filter, fields)) {
-    Field& field = fields_.emplace_back(json::quote(probe.fields.front()));
-    for (const BytesView prefix : probe.prefixes) {
-      const size_t size = std::min(prefix.size(), kStartBytes);
-      field.sizes |= 1U << size;
-      field.starts.set(slot_of(load_start(prefix.substr(0, size))));
-    }
-  }
-}
-
-// Only an integer, or a text that begins with letters of ASCII, is known to have one key that starts as it
-// does.
-bool KeyScreen::rules_out(Feature feature, const Dictionary* dictionary) {
-  return std::ranges::any_of(fields_, [&](const Field& field) {
-    BytesView value = find_property(feature, dictionary, field.name, buffer_);
-    if (value.empty()) return true;
-    if (value.front() == '"') {
-      value = value.substr(1, std::min(value.size() - 2, kStartBytes));
-      const auto is_plain = [](uint8_t byte) { return byte < 0x80 && byte != '\\'; };
-      if (value.empty() || value.front() < 'A' || !std::ranges::all_of(value, is_plain)) return false;
-    } else if (value.size() > std::numeric_limits<uint64_t>::digits10 ||
-               !std::ranges::all_of(value, [](char digit) { return digit >= '0' && digit <= '9'; })) {
-      return false;
-    }
-    const uint64_t start = load_start(value);
-    for (uint32_t sizes = field.sizes; sizes != 0; sizes &= sizes - 1) {
-      if (field.starts[slot_of(start & UINT64_MAX >> 8 * (kStartBytes - std::countr_zero(sizes)))])
-        return false;
-    }
-    return true;
   });
 }
 

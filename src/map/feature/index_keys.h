@@ -5,8 +5,6 @@
 // probes. Keys ignore case, accents and types, so an index finds too much, and the filter decides.
 #pragma once
 
-#include <bitset>
-
 #include "map/feature/version.h"
 
 namespace varde {
@@ -15,6 +13,7 @@ class Filter;
 
 using IndexFields = std::vector<std::string>;
 
+inline constexpr size_t kLargeFilter = 16 << 10;         // In bytes of memory.
 inline constexpr size_t kMostPrefixes = 4096;            // Of one probe.
 inline constexpr std::string_view kKeyOfStubs = "\xff";  // It is in every probe. No UTF-8 begins so.
 
@@ -33,23 +32,6 @@ bool may_be_sought(const Sought& sought, Feature feature);
 
 // The same for two texts that are equal with CASEI or ACCENTI. That of a prefix is a prefix.
 std::string coarse_text(std::string_view text);
-
-// For a scan without an index. It turns most features away by how their keys would begin, which is several
-// times quicker than to evaluate the filter.
-class KeyScreen {
- public:
-  explicit KeyScreen(const Filter& filter);
-  bool rules_out(Feature feature, const Dictionary* dictionary);  // Requires that it is no stub.
-
- private:
-  struct Field {
-    Bytes name;
-    uint32_t sizes = 0;        // A bit for each size that a start has.
-    std::bitset<4096> starts;  // By their hashes.
-  };
-  std::vector<Field> fields_;
-  Bytes buffer_;
-};
 
 class KeyMaker {
  public:

@@ -6,7 +6,7 @@
 namespace varde {
 namespace {
 
-constexpr size_t kSampled = 16, kLargestSifted = 4096;
+constexpr size_t kSampled = 16, kLargestSifted = 4096, kLargestScreened = 16 << 10;
 
 Duration effort_on_rows() { return effort.total - storage::effort_of_probes; }
 
@@ -24,9 +24,11 @@ KeyRange Stride::next(Key from, Key end) const {
 
 bool Stride::may_match(const Filter& filter, const Version& row) {
   const size_t size = row.feature.bytes().size();
-  if (size > kLargestSifted || row.feature.is_stub()) return true;
+  if (size > kLargestScreened || row.feature.is_stub()) return true;
+  if (screen_->rules_out(row.feature, row.dictionary)) return false;
+  if (size > kLargestSifted) return true;
   charge(filter.cost() + (size > kLargestSifted / 8 ? filter.cost_of_size(row.feature) : 0ns));
-  return !screen_->rules_out(row.feature, row.dictionary) && filter.accepts(row.feature, row.dictionary);
+  return filter.accepts(row.feature, row.dictionary);
 }
 
 // Rows that are sifted are taken only at the end, so a stretch that turns out too long can be cut short.
@@ -35,6 +37,7 @@ bool Stride::pass(const Env& env, const Predicate& read, KeyRange& keys, Scan sc
   const Duration began = effort_on_rows(), until = began + (sifts(read) ? 3 : 2) * env.slice();
   const Filter* filter = sifts(read) ? read.filter() : nullptr;
   if (filter != nullptr && !screen_) screen_.emplace(*filter);
+  if (screen_) screen_->forget_dictionary();
   std::vector<Key> sample;
   std::vector<std::tuple<Version, size_t, Key>> sifted;
   Duration cut_at = filter != nullptr ? began + env.slice() * 3 / 4 : until;

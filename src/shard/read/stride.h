@@ -3,6 +3,7 @@
 #pragma once
 
 #include "map/feature/index_keys.h"
+#include "map/feature/key_screen.h"
 #include "shard/protocol/evaluator.h"
 
 namespace varde {

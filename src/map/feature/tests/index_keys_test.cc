@@ -7,6 +7,7 @@
 #include "base/random.h"
 #include "map/feature/filter.h"
 #include "map/feature/json.h"
+#include "map/feature/key_screen.h"
 #include "map/feature/property.h"
 
 namespace varde {
@@ -87,6 +88,65 @@ TEST(IndexKeys, OfAnAcceptedFeatureAreSought) {
   EXPECT_GT(accepted, 10'000);
   EXPECT_GT(screened_out, 30'000);
   EXPECT_GT(ruled_out, 100'000);
+}
+
+TEST(KeyScreen, PassesEveryCodedFeatureThatTheFilterAccepts) {
+  const std::vector<std::string> texts{"vei",      "Vei",       "veï",      "vei\u0301", "veien",
+                                       "Storgata", "storgatan", "Storgåta", "stor\"g",   "Zé",
+                                       "[a",       "7",         "-2",       "true"};
+  const std::vector<std::string> numbers{"0",
+                                         "7",
+                                         "-2",
+                                         "-2.5",
+                                         "-0.5",
+                                         "0.5",
+                                         "7.5",
+                                         "8",
+                                         "7e-05",
+                                         "1.5e+300",
+                                         "12345678",
+                                         "123456789",
+                                         "-9223372036854775807",
+                                         "18446744073709551615"};
+  const std::array<std::string, 3> keys{"a", "ab", std::string(200, 'k')};  // The last gets no code.
+  Random random(1);
+  const auto one_of = [&](const auto& all) { return std::string(all[random.below(all.size())]); };
+  const auto term = [&] {
+    const std::string key = one_of(keys), order = one_of(std::array{"<", "<=", "=", "<>", ">=", ">"});
+    if (random.chance(0.5))
+      return random.chance(0.5) ? key + order + one_of(numbers) : one_of(numbers) + order + key;
+    return fmt::format("ACCENTI(CASEI({})) LIKE ACCENTI(CASEI('{}{}'))", key, one_of(texts),
+                       random.chance(0.5) ? "%" : "");
+  };
+  size_t accepted = 0, screened_out = 0;
+  for (int round = 0; round < 3000; ++round) {
+    const std::string text =
+        random.chance(0.5) ? term() : term() + one_of(std::array{" AND ", " OR ", " AND NOT "}) + term();
+    const Filter filter = parse(text);
+    KeyScreen screen(filter);
+    std::array<Coder, 2> coders;
+    for (int count = 0; count < 100; ++count) {
+      json::ObjectWriter properties;
+      for (const std::string& key : keys) {
+        const std::string value = random.chance(0.1)   ? one_of(std::array{"null", "true", "[7]", "{}"})
+                                  : random.chance(0.5) ? json::quote(one_of(texts))
+                                                       : one_of(numbers);
+        if (random.chance(0.9)) properties.add({json::quote(key), value});
+      }
+      const Bytes row = *make_feature({}, properties.finish());
+      Bytes coded;
+      Coder& coder = coders[count % 10 / 9];
+      coder.code(Feature(row), coded);
+      const bool is_screened_out = screen.rules_out(Feature(coded), &coder.dictionaries().back());
+      screened_out += is_screened_out ? 1 : 0;
+      if (!filter.accepts(Feature(row))) continue;
+      ++accepted;
+      ASSERT_FALSE(is_screened_out || screen.rules_out(Feature(row), nullptr))
+          << text << " " << Feature(row).properties();
+    }
+  }
+  EXPECT_GT(accepted, 30'000);
+  EXPECT_GT(screened_out, 50'000);
 }
 
 TEST(IndexKeys, NarrowAsFarAsTheFieldsAreGiven) {
