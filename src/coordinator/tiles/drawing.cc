@@ -64,7 +64,7 @@ class Pages {
 // Takes features through the filter and into a tile's units.
 class Pen {
  public:
-  using Draw = FunctionRef<void(Feature, Figure, BytesView properties)>;
+  using Draw = FunctionRef<void(Feature, Figure&, BytesView properties)>;
 
   static Task<Result<Pen>> of(const Context& context, const Look& look, TileId id,
                               std::optional<uint32_t> canvas_extent) {
@@ -83,22 +83,30 @@ class Pen {
 
   Task<> draw(const std::vector<Bytes>& pages, Draw draw) {
     Meter meter(env_);
+    std::vector<Figure> figures;
     for (BytesView rows : pages) {
       while (!rows.empty()) {
         if (meter.spent()) co_await meter.refill();
         const Feature feature = take_row(rows).first;
         const Duration cost = tracing_.cost(feature) + (filter_ ? filter_->cost(feature) : 0ns),
                        before = spent_so_far();
-        std::optional<std::vector<Figure>> figures;
+        std::optional<Done> traced;
         if (!is_too_long(env_, cost)) {
-          figures = spending_at_most(allowance_on_the_loop(env_), [&] { return trace(feature); });
+          traced = spending_at_most(allowance_on_the_loop(env_), [&] {
+            trace(feature, figures);
+            return Done{};
+          });
           charge(cost + spent_so_far() - before);
         }
-        if (!figures) {
-          auto job = [pen = *this, bytes = Bytes(feature.bytes())] { return pen.trace(Feature(bytes)); };
+        if (!traced) {
+          auto job = [pen = *this, bytes = Bytes(feature.bytes())] {
+            std::vector<Figure> found;
+            pen.trace(Feature(bytes), found);
+            return found;
+          };
           figures = co_await run_whole(env_, Duration::max(), std::move(job));
         }
-        for (Figure& figure : *figures) draw(feature, std::move(figure), shown(feature));
+        for (Figure& figure : figures) draw(feature, figure, shown(feature));
       }
     }
   }
@@ -106,9 +114,9 @@ class Pen {
  private:
   Pen(Env& env, Tracing tracing) : env_(env), tracing_(tracing) {}
 
-  [[nodiscard]] std::vector<Figure> trace(Feature feature) const {
-    if (only_ && !only_->matches(feature)) return {};
-    return !filter_ || filter_->matches(feature) ? tracing_.trace(feature) : std::vector<Figure>();
+  void trace(Feature feature, std::vector<Figure>& figures) const {
+    const bool is_shown = (!only_ || only_->matches(feature)) && (!filter_ || filter_->matches(feature));
+    is_shown ? tracing_.trace(feature, figures) : figures.clear();
   }
 
   BytesView shown(Feature feature) {
@@ -142,7 +150,7 @@ Task<> write(Pen& pen, const std::vector<Bytes>& pages, MvtWriter& writer) {
 }
 
 Task<> paint(Pen& pen, const std::vector<Bytes>& pages, Canvas& canvas) {
-  co_await pen.draw(pages, [&](Feature feature, Figure figure, BytesView properties) {
+  co_await pen.draw(pages, [&](Feature feature, Figure& figure, BytesView properties) {
     canvas.add(feature.id(), std::move(figure), properties);
   });
 }

@@ -107,6 +107,14 @@ std::optional<Member> Members::next() {
   return member;
 }
 
+BytesView Members::value_after(BytesView key_and_colon) {
+  if (!rest_.starts_with(key_and_colon)) return {};
+  const size_t end = end_of_value(rest_, key_and_colon.size());
+  const BytesView value(rest_.begin() + key_and_colon.size(), rest_.begin() + end);
+  rest_.remove_prefix(end + 1);
+  return value;
+}
+
 bool Members::skip(BytesView member) {
   if (rest_.size() <= member.size() || !rest_.starts_with(member)) return false;
   if (rest_[member.size()] != ',' && rest_[member.size()] != '}') return false;

@@ -32,7 +32,8 @@ class Members {
  public:
   explicit Members(BytesView value) : rest_(value.starts_with('{') ? value.substr(1) : "}") {}
   std::optional<Member> next();
-  bool skip(BytesView member);  // Passes the next one if this is its text.
+  bool skip(BytesView member);                     // Passes the next one if this is its text.
+  BytesView value_after(BytesView key_and_colon);  // Likewise if it begins so. Otherwise that is empty.
 
  private:
   BytesView rest_;

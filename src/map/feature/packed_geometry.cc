@@ -3,6 +3,8 @@
 #include <cmath>
 #include <span>
 
+#include "map/feature/layout.h"
+#include "map/feature/lone_path.h"
 #include "map/geo/exact.h"
 
 namespace varde::packed {
@@ -148,6 +150,21 @@ bool is_sound(Reader& reader, const Node& node, int depth) {
 }
 
 // `room` bounds the memory that a few bytes can ask for.
+bool unpack_path(Reader& reader, Path& path, int64_t& room) {
+  size_t size = 0;
+  const bool broken = reader.path([&](const Subpath& subpath) {
+    room -= static_cast<int64_t>(subpath.vertices);
+    if (room < 0 || !holds_its_numbers(subpath, reader.scales())) return true;
+    size += subpath.vertices - (subpath.continues ? 1 : 0);
+    if (path.size() < size) path.resize(size);
+    Vertex* next = path.data() + size - subpath.vertices;
+    for_each_vertex(subpath, reader.scales(), [&](const Vertex& vertex) { *next++ = vertex; });
+    return false;
+  });
+  path.resize(size);
+  return !broken;
+}
+
 bool unpack_node(Reader& reader, Geometry& geometry, int depth, int64_t& room) {
   const Node node = reader.node();
   if (node.type > GeometryType::collection || depth > kMaxGeometryDepth) return false;
@@ -158,16 +175,7 @@ bool unpack_node(Reader& reader, Geometry& geometry, int depth, int64_t& room) {
       if (!unpack_node(reader, geometry.parts.emplace_back(), depth + 1, room)) return false;
       continue;
     }
-    Path& path = geometry.paths.emplace_back();
-    const bool broken = reader.path([&](const Subpath& subpath) {
-      room -= static_cast<int64_t>(subpath.vertices);
-      if (room < 0 || !holds_its_numbers(subpath, reader.scales())) return true;
-      if (subpath.continues) path.pop_back();
-      if (!subpath.continues) path.reserve(subpath.vertices);
-      for_each_vertex(subpath, reader.scales(), [&](const Vertex& vertex) { path.push_back(vertex); });
-      return false;
-    });
-    if (broken) return false;
+    if (!unpack_path(reader, geometry.paths.emplace_back(), room)) return false;
   }
   return reader.ok();
 }
@@ -272,3 +280,15 @@ bool is_one_path(BytesView bytes) {
 bool intersects(BytesView bytes, const Box& box) { return BoxTest(bytes, box).node_intersects(); }
 
 }  // namespace varde::packed
+
+bool varde::unpack_lone_path(Feature feature, Geometry& into) {
+  if (!feature.has_geometry() || feature.is_stub()) return false;
+  packed::Reader reader(layout::split(feature).shape.geometry);
+  const auto [type, paths] = reader.node();
+  if (type == GeometryType::null || type > GeometryType::polygon || paths != 1) return false;
+  into.type = type;
+  into.paths.resize(1);
+  into.parts.clear();
+  int64_t room = 2 * kMaxVertices;
+  return packed::unpack_path(reader, into.paths.front(), room) && reader.ok() && check_shape(into);
+}

@@ -1,16 +1,8 @@
 #include "map/tile/figure.h"
 
-#include <boost/geometry/algorithms/simplify.hpp>
-#include <boost/geometry/geometries/register/linestring.hpp>
-#include <boost/geometry/geometries/register/point.hpp>
-#include <boost/geometry/strategies/strategies.hpp>
-
 #include "map/geo/edges.h"
 #include "map/geo/exact.h"
 #include "map/geo/geos.h"
-
-BOOST_GEOMETRY_REGISTER_POINT_2D(varde::Vertex, double, boost::geometry::cs::cartesian, x, y)
-BOOST_GEOMETRY_REGISTER_LINESTRING(varde::Path)
 
 namespace varde::tile {
 namespace {
@@ -96,6 +88,25 @@ bool make_valid(Figure& polygons) {
   return replace(polygons, GEOSMakeValidWithParams_r(geos, built(polygons).get(), method.get()));
 }
 
+// Douglas and Peucker's method. Moves the vertices that stay, of those after `from` and up to `to`, to `out`.
+Vertex* thin_out(const Vertex* from, const Vertex* to, double tolerance, Vertex* out) {
+  const Vertex start = *from;
+  const double east = to->x - start.x, south = to->y - start.y, length = east * east + south * south;
+  const double per_length = length > 0 ? 1 / length : 0;
+  double worst = tolerance * tolerance;
+  const Vertex* furthest = nullptr;
+  for (const Vertex* vertex = from + 1; vertex < to; ++vertex) {
+    const double x = vertex->x - start.x, y = vertex->y - start.y;
+    const double along = std::clamp((x * east + y * south) * per_length, 0.0, 1.0);
+    const double off_x = x - along * east, off_y = y - along * south, off = off_x * off_x + off_y * off_y;
+    furthest = off > worst ? vertex : furthest;
+    worst = std::max(worst, off);
+  }
+  if (furthest != nullptr) return thin_out(furthest, to, tolerance, thin_out(from, furthest, tolerance, out));
+  *out = *to;
+  return out + 1;
+}
+
 void simplify_path(Path& path, double tolerance) {
   // Most vertices of a finely drawn line are close to the one before, and this is much quicker.
   const Vertex last = path.back();
@@ -105,16 +116,13 @@ void simplify_path(Path& path, double tolerance) {
   path.erase(std::unique(path.begin(), path.end(), are_close), path.end());
   if (path.size() == 1 || path.back() != last) path.push_back(last);
   if (path.size() <= kFewVertices) return;
-  Path simple, stretch, kept;
+  Vertex* end = path.data() + 1;
   for (size_t first = 0; first + 1 < path.size(); first += kStretch) {
-    stretch.assign(path.begin() + std::ptrdiff_t(first),
-                   path.begin() + std::ptrdiff_t(std::min(first + kStretch + 1, path.size())));
-    spend(kVertex * stretch.size());
-    kept.clear();
-    boost::geometry::simplify(stretch, kept, tolerance);
-    simple.insert(simple.end(), kept.begin() + (first == 0 ? 0 : 1), kept.end());
+    const size_t edges = std::min(kStretch, path.size() - 1 - first);
+    spend(kVertex * edges);
+    end = thin_out(&path[first], &path[first + edges], tolerance, end);
   }
-  path = std::move(simple);
+  path.resize(end - path.data());
 }
 
 Vertex rounded(const Vertex& vertex) { return {whole_units(vertex.x), whole_units(vertex.y)}; }

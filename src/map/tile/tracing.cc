@@ -7,6 +7,7 @@
 
 #include "base/allowance.h"
 #include "base/effort.h"
+#include "map/feature/lone_path.h"
 #include "map/geo/exact.h"
 
 namespace varde::tile {
@@ -30,6 +31,7 @@ Tracing::Tracing(TileId tile, Chart chart, uint32_t extent, uint32_t margin, dou
     : chart_(chart),
       degrees_(tile.degrees(double(margin) / extent)),
       units_(Box{0, 0, double(extent), double(extent)}.grown(margin)),
+      inside_(to_grid(degrees_)),
       world_(std::ldexp(extent, static_cast<int>(tile.zoom))),
       corner_{double(tile.column) * extent, double(tile.row) * extent},
       tolerance_(tolerance) {
@@ -135,14 +137,23 @@ Figure Tracing::projected(const Figure& stored) const {
   return figure;
 }
 
-std::vector<Figure> Tracing::trace(Feature feature) const {
-  std::vector<Figure> figures = figures_of(feature.geometry());
+void Tracing::trace(Feature feature, std::vector<Figure>& figures) const {
+  figures.resize(1);
+  figures.front().parts.resize(1);
+  if (!unpack_lone_path(feature, figures.front().parts.front())) figures = figures_of(feature.geometry());
+  const GridBox box = feature.box();
+  const bool in_degrees = chart_.epsg() == kWgs84;
+  const bool is_inside = inside_.min_x < box.min_x && box.max_x < inside_.max_x &&
+                         inside_.min_y < box.min_y && box.max_y < inside_.max_y;
   for (Figure& figure : figures) {
-    const bool in_degrees = chart_.epsg() == kWgs84;
-    if (in_degrees) clip(figure, degrees_);  // Where its edges are straight. That also spares work.
+    if (in_degrees && !is_inside)
+      clip(figure, degrees_);  // Where its edges are straight. That also spares work.
     if (in_degrees && !has_a_long_slope(figure)) {
-      for (Geometry& part : figure.parts)
-        for_each_vertex(part, [&](Vertex& vertex) { vertex = units_of(vertex); });
+      for (Geometry& part : figure.parts) {
+        for (Path& path : part.paths) {
+          for (Vertex& vertex : path) vertex = units_of(vertex);
+        }
+      }
     } else {
       figure = projected(figure);
       clip(figure, units_);
@@ -151,7 +162,6 @@ std::vector<Figure> Tracing::trace(Feature feature) const {
     if (fits_) fit_to_units(figure);
   }
   std::erase_if(figures, std::mem_fn(&Figure::empty));
-  return figures;
 }
 
 }  // namespace varde::tile

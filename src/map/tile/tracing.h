@@ -19,8 +19,8 @@ class Tracing {
   // The tile is `extent` units across, and figures are cut off `margin` units beyond its edges.
   Tracing(TileId tile, Chart chart, uint32_t extent, uint32_t margin, double tolerance);
 
-  // It spends: see allowance.h.
-  [[nodiscard]] std::vector<Figure> trace(Feature feature) const;
+  // Replaces the figures, whose memory it uses again. It spends: see allowance.h.
+  void trace(Feature feature, std::vector<Figure>& figures) const;
   [[nodiscard]] Duration cost(Feature feature) const;  // Beside what it spends.
 
  private:
@@ -38,6 +38,7 @@ class Tracing {
 
   Chart chart_;
   Box degrees_, units_;  // With the margin.
+  GridBox inside_;       // What it surrounds needs no clipping.
   double world_;         // Its width in units.
   Vertex corner_;
   double tolerance_;
