@@ -2,18 +2,21 @@
 """What the archive and a backup cost the mix, how far the archive trails, and how fast it restores."""
 
 import argparse
-import os
+import random
 import shutil
 import subprocess
+import threading
 import time
-from collections.abc import Callable
-from contextlib import suppress
+from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager, nullcontext
 from dataclasses import replace
 from pathlib import Path
 from tempfile import TemporaryDirectory
 
+from cold import DROP_SECONDS
 from neighbours import mix
-from servers import Report, Setup, Varde, varde
+from servers import Report, Setup, Varde, outside_gates, varde
 
 
 def megabytes_in(folder: Path) -> float:
@@ -25,11 +28,20 @@ def live_megabytes(cluster: Varde) -> float:
     return float(sum(shard["bytes"] for shard in cluster.status()["shards"]) / 1e6)
 
 
-def chill(cluster: Varde) -> None:
-    os.sync()
-    for path in (path for node in cluster.listing() for path in Path(node["data"]).rglob("*")):
-        with suppress(OSError), path.open("rb") as file:
-            os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+@contextmanager
+def kept_cold(cluster: Varde) -> Iterator[None]:
+    """As in cold.py."""
+    stop = threading.Event()
+
+    def drop() -> None:
+        while not stop.wait(DROP_SECONDS):
+            cluster.empty_page_cache()
+
+    threading.Thread(target=drop).start()
+    try:
+        yield
+    finally:
+        stop.set()
 
 
 def quietly(command: list[str]) -> str:
@@ -46,58 +58,57 @@ def start_anew(cluster: Varde, folder: Path) -> None:
         time.sleep(0.1)
 
 
-def beside_the_mix(name: str, cluster: Varde, rate: int, job: Callable[[], object]) -> float:
-    """From cold. Gives the seconds that the job took."""
-    report: Report = {}
-    (cluster.folder / "report.json").unlink(missing_ok=True)
-    chill(cluster)
-    with mix(cluster, rate, report):
-        began = time.monotonic()
-        job()
-        took = time.monotonic() - began
-    waits = ", ".join(f"{kind} p99 {report[kind]['p99']:.1f} ms" for kind in ("search", "fix"))
-    print(f"{name}: {took:.1f} s; {waits}, {report['failed']} failed", flush=True)
-    return took
-
-
-def measure_bystanders(cluster: Varde, folder: Path, rate: int, seconds: int) -> None:
-    lags: list[float] = []
-
-    def watch() -> None:
-        for _ in range(5 * seconds):
-            lags.append(cluster.call("GET", "/cluster/archive")["lagSeconds"])
-            time.sleep(0.2)
-
-    size, backup = live_megabytes(cluster), cluster.folder / "backup"
-    beside_the_mix("Alone", cluster, rate, lambda: time.sleep(10))
-    beside_the_mix("A backup", cluster, rate, lambda: quietly(cluster.command("backup", backup)))
-    shutil.rmtree(backup)
-    took = beside_the_mix("A base", cluster, rate, lambda: start_anew(cluster, folder))
-    base = megabytes_in(folder)
-    print(f"  {size:,.0f} MB became {base:,.0f} MB, at {size / took / cluster.nodes:.0f} MB/s a node")
-    beside_the_mix("Links", cluster, rate, watch)
-    print(f"  {megabytes_in(folder) - base:.1f} MB, and at most {max(lags):.1f} s behind", flush=True)
-
-
-def measure_peak(cluster: Varde, folder: Path, seconds: int) -> None:
-    def peak() -> float:
-        options = ("--clients", 128, "--seconds", seconds, "--warm-up", 2, "--edits", 0, "--audit", 100)
-        return float(cluster.bench(*options)[0]["rate"])
-
-    cluster.call("DELETE", "/cluster/archive")
-    without = peak()
-    start_anew(cluster, folder)
-    archived = peak()
-    lag = cluster.call("GET", "/cluster/archive")["lagSeconds"]
+def show(name: str, report: Report) -> None:
+    waits = " and ".join(f"{report[kind]['p99']:.1f}" for kind in ("search", "fix"))
     print(
-        f"Peak: {without:,.0f} a second alone, {archived:,.0f} archived "
-        f"({archived / without - 1:+.1%}), then {lag:.0f} s behind",
+        f"* {name}: {report['perCpuSecond']:.0f} a CPU-second, p99 {waits} ms, {report['failed']} failed",
         flush=True,
     )
 
 
-def measure_restore(setup: Setup, folder: Path, nodes: int, size: float, count: object) -> None:
-    with varde(setup, nodes) as cluster:
+def beside_the_mix(name: str, cluster: Varde, rate: int, job: Callable[[], object]) -> Report:
+    report: Report = {}
+    (cluster.folder / "report.json").unlink(missing_ok=True)
+    with mix(cluster, rate, report):
+        began = time.monotonic()
+        job()
+        report["took"] = time.monotonic() - began
+    show(f"{name}, {report['took']:.0f} s", report)
+    return report
+
+
+def first_inside_the_gates(cluster: Varde, rates: list[int]) -> int:
+    for rate in rates[:-1]:
+        report = beside_the_mix(f"Trying {rate}", cluster, rate, lambda: time.sleep(5))
+        if not outside_gates([report]):
+            return rate
+    return rates[-1]
+
+
+def measure_base(cluster: Varde, folder: Path, rate: int) -> None:
+    size = live_megabytes(cluster)
+    took = beside_the_mix(f"A base at {rate}", cluster, rate, lambda: start_anew(cluster, folder))["took"]
+    print(f"* {size:,.0f} MB became {megabytes_in(folder):,.0f}, at {size / took / cluster.nodes:.0f} MB/s a node")
+
+
+def measure_links(cluster: Varde, folder: Path, load: list[object], archives: bool) -> None:
+    if not archives:
+        cluster.call("DELETE", "/cluster/archive")
+    elif "archive" not in cluster.status():
+        start_anew(cluster, folder)
+    lag = 0.0
+    with ThreadPoolExecutor(1) as pool:
+        running = pool.submit(cluster.bench, *load)
+        while archives and not running.done():
+            lag = max(lag, cluster.call("GET", "/cluster/archive")["lagSeconds"])
+            time.sleep(0.5)
+    show(f"Links, at most {lag:.0f} s behind" if archives else "Alone", running.result()[0])
+
+
+def measure_restore(setup: Setup, folder: Path, shape: str, size: float, count: object) -> None:
+    nodes, cores = map(int, shape.split("x"))
+    with varde(replace(setup, node_threads=cores), nodes) as cluster:
+        cluster.give_each_node_a_core()
         began = time.monotonic()
         with subprocess.Popen(
             cluster.command("restore", folder), stdout=subprocess.PIPE, stderr=subprocess.DEVNULL
@@ -111,7 +122,7 @@ def measure_restore(setup: Setup, folder: Path, nodes: int, size: float, count: 
             raise RuntimeError("the restore failed, or has other features")
         each = size * min(nodes, 3) / nodes / took
         print(
-            f"Restore to {nodes} nodes: {took:.1f} s, {checked:.1f} of them to check; "
+            f"* Restore of {size:,.0f} MB to {shape}: {took:.1f} s, {checked:.1f} of them to check; "
             f"each stored {each:.0f} MB/s; {cpu:.0f} CPU-s",
             flush=True,
         )
@@ -122,30 +133,39 @@ def main() -> None:
     Setup.add_arguments(parser, features="4M")
     parser.set_defaults(memory_mb=512, threads=2)
     parser.add_argument("--heavy", action="store_true", help="features of about 6 KB")
-    parser.add_argument("--rate", type=int, default=1700, help="of the mix [%(default)s]")
-    parser.add_argument("--seconds", type=int, default=30, help="of each run with links [%(default)s]")
+    parser.add_argument("--cold", action="store_true", help="keep the nodes' files out of the page cache")
     parser.add_argument(
-        "--peaks", type=int, default=1, help="pairs of runs at the highest rate [%(default)s]"
+        "--rate", type=int, nargs="*", default=[1700], help="of the mix: the first that keeps the gates [1700]"
     )
-    parser.add_argument("--restore-to", type=int, nargs="*", default=[3], help="sizes of clusters [3]")
+    parser.add_argument("--seconds", type=int, default=60, help="of each run in a pair [%(default)s]")
+    parser.add_argument("--pairs", type=int, default=3, help="without and with links [%(default)s]")
+    parser.add_argument("--backup", action="store_true", help="also run varde backup beside the mix")
+    parser.add_argument("--restore-to", nargs="*", default=["3x1"], help="nodes, and the cores of each [3x1]")
     given = parser.parse_args()
     setup = replace(Setup.of(given), heavy=given.heavy)
     with TemporaryDirectory(dir=setup.scratch) as scratch:
         folder = Path(scratch) / "archive"
-        with varde(setup) as cluster:
+        with varde(setup) as cluster, kept_cold(cluster) if given.cold else nullcontext():
             cluster.load()
             cluster.wait_for(lambda _: True)
-            time.sleep(10)  # For the merges that follow a load.
-            measure_bystanders(cluster, folder, given.rate, given.seconds)
-            for _ in range(given.peaks):
-                measure_peak(cluster, folder, given.seconds)
+            if given.rate:
+                time.sleep(10)  # For the merges that follow a load.
+                rate = first_inside_the_gates(cluster, given.rate)
+                if given.backup:
+                    backup = cluster.command("backup", Path(scratch) / "backup")
+                    beside_the_mix("A backup", cluster, rate, lambda: quietly(backup))
+                measure_base(cluster, folder, rate)
+                load = ["--rate", rate, "--seconds", given.seconds, "--samples", 20, "--audit", 100]
+                for archives in random.sample([True, False], 2) * given.pairs:
+                    measure_links(cluster, folder, load, archives)
+            if not given.restore_to:
+                return
+            if "archive" not in cluster.status():
+                start_anew(cluster, folder)
             cluster.call("DELETE", "/cluster/archive")
-            size, count = (
-                live_megabytes(cluster),
-                quietly(cluster.command("count", "nordkart")),
-            )
-        for nodes in given.restore_to:
-            measure_restore(setup, folder, nodes, size, count)
+            size, count = live_megabytes(cluster), quietly(cluster.command("count", "nordkart"))
+        for shape in given.restore_to:
+            measure_restore(setup, folder, shape, size, count)
 
 
 if __name__ == "__main__":

@@ -23,7 +23,7 @@ from wide_requests import MAP, Desk, FinelyCut, cpu_during
 
 T = TypeVar("T")
 Sample = list[dict[str, Any]]  # Features.
-SCANS, NAMES = 5, 5
+SCANS, NAMES = 21, 21
 PLAIN = [{"fields": ["n"]}, {"fields": ["name"]}]
 UNIQUE = [{"fields": ["n"], "unique": True}, {"fields": ["name"]}]
 
@@ -152,7 +152,7 @@ def measure_mix(trial: Trial, rate: int) -> None:
 
 def measure_varde(cluster: Varde, given: argparse.Namespace) -> None:
     cluster.load()
-    cluster.wait_for(lambda status: True)
+    cluster.even_out()
     if given.mix:
         measure_mix(Trial(cluster, 1), given.mix)
     trial = Trial(cluster, given.repeats)

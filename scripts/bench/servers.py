@@ -110,6 +110,12 @@ def outside_gates(seconds: list[Report]) -> list[int]:
     return [i for i, second in enumerate(seconds) if any(p99(second, kind) > GATES[kind] for kind in GATES)]
 
 
+def are_leaders_spread(status: dict[str, Any]) -> bool:
+    """Just after a load, one node may still lead most of the map."""
+    led = Counter(shard["leader"] for shard in status["shards"] if shard["features"] > 1)
+    return max(led.values()) <= 1.25 * led.total() / len(status["nodes"]) + 1
+
+
 def print_seconds(report: Report, shapes: dict[int, str], kinds: list[str]) -> None:
     heads = "".join(f"{kind + ' p99 ms':>15}" for kind in kinds)
     print(f"second  failed{heads}  shards  cores used by each node's leaders")
@@ -267,6 +273,12 @@ class Varde(Database):
         for index, node in enumerate(nodes):
             for thread in Path(f"/proc/{node['pid']}/task").iterdir():
                 os.sched_setaffinity(int(thread.name), cores[index * each : (index + 1) * each])
+
+    def even_out(self) -> None:
+        """Waits for leaders to spread, and gives each node its own cores if there are just enough."""
+        self.wait_for(are_leaders_spread)
+        if len(self.setup.server_cores()) == self.nodes * self.setup.node_threads:
+            self.give_each_node_a_core()
 
     def start(self, *options: object) -> None:
         setup = self.setup

@@ -21,6 +21,7 @@ from typing import Any, NamedTuple
 import psycopg2
 from osgeo import gdal
 from servers import Postgis, Setup, Varde, postgis, varde
+from wide_requests import MAP
 
 Place = tuple[int, int, int]  # Zoom, row and column.
 
@@ -173,47 +174,34 @@ def watch(cluster: Varde, positions: list[list[float]], stop: threading.Event, s
     tiles = Tiles(cluster)
     while not stop.wait(0.5):
         seen.append(tiles.get(place_of(random.choice(positions), random.randrange(14))))
+        cluster.call("GET", f"{MAP}/items?filter=n%3D{random.randrange(1000)}")
 
 
-def beside_the_mix(cluster: Varde, rate: int, seconds: int, pairs: int) -> None:
-    """Overviews end only with their nodes, so each run has a restart before it."""
-    rows = []
-    for with_overviews in (False, True) * pairs:
-        cluster.stop()
-        cluster.start()
-        places = [
-            random.choice(
-                cluster.call(
-                    "GET", "/collections/nordkart/items?limit=10&bbox=" + ",".join(map(str, shard["bbox"]))
-                )["features"]
-                or [None]
-            )
-            for shard in cluster.status()["shards"]
-            if shard.get("bbox") and shard["features"]
-        ]
-        positions = [first_position(feature["geometry"]["coordinates"]) for feature in places if feature]
-        cluster.call(
-            "GET", "/collections/nordkart/count?filter=true"
-        )  # Both kinds of run begin with warm caches.
-        stop, seen = threading.Event(), list[Fetched]()
-        watcher = threading.Thread(target=watch, args=(cluster, positions, stop, seen))
-        if with_overviews:
-            Tiles(cluster).get((0, 0, 0))
-            watcher.start()
-        try:
-            [report] = cluster.bench("--rate", rate, "--seconds", seconds)
-        finally:
-            stop.set()
-        row = f"{with_overviews!s:9}{report['perCpuSecond']:16.0f}"
-        row += f"{report['search']['p99']:12.1f}{report['fix']['p99']:9.1f}"
-        if with_overviews:
-            watcher.join()
-            times = [one.milliseconds for one in seen]
-            row += (
-                f"{max(one.lag or 0 for one in seen):10.1f}{statistics.median(times):17.1f}{max(times):7.1f}"
-            )
-        rows.append(row)
-    print("overviews  per CPU-second  search p99  fix p99  most lag  tile ms: median   most", *rows, sep="\n")
+def beside_the_mix(cluster: Varde, load: list[object], in_use: bool) -> None:
+    shards = [shard for shard in cluster.status()["shards"] if shard.get("bbox") and shard["features"]]
+    boxes = (",".join(map(str, shard["bbox"])) for shard in shards)
+    pages = (cluster.call("GET", f"{MAP}/items?limit=10&bbox={box}")["features"] for box in boxes)
+    positions = [first_position(random.choice(page)["geometry"]["coordinates"]) for page in pages if page]
+    cluster.call("GET", f"{MAP}/count?filter=true")  # Both kinds of run begin with warm caches.
+    stop, seen = threading.Event(), list[Fetched]()
+    watcher = threading.Thread(target=watch, args=(cluster, positions, stop, seen))
+    if in_use:
+        cluster.call("PATCH", MAP, {"indexes": [{"fields": ["n"]}]})
+        Tiles(cluster).get((0, 0, 0))
+        while cluster.call("GET", MAP)["indexes"][0]["state"] != "ready":
+            time.sleep(0.1)
+        watcher.start()
+    try:
+        [report] = cluster.bench(*load)
+    finally:
+        stop.set()
+    row = f"* {'With' if in_use else 'Without'}: {report['perCpuSecond']:.0f} a CPU-second, "
+    row += f"p99 {report['search']['p99']:.1f} and {report['fix']['p99']:.1f} ms"
+    if in_use:
+        watcher.join()
+        row += f", lag {max(one.lag or 0 for one in seen):.0f} s"
+        row += f", slowest tile {max(one.milliseconds for one in seen):.0f} ms"
+    print(row, flush=True)
 
 
 def first_position(coordinates: Any) -> list[float]:
@@ -225,18 +213,24 @@ def main() -> None:
     Setup.add_arguments(parser, features="3M")
     parser.add_argument("--tiles", type=int, default=40, help="in each sample [%(default)s]")
     parser.add_argument(
-        "--mix", type=int, metavar="RATE", help="measure the cost to the mix at this rate instead"
+        "--mix", type=int, metavar="RATE", help="instead, what overviews and an index cost the mix"
     )
     parser.add_argument("--seconds", type=int, default=70, help="of each run of the mix [%(default)s]")
     parser.add_argument("--pairs", type=int, default=3, help="of runs, without and with [%(default)s]")
     given = parser.parse_args()
     setup = Setup.of(given)
+    if given.mix:
+        for _ in range(given.pairs):
+            load = ["--rate", given.mix, "--seconds", given.seconds, "--seed", random.getrandbits(32)]
+            for in_use in random.sample([False, True], 2):
+                with varde(setup) as cluster:  # Overviews end only with their nodes.
+                    cluster.load()
+                    cluster.even_out()
+                    beside_the_mix(cluster, load, in_use)
+        return
     with varde(setup) as cluster:
         cluster.load()
-        cluster.wait_for(lambda _: True)
-        if given.mix:
-            beside_the_mix(cluster, given.mix, given.seconds, given.pairs)
-            return
+        cluster.even_out()
         with postgis(setup.beside()) as database:
             database.load()
             rival = Rival(database)
