@@ -13,7 +13,8 @@ import random
 import statistics
 import threading
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
 from typing import Any, NamedTuple
@@ -24,6 +25,7 @@ from servers import Postgis, Setup, Varde, postgis, varde
 from wide_requests import MAP
 
 Place = tuple[int, int, int]  # Zoom, row and column.
+CLIENTS = 6  # As many connections as a browser opens.
 
 # The best case for PostGIS: projected and parsed beforehand, in the order of its index.
 PREPARE = [
@@ -93,7 +95,6 @@ def count_features(tile: bytes) -> int:
 
 class Rival:
     def __init__(self, database: Postgis) -> None:
-        database.sql(*PREPARE)
         self.cursor: Any = psycopg2.connect(database.address).cursor()
         self.cursor.execute("SET max_parallel_workers_per_gather = 0; SET jit = off; SELECT pg_backend_pid()")
         self.pid: int = self.cursor.fetchone()[0]
@@ -111,39 +112,40 @@ class Rival:
 
 
 def cost(
-    places: list[Place], get: Callable[[Place], Fetched], used: Callable[[], float]
-) -> tuple[float, float]:
-    """Milliseconds of CPU and kilobytes, for each tile."""
+    places: list[Place], clients: Sequence[Callable[[Place], Fetched]], used: Callable[[], float]
+) -> float:
+    """Milliseconds of CPU for each tile. The clients share them."""
     before = used()
-    size = statistics.mean(len(get(place).body) for place in places)
-    return 1000 * (used() - before) / len(places), size / 1000
+    with ThreadPoolExecutor(len(clients)) as pool:
+        list(pool.map(list, (map(get, places[i :: len(clients)]) for i, get in enumerate(clients))))
+    return 1000 * (used() - before) / len(places)
 
 
-def compare_detail(cluster: Varde, rival: Rival, count: int) -> None:
-    print(
-        "CPU ms and KB of a tile\n"
-        "zoom  features             Varde PostGIS as stored          prepared        ratios"
-    )
-    tiles = Tiles(cluster)
+def compare_detail(cluster: Varde, rivals: list[Rival], count: int) -> None:
+    print("CPU ms of a tile\nzoom  features  clients  Varde  PostGIS  prepared  ratios")
+    clients = [Tiles(cluster) for _ in rivals]
     for zoom in (14, 16, 18) * 3:
-        places = [place_of(position, zoom) for position in rival.positions(count * (zoom - 13))]
+        places = [place_of(position, zoom) for position in rivals[0].positions(count * (zoom - 13))]
         counts = []
-        for place in places:  # This also warms both caches.
-            rival.get(place, AS_STORED)
-            counts.append(ours := count_features(tiles.get(place).body))
+        for place in places:
+            counts.append(ours := count_features(clients[0].get(place).body))
             # PostGIS drops what rounds to nothing, and its search goes by boxes.
-            if abs(ours - (theirs := count_features(rival.get(place).body))) > 2 + ours / 100:
+            if abs(ours - (theirs := count_features(rivals[0].get(place).body))) > 2 + ours / 100:
                 raise RuntimeError(f"tile {place} has {ours} features, and {theirs} in PostGIS")
-        runs = [
-            cost(places, tiles.get, lambda: cluster_seconds(cluster)),
-            *(
-                cost(places, partial(rival.get, query=query), lambda: cpu_seconds(rival.pid))
+        places *= 2 ** (zoom - 14)
+        for warms_up, many in ((True, len(rivals)), (False, len(rivals)), (False, 1)):
+            spent = cost(places, [one.get for one in clients[:many]], lambda: cluster_seconds(cluster))
+            others = [
+                cost(
+                    places,
+                    [partial(one.get, query=query) for one in rivals[:many]],
+                    lambda: sum(cpu_seconds(one.pid) for one in rivals),
+                )
                 for query in (AS_STORED, PREPARED)
-            ),
-        ]
-        figures = "".join(f"{spent:12.2f}{kilobytes:6.0f}" for spent, kilobytes in runs)
-        ratios = "".join(f"{runs[0][0] / spent:7.2f}" for spent, _ in runs[1:])
-        print(f"{zoom:4}{statistics.mean(counts):10.0f}{figures}{ratios}")
+            ]
+            figures = "".join(f"{one:8.2f}" for one in (spent, *others, *(spent / one for one in others)))
+            if not warms_up:
+                print(f"{zoom:4}{statistics.mean(counts):10.0f}{many:8}{figures}", flush=True)
 
 
 def time_wide(cluster: Varde, rival: Rival, count: int) -> None:
@@ -233,9 +235,10 @@ def main() -> None:
         cluster.even_out()
         with postgis(setup.beside()) as database:
             database.load()
-            rival = Rival(database)
-            compare_detail(cluster, rival, given.tiles)
-            time_wide(cluster, rival, given.tiles)
+            database.sql(*PREPARE)
+            rivals = [Rival(database) for _ in range(CLIENTS)]
+            compare_detail(cluster, rivals, given.tiles)
+            time_wide(cluster, rivals[0], given.tiles)
 
 
 if __name__ == "__main__":
