@@ -88,7 +88,8 @@ def first_inside_the_gates(cluster: Varde, rates: list[int]) -> int:
 def measure_base(cluster: Varde, folder: Path, rate: int) -> None:
     size = live_megabytes(cluster)
     took = beside_the_mix(f"A base at {rate}", cluster, rate, lambda: start_anew(cluster, folder))["took"]
-    print(f"* {size:,.0f} MB became {megabytes_in(folder):,.0f}, at {size / took / cluster.nodes:.0f} MB/s a node")
+    each = size / took / cluster.nodes
+    print(f"* {size:,.0f} MB became {megabytes_in(folder):,.0f}, at {each:.0f} MB/s a node")
 
 
 def measure_links(cluster: Varde, folder: Path, load: list[object], archives: bool) -> None:
@@ -135,7 +136,11 @@ def main() -> None:
     parser.add_argument("--heavy", action="store_true", help="features of about 6 KB")
     parser.add_argument("--cold", action="store_true", help="keep the nodes' files out of the page cache")
     parser.add_argument(
-        "--rate", type=int, nargs="*", default=[1700], help="of the mix: the first that keeps the gates [1700]"
+        "--rate",
+        type=int,
+        nargs="*",
+        default=[1700],
+        help="of the mix: the first that keeps the gates [1700]",
     )
     parser.add_argument("--seconds", type=int, default=60, help="of each run in a pair [%(default)s]")
     parser.add_argument("--pairs", type=int, default=3, help="without and with links [%(default)s]")
