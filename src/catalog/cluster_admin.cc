@@ -142,6 +142,13 @@ Task<> ClusterAdmin::ask_the_unheard(ClusterStatus& status) {
   const auto roll = co_await router_.hosts().ask(RollCall{}, std::move(unheard), /*waits_for_all=*/true);
   for (const HostId host : roll.silent) present.erase(node_of(host));
   for (NodeStatus& node : status.nodes) node.up |= present.contains(node.info.id);
+  for (const auto& [host, entry] : roll.merged.present) {
+    const auto id_of = [](const NodeStatus& node) { return node.info.id; };
+    NodeStatus& node = *std::ranges::lower_bound(status.nodes, node_of(host), {}, id_of);
+    if (lane_of(host) == 0) node.waiting = 0;  // Some of its hosts may have been counted.
+    node.waiting += entry.waiting.size();
+    if (node.warning.empty()) node.warning = entry.warning;
+  }
 }
 
 Task<Result<std::vector<NodeId>>> ClusterAdmin::announce(Instant deadline) {
