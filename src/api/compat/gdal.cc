@@ -41,13 +41,14 @@ std::string_view step_of(const Call& call) {
 }
 
 // The host's own record serves a reader that keeps its connection, also while nothing can be written.
+// An opening in an outage holds only at its own host, and the shard of its notes may be the one that is away.
 Task<> record_step(Call& call, std::string_view step, Status end) {
   constexpr size_t kLongestText = 1024;
   if (call.collection.size() > kLongestText) co_return;
   if (!end && end.error().detail.size() > kLongestText) end = Error{end.error().code, "it was refused"};
   if (end && call.session.gone && call.session.gone()) end = Error{Errc::unavailable, "its connection ended"};
   call.recent_steps->record(name_of_step(call, step), end);
-  if (!end) co_return;
+  if (!end || is_in_an_outage(call)) co_return;
   std::ignore = co_await call.database.keys().note(name_of_step(call, step), call.opening->home(),
                                                    call.env.now() + kCatalogPatience);
 }
@@ -56,7 +57,8 @@ Task<> record_step(Call& call, std::string_view step, Status end) {
 Task<Result<std::optional<Status>>> end_of_step(Call& call, std::string_view step) {
   std::string name = name_of_step(call, step);
   std::optional<Status> end = call.recent_steps->find(name);
-  if (!end && CO_TRY(co_await call.database.keys().is_noted(name, call.opening->home(), call.deadline())))
+  if (!end && !is_in_an_outage(call) &&
+      CO_TRY(co_await call.database.keys().is_noted(name, call.opening->home(), call.deadline())))
     call.recent_steps->record(std::move(name), end.emplace(Done{}));
   co_return end;
 }

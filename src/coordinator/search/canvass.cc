@@ -32,6 +32,11 @@ bool is_worth_a_canvass(const Context& context, const GridBox& area, Key from) {
 
 Task<Canvassed> canvass(const Context& context, Question question) {
   if (!is_worth_a_canvass(context, question.area, question.from)) co_return nobody_canvassed();
+  co_return co_await canvass_anyway(context, std::move(question));
+}
+
+Task<Canvassed> canvass_anyway(const Context& context, Question question) {
+  if (context.catalog.format() < kCanvassFormat) co_return nobody_canvassed();
   HostTree& tree = context.router.hosts();
   Canvassed answer = (co_await tree.ask(question, context.catalog.hosts())).merged;
   if (!answer.coverage.is_whole() && enforced("canvass-coverage")) {

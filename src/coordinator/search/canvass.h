@@ -13,6 +13,8 @@ bool is_worth_a_canvass(const Context& context, const GridBox& area, Key from = 
 // fail. That is all of them before format 4, and where the area has too few shards for a canvass to pay.
 Task<Canvassed> canvass(const Context& context, Question question);
 
+// Also where asking each shard would be cheaper, since only this shows which hosts are silent.
+Task<Canvassed> canvass_anyway(const Context& context, Question question);
 inline Canvassed nobody_canvassed() { return {.rest = {KeyRange{}}}; }
 
 // sweep(), without the shards in which nothing has changed.

@@ -33,13 +33,13 @@ Task<std::vector<KeyRange>> take_stranded(const Context& context, Canvassed& ans
 }
 
 Task<bool> has_stranded_shards(const Context& context) {
-  Canvassed answer = co_await canvass(context, {});
+  Canvassed answer = co_await canvass_anyway(context, {});
   co_return !(co_await take_stranded(context, answer)).empty();
 }
 
 Task<Result<std::optional<Page>>> sample_beside_stranded(Reader& reader, Query query, const Search& search) {
   const Context& context = reader.context();
-  Canvassed answer = co_await canvass(context, {.confirm = true});
+  Canvassed answer = co_await canvass_anyway(context, {.confirm = true});
   std::vector<KeyRange> stranded = joined(co_await take_stranded(context, answer));
   if (stranded.empty()) co_return std::nullopt;
   const Timestamp at =

@@ -12,8 +12,9 @@ constexpr size_t kSweepsAtOnce = 64;
 
 Task<Result<Traits>> gather_traits(const Context& context, Question question, bool with_remnants,
                                    Instant deadline) {
-  Canvassed answer = co_await canvass(context, question);
-  while (answer.is_surveying && context.env.now() < deadline) answer = co_await canvass(context, question);
+  const auto ask_hosts = with_remnants ? canvass_anyway : canvass;
+  Canvassed answer = co_await ask_hosts(context, question);
+  while (answer.is_surveying && context.env.now() < deadline) answer = co_await ask_hosts(context, question);
   if (with_remnants)
     co_await add_remnants(context, question, co_await take_stranded(context, answer), answer, deadline);
   const auto replies =

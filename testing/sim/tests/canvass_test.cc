@@ -222,5 +222,38 @@ TEST(StrandedShard, LetsGdalOpenALayerButLoseNoField) {
               testing::HasSubstr("open it again"));
 }
 
+// With fewer shards than nodes, or more. Notes of an opening's steps lie in the shard off the map.
+class StrandedOffTheMap : public testing::TestWithParam<int32_t> {};
+
+TEST_P(StrandedOffTheMap, LetsGdalReadABox) {
+  Stage stage({.nodes = 9, .settings = {.repair_after = 1h}});
+  for (int32_t x = 1; x <= GetParam(); ++x) stage.split_at(kValley.east + x, 0);
+  for (int32_t index = 0; index < kTowns; ++index)
+    ASSERT_EQ(stage.commit(1, {house_in(town(index))}).status, 200);
+  stage.world.run_for(30s);
+  const std::vector<NodeId> team = stage.cluster.shards(1).back().replicas;
+  for (const NodeId node : {team[1], team[2]}) stage.cluster.node(node).crash(Crash::process);
+  stage.world.run_for(3s);
+
+  const auto ask = [&](const std::string& target) { return stage.ask(team[0], check::get(target)); };
+  const std::string roads = "/collections/" + check::collection_name("roads");
+  int served = 0;
+  for (int32_t index = 0; index < kTowns; ++index) {
+    if (stage.search(team[0], town(index)).status != 200) continue;
+    ++served;
+    const std::string described = ask("/gdal" + roads).body;
+    const size_t link = described.find("/gdal/opened/");
+    const std::string opened = described.substr(link, described.find('"', link) - link);
+    ASSERT_EQ(ask(opened + "/schema?profile=geojson").status, 200);
+    ASSERT_EQ(ask(opened + "/items?limit=10").status, 200);
+    const Answered box = ask(opened + check::items_target({.area = town(index)}, 10).substr(roads.size()));
+    ASSERT_EQ(box.status, 200) << box.body;
+    EXPECT_THAT(box.body, testing::HasSubstr(R"("numberReturned":1)"));
+  }
+  EXPECT_GT(served, 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(MoreShards, StrandedOffTheMap, testing::Values(0, 10));
+
 }  // namespace
 }  // namespace varde::sim
