@@ -59,6 +59,9 @@ class Catalog {
   [[nodiscard]] virtual std::optional<Pin> pin_of(Pin::Kind kind, uint64_t owner) const = 0;
   // On success, view() has every change that was acknowledged before the call. Calls share round trips.
   virtual Task<Status> refresh(Instant deadline) = 0;
+  // Offers this host's copy to all hosts that answer soon, and takes the newest of theirs. It needs no
+  // catalogue, and fails only if a newer copy has not arrived.
+  virtual Task<Status> compare_copies(Instant deadline) = 0;
   // Whether the catalogue has answered since this host started. Until then its clock may trail the horizon.
   [[nodiscard]] virtual bool has_answered() const = 0;
   // Waits until the lead of the view's last era is the one that the clocks show, and returns it.
@@ -98,7 +101,8 @@ class Catalog {
   // Every shard had that revision's fence by `at`.
   virtual Task<Status> confirm_fence(uint64_t revision, Timestamp at, Instant deadline) = 0;
   // A pass of coordinator/backup/mender.h that began after these overrides has ended.
-  virtual Task<Status> confirm_mended(std::set<uint64_t> overrides, Instant deadline) = 0;
+  virtual Task<Status> confirm_mended(std::set<uint64_t> overrides, std::optional<std::vector<Tear>> tears,
+                                      Instant deadline) = 0;
   // Errc::history_gone unless it is above the horizon or a pin at the same time contains its area. Adding
   // one again renews it. A review pin replaces its owner's older review pins, and a user's snapshot keeps the
   // first pin that it was given.

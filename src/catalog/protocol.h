@@ -205,6 +205,19 @@ struct Announce {
   Backlog backlog;
 };
 
+// To all hosts. Each fetches the edition that is offered, if it lacks that, and names its own.
+struct CompareCopies {
+  static constexpr Verb kVerbOfTree = 147;
+  static constexpr Format kSince = 4;
+  struct Reply {
+    Backlog newest;
+    void merge(const Reply& other) {
+      if (other.newest.edition > newest.edition) newest = other.newest;
+    }
+  };
+  Backlog offered;
+};
+
 // From the catalogue's leader to a group's. One way, and repeated until heartbeats show that it is done.
 struct Move {
   static constexpr Verb kVerb = 40;

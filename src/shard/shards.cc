@@ -37,6 +37,27 @@ bool reads_deleted(const ChangesRequest& request, const Definitions& fence) {
   });
 }
 
+// An overruled shard opens with the edition of the catalogue that has the tears, so none answers from one.
+template <class Request>
+Status check_untorn(std::span<const Tear> /*tears*/, const Request& /*request*/,
+                    const typename Request::Reply& /*reply*/) {
+  return Done{};
+}
+
+Status check_untorn(std::span<const Tear> tears, const SearchRequest& request, const SearchReply& reply) {
+  if (request.kind != Layer::Kind::features) return Done{};
+  const OverlayView view = request.overlay.value_or(OverlayView{.base = reply.at});
+  if (!any_outlasts(tears, view.base)) return Done{};
+  const GridBox area = Predicate::area_of(request.query);
+  TRY(check_untorn(tears, {kLiveMap, request.query.collection, view.base}, area));
+  return check_untorn(tears, {view.space, request.query.collection, reply.at}, area);
+}
+
+Status check_untorn(std::span<const Tear> tears, const ChangesRequest& request,
+                    const ChangesRequest::Reply& /*reply*/) {
+  return check_untorn(tears, request);
+}
+
 template <class Request>
 bool settles_a_commit(const Request& request) {
   if constexpr (std::is_same_v<Request, VoteRequest>) return !request.part;
@@ -255,6 +276,8 @@ Task<Result<typename Request::Reply>> Shards::serve(std::shared_ptr<Role> role, 
     const Definitions& fence = fence_.definitions();
     if (!fence.deleted.empty() && reads_deleted(request, fence) && enforced("deleted-reads"))
       co_return collection_deleted();
+    const std::vector<Tear>& tears = context_.catalog.view().history.tears;
+    if (!tears.empty() && reply) CO_TRY(check_untorn(tears, request, *reply));
     co_return std::move(reply);
   } catch (const Damaged& damage) {
     role->report_damage(damage);

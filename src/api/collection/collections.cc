@@ -266,6 +266,8 @@ Reply create_collection(Call& call) {
   const Instant deadline = call.deadline();
   const Collection made =
       CO_TRY(call.earlier ? made_by(call, wanted) : co_await make(call, body, wanted, deadline));
+  std::ignore =
+      co_await call.catalog.compare_copies(deadline);  // So that they list it without the catalogue.
   const Collection settled = CO_TRY(co_await await_rules(call, made, deadline));
   wanted.needs_approval = CO_TRY(body.find<bool>("requireApproval")) == true;
   wanted.rules = settled.rules;

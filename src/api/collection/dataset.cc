@@ -190,9 +190,11 @@ Task<Status> confirm_descriptions(Call& call) {
   if (refreshed) co_return Done{};
   if (!shards_can_vouch_for_descriptions(call))
     co_return co_await call.catalog.refresh(call.env.now() + kShardPatience);
+  const Instant deadline = call.env.now() + kShardPatience;
+  if (call.collection.empty()) CO_TRY(co_await call.catalog.compare_copies(deadline));
   const Result<const Collection*> named = cached(call, call.collection);
   const Status current = co_await call.database.check_definitions_current(
-      named ? std::optional((*named)->id) : std::nullopt, call.env.now() + kShardPatience);
+      named ? std::optional((*named)->id) : std::nullopt, deadline);
   if (current) co_return Done{};
   co_return fail(Errc::unavailable, "{}, and {}", refreshed.error().detail, current.error().detail);
 }

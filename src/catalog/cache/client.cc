@@ -68,6 +68,7 @@ CatalogClient::CatalogClient(Rpc& rpc, Router& router, Replicas& replicas, const
   rpc_.serve<Relay>([this](HostId from, Relay request) { return relay(from, request.edition); });
   rpc_.serve<WhatWaits>([this](HostId /*from*/, WhatWaits request) { return answer(request); });
   rpc_.serve<Announce>([this](HostId /*from*/, Announce request) { return answer(request); });
+  router_.hosts().serve<CompareCopies>([this](const CompareCopies& request) { return answer(request); });
 }
 
 Task<Result<WhatWaits::Reply>> CatalogClient::answer(WhatWaits /*request*/) {
@@ -81,6 +82,21 @@ Task<Status> CatalogClient::answer(Announce announce) {
     co_return still_behind();
   if (!co_await file_.await_revocations(deadline)) co_return Error{Errc::io, "this node has not saved it"};
   co_return Done{};
+}
+
+Task<CompareCopies::Reply> CatalogClient::answer(CompareCopies request) {
+  if (request.offered.edition > view().edition)
+    co_await accept_in_full({.backlog = request.offered}, env_.now() + HostTree::kTimeToAnswer);
+  co_return CompareCopies::Reply{{rpc_.self(), view().edition}};
+}
+
+Task<Status> CatalogClient::compare_copies(Instant deadline) {
+  if (format() < CompareCopies::kSince) co_return Done{};
+  const auto heard = co_await router_.hosts().ask(CompareCopies{{rpc_.self(), view().edition}}, hosts());
+  const Backlog newest = heard.merged.newest;
+  if (newest.edition <= view().edition || co_await accept_in_full({.backlog = newest}, deadline))
+    co_return Done{};
+  co_return Error{Errc::unavailable, still_behind().detail};
 }
 
 Status CatalogClient::load_cache() {
@@ -426,8 +442,9 @@ Task<Status> CatalogClient::confirm_fence(uint64_t revision, Timestamp at, Insta
   return change(command::ConfirmFence{revision, at}, deadline);
 }
 
-Task<Status> CatalogClient::confirm_mended(std::set<uint64_t> overrides, Instant deadline) {
-  return change(command::ConfirmMended{std::move(overrides)}, deadline);
+Task<Status> CatalogClient::confirm_mended(std::set<uint64_t> overrides,
+                                           std::optional<std::vector<Tear>> tears, Instant deadline) {
+  return change(command::ConfirmMended{std::move(overrides), std::move(tears)}, deadline);
 }
 
 Task<Status> CatalogClient::add_pin(Pin pin, Errand errand) {

@@ -49,6 +49,7 @@ class CatalogClient final : public Catalog {
   [[nodiscard]] std::optional<Pin> pin_of(Pin::Kind kind, uint64_t owner) const override;
   Task<Status> refresh(Instant deadline) override;
   Task<Result<Duration>> await_present_lead(Instant deadline) override;
+  Task<Status> compare_copies(Instant deadline) override;
   [[nodiscard]] bool has_answered() const override { return roll_call_ != 0; }
   [[nodiscard]] const Release& release() const override { return node_.release; }
   [[nodiscard]] bool leading() const override { return server_.leading(); }
@@ -74,7 +75,8 @@ class CatalogClient final : public Catalog {
   Task<Status> drop_stored_requests(std::map<RequestDigest, uint64_t> attempts, Timestamp at,
                                     Instant deadline) override;
   Task<Status> confirm_fence(uint64_t revision, Timestamp at, Instant deadline) override;
-  Task<Status> confirm_mended(std::set<uint64_t> overrides, Instant deadline) override;
+  Task<Status> confirm_mended(std::set<uint64_t> overrides, std::optional<std::vector<Tear>> tears,
+                              Instant deadline) override;
   Task<Status> add_pin(Pin pin, Errand errand) override;
   Task<Status> release_pins(Pin::Kind kind, uint64_t owner, Timestamp below, Errand errand) override;
   Task<Status> add_pins(std::vector<Pin> pins, Instant deadline) override;
@@ -100,6 +102,7 @@ class CatalogClient final : public Catalog {
   std::vector<GroupId> waiting();
   Task<Result<WhatWaits::Reply>> answer(WhatWaits request);
   Task<Status> answer(Announce announce);
+  Task<CompareCopies::Reply> answer(CompareCopies request);
   Task<bool> take_cache_of(HostId host);  // False if it had a newer one that has not arrived.
   Task<> fetch_from(HostAddress relay);
   Task<Result<CatalogUpdate>> relay(HostId from, uint64_t edition);

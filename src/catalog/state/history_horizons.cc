@@ -56,6 +56,10 @@ void advance_history(CatalogState& state, TrailingTime::Mark now) {
       ++entry;
     }
   }
+  const Timestamp first_pin = view.pins.empty() ? kForever : view.pins.begin()->first;
+  std::erase_if(view.history.tears, [&](const Tear& tear) {
+    return tear.until <= std::min(first_pin, view.horizon_of(tear.collection));
+  });
 }
 
 // How much of its time each version had left is not known, so all get the whole again.
@@ -64,7 +68,8 @@ void restore_history(CatalogState& state, const LongHistory& backed_up) {
   view.history = {.undo_horizon = backed_up.undo_horizon,
                   .stamped_from = std::min(backed_up.stamped_from, view.restore->at),
                   .eras = backed_up.eras,
-                  .origin = backed_up.origin};
+                  .origin = backed_up.origin,
+                  .tears = backed_up.tears};
   if (view.format >= kResiduesFormat)
     view.definitions.residues_from =
         std::min(view.definitions.residues_from.value_or(kForever), view.restore->at);

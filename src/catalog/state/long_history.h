@@ -10,6 +10,7 @@
 #include "base/result.h"
 #include "base/rpc/clock.h"
 #include "base/types.h"
+#include "catalog/state/tears.h"
 
 namespace varde {
 
@@ -46,12 +47,22 @@ struct LongHistory {
   // coordinator/backup/mender.h.
   std::map<uint64_t, bool> overrides;
   uint64_t origin = 0;  // The cluster_digest() of the cluster that began the map, if that was another.
+  std::set<uint64_t> compared;  // The overrides whose tears have been looked for.
+  std::vector<Tear> tears;
   static constexpr std::tuple kAdded{Added{3, &LongHistory::overrides}, Added{4, &LongHistory::origin}};
 
   [[nodiscard]] std::set<uint64_t> unmended() const {
     std::set<uint64_t> names;
     for (const auto& [name, mended] : overrides) {
       if (!mended) names.insert(name);
+    }
+    return names;
+  }
+  // Also those that were mended during an upgrade, or by an earlier release.
+  [[nodiscard]] std::set<uint64_t> uncompared() const {
+    std::set<uint64_t> names;
+    for (const auto& [name, mended] : overrides) {
+      if (!compared.contains(name)) names.insert(name);
     }
     return names;
   }

@@ -39,7 +39,13 @@ Made run(CatalogState& state, const ChangeSettings& change) {
 }
 
 Made run(CatalogState& state, const ConfirmMended& confirm) {
-  for (const uint64_t name : confirm.overrides) state.view.history.overrides[name] = true;
+  LongHistory& history = state.view.history;
+  for (const uint64_t name : confirm.overrides) history.overrides[name] = true;
+  if (!confirm.tears) return 0;
+  history.compared.insert(confirm.overrides.begin(), confirm.overrides.end());
+  // The earlier ones stay, since a merge hides a tear from later passes.
+  history.tears.insert(history.tears.end(), confirm.tears->begin(), confirm.tears->end());
+  coarsen(history.tears);
   return 0;
 }
 

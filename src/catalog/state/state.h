@@ -132,6 +132,8 @@ struct InsertEra {
 };
 struct ConfirmMended {
   std::set<uint64_t> overrides;
+  std::optional<std::vector<Tear>> tears;  // If the past was compared too.
+  static constexpr std::tuple kAdded{Added{kTearsFormat, &ConfirmMended::tears}};
 };
 // From format 3. Errc::stale if the definitions have changed after `remember.since`.
 struct RememberUnlessRevised {

@@ -122,6 +122,7 @@ void add_catalogue_to(Manifest& manifest, const Context& context) {
   manifest.format = view.format;
   manifest.history = view.history;
   manifest.history.overrides.clear();
+  manifest.history.compared.clear();
   if (view.format >= kOriginFormat) manifest.history.origin = origin_of(view);
   std::erase_if(manifest.history.eras, std::not_fn(is_possible));  // Only a wrong clock makes others.
   if (view.format >= kLineageFormat) {

@@ -4,6 +4,7 @@
 
 #include <list>
 
+#include "coordinator/backup/tear_finder.h"
 #include "coordinator/search/cells.h"
 #include "coordinator/workspace/draft.h"
 #include "shard/protocol/copies.h"
@@ -14,12 +15,6 @@ namespace {
 
 constexpr Duration kPause = 200ms;
 constexpr uint32_t kLargestPage = 512;
-
-// A row of some shard that another shard disagrees with.
-struct Torn {
-  Row row;
-  CopiesRequest::Copy home;
-};
 
 // A workspace's record may be older than its rows, and its commit would then leave out their shards.
 bool is_within(std::span<const GridBox> extent, Feature row) {
@@ -35,15 +30,22 @@ class Pass {
 
   [[nodiscard]] bool is_done() const { return begun_ && left_.empty(); }
   [[nodiscard]] size_t rewritten() const { return rewritten_; }
+  [[nodiscard]] const std::vector<TearFinder::Stretch>& stretches() const { return stretches_; }
 
   // After a failure it is where it was, and tries less at once.
   Task<Status> step() {
     deadline_ = context_.deadline() + time_for_shards(context_, kEverywhere);
     const Status stepped = co_await (begun_ ? mend_page() : begin());
-    if (stepped.is(Errc::not_found) && begun_ && layer().space != kLiveMap)
-      co_return skip_layer();  // Closed.
+    if (stepped.is(Errc::not_found) && begun_ && layer_.space != kLiveMap) co_return skip_layer();  // Closed.
     limit_ = stepped ? std::min(2 * limit_, kLargestPage) : std::max(limit_ / 4, 1U);
     co_return stepped;
+  }
+
+  Task<Status> rewrite(Layer layer, const std::vector<Torn>& torn, Instant deadline) {
+    std::tie(layer_, deadline_) = std::pair(layer, deadline);
+    CO_TRY(co_await committer_.commit([&](auto /*refusal*/) { return plan(torn); }, deadline_));
+    rewritten_ += torn.size();
+    co_return Done{};
   }
 
  private:
@@ -52,8 +54,6 @@ class Pass {
     KeyRange keys;
     bool adds_copies = false;  // It is a second visit, for the homes whose copies differed.
   };
-
-  [[nodiscard]] Layer layer() const { return left_.back().layer; }
 
   [[nodiscard]] Reader reader() const { return Reader(context_, deadline_).for_mending(); }
 
@@ -76,16 +76,18 @@ class Pass {
         }
       }
     }
+    for (const Stretch& stretch : left_) stretches_.emplace_back(stretch.layer, stretch.keys);
     begun_ = true;
     co_return Done{};
   }
 
   Task<Status> mend_page() {
-    if (context_.catalog.view().collection_with(layer().collection) == nullptr) co_return skip_layer();
+    layer_ = left_.back().layer;
+    if (context_.catalog.view().collection_with(layer_.collection) == nullptr) co_return skip_layer();
     KeyRange& keys = left_.back().keys;
     const Timestamp at = context_.clock.now();
     const SharedRowsRequest::Reply page = CO_TRY(
-        co_await context_.router.call(SharedRowsRequest{keys.begin, layer(), at, from_, limit_}, deadline_));
+        co_await context_.router.call(SharedRowsRequest{keys.begin, layer_, at, from_, limit_}, deadline_));
     if (from_ != Position{} && page.keys != shard_) {
       from_ = {};
       co_return Done{};
@@ -93,10 +95,7 @@ class Pass {
     std::vector<Torn> torn = CO_TRY(co_await compare(page, at));
     const auto is_a_home = [&](const Torn& one) { return page.keys.contains(one.row.feature().id().home); };
     if (!left_.back().adds_copies && std::erase_if(torn, is_a_home) > 0) visit_again(page.keys);
-    if (!torn.empty()) {
-      CO_TRY(co_await committer_.commit([&](auto /*refusal*/) { return plan(torn); }, deadline_));
-      rewritten_ += torn.size();
-    }
+    if (!torn.empty()) CO_TRY(co_await rewrite(layer_, torn, deadline_));
     shard_ = page.keys;
     from_ = page.next.value_or(Position{});
     if (!page.next) keys.begin = page.keys.end;
@@ -106,8 +105,8 @@ class Pass {
 
   // After every stretch of this layer that is left.
   void visit_again(KeyRange keys) {
-    const auto last = std::ranges::find(left_, layer(), &Stretch::layer);
-    if (!last->adds_copies || last->keys != keys) left_.insert(last, {layer(), keys, /*adds_copies=*/true});
+    const auto last = std::ranges::find(left_, layer_, &Stretch::layer);
+    if (!last->adds_copies || last->keys != keys) left_.insert(last, {layer_, keys, /*adds_copies=*/true});
   }
 
   Done skip_layer() {
@@ -118,13 +117,13 @@ class Pass {
 
   Task<Result<Draft>> read_draft(ReadTime time) {
     const Session session;
-    co_return co_await Draft::read_open(reader(), session, layer().space, time);
+    co_return co_await Draft::read_open(reader(), session, layer_.space, time);
   }
 
   Task<Result<std::vector<Torn>>> compare(const SharedRowsRequest::Reply& page, Timestamp at) {
     std::vector<GridBox> extent{kEverywhere}, areas;
-    if (layer().space != kLiveMap) extent = CO_TRY(co_await read_draft(ReadTime::exactly(at))).record.extent;
-    CopiesRequest request{.layer = layer(), .at = at};
+    if (layer_.space != kLiveMap) extent = CO_TRY(co_await read_draft(ReadTime::exactly(at))).record.extent;
+    CopiesRequest request{.layer = layer_, .at = at};
     std::map<FeatureId, size_t> differing;
     for (const Row& row : page.rows) {
       const FeatureId id = row.feature().id();
@@ -141,28 +140,52 @@ class Pass {
         const Feature feature = page.rows[i].feature();
         const Key home = feature.id().home;
         if (keys.contains(home)) homes[i] = reply.copies[i];
-        const bool due = keys.contains(home) || (page.keys.contains(home) && feature.resides_in(keys));
-        if (due && (reply.copies[i].version != page.rows[i].version || homes[i].stub))
+        if (must_agree(feature, page.keys, keys) &&
+            (reply.copies[i].version != page.rows[i].version || homes[i].stub))
           differing.emplace(feature.id(), i);
       }
     }
+    for (const size_t i : CO_TRY(co_await images_without_edits(page)))
+      differing.emplace(page.rows[i].feature().id(), i);
     std::vector<Torn> torn;
     torn.reserve(differing.size());
     for (const auto& [id, i] : differing) torn.emplace_back(page.rows[i], homes[i]);
     co_return torn;
   }
 
+  // The heir of a lost area may have had a copy of an image, which then agrees with itself.
+  Task<Result<std::vector<size_t>>> images_without_edits(const SharedRowsRequest::Reply& page) {
+    std::vector<size_t> suspects, found;
+    if (layer_.space == kLiveMap || layer_.kind != Layer::Kind::features) co_return found;
+    std::vector<FetchRequest::Wanted> wanted;
+    for (size_t i = 0; i < page.rows.size(); ++i) {
+      const FeatureId id = page.rows[i].feature().id();
+      if (!page.keys.contains(id.home) || !was_lost(id.home)) continue;
+      suspects.push_back(i);
+      wanted.push_back({{edit_layer(layer_.space, layer_.collection), id}});
+    }
+    const FetchRequest::Reply edits = CO_TRY(co_await reader().fetch(wanted, {ReadTime::Mode::fresh}));
+    for (size_t i = 0; i < suspects.size(); ++i) {
+      if (!edits.found[i].row) found.push_back(suspects[i]);
+    }
+    co_return found;
+  }
+
+  [[nodiscard]] bool was_lost(Key key) const {
+    return std::ranges::any_of(lost_, [&](KeyRange keys) { return keys.contains(key); });
+  }
+
   Task<Result<Plan>> plan(const std::vector<Torn>& torn) {
     std::vector<FetchRequest::Wanted> wanted;
     wanted.reserve(torn.size());
-    for (const Torn& one : torn) wanted.push_back({{layer(), one.row.feature().id()}});
+    for (const Torn& one : torn) wanted.push_back({{layer_, one.row.feature().id()}});
     FetchRequest::Reply homes = CO_TRY(co_await reader().fetch(wanted, {ReadTime::Mode::fresh}));
     Plan plan{.after = homes.at};
     for (size_t i = 0; i < torn.size(); ++i)
       plan.changes.push_back(change_for(wanted[i].row, torn[i], std::move(homes.found[i].row)));
-    if (layer().space == kLiveMap) co_return plan;
+    if (layer_.space == kLiveMap) co_return plan;
 
-    if (layer().kind == Layer::Kind::features) CO_TRY(co_await add_lost_edits(plan));
+    if (layer_.kind == Layer::Kind::features) CO_TRY(co_await add_lost_edits(plan));
     Draft draft = CO_TRY(co_await read_draft({ReadTime::Mode::fresh}));
     ++draft.record.edition;
     draft.record.about.approver.clear();
@@ -180,7 +203,7 @@ class Pass {
     std::vector<FetchRequest::Wanted> wanted;
     for (const Change& change : plan.changes) {
       if (change.after && !change.before)
-        wanted.push_back({{edit_layer(layer().space, layer().collection), change.row.id}});
+        wanted.push_back({{edit_layer(layer_.space, layer_.collection), change.row.id}});
     }
     if (wanted.empty()) co_return Done{};
     const FetchRequest::Reply edits = CO_TRY(co_await reader().fetch(wanted, {ReadTime::Mode::fresh}));
@@ -196,14 +219,12 @@ class Pass {
 
   [[nodiscard]] Change change_for(RowKey key, const Torn& torn, std::optional<Row> home) const {
     Change change{.row = key, .before = std::move(home), .stray = torn.row.feature().box()};
-    const auto had_home = [&](KeyRange keys) { return keys.contains(key.id.home); };
     if (change.before) {
       change.after = change.before->bytes;
     } else if (torn.home.stub) {
       // A shard has taken on the keys of its lost home, and had only a stub.
       change.before = Row{torn.row.bytes, torn.home.version};
-    } else if (torn.home.version == kNever && std::ranges::any_of(lost_, had_home) &&
-               !torn.row.feature().is_stub()) {
+    } else if (torn.home.version == kNever && was_lost(key.id.home) && !torn.row.feature().is_stub()) {
       change.after = torn.row.bytes;  // Its home is empty because it was lost, so this may be the last copy.
     }
     return change;
@@ -211,9 +232,11 @@ class Pass {
 
   const Context& context_;
   Committer& committer_;
-  Instant deadline_;  // Of the step.
+  Instant deadline_;  // These two are of the step.
+  Layer layer_;
   bool begun_ = false;
   std::vector<KeyRange> lost_;
+  std::vector<TearFinder::Stretch> stretches_;
   std::list<Stretch> left_;  // The next is last.
   KeyRange shard_;           // That `from_` is a place in.
   Position from_;
@@ -221,33 +244,52 @@ class Pass {
   size_t rewritten_ = 0;
 };
 
+std::set<uint64_t> awaiting_a_pass(const Catalog& catalog) {
+  const LongHistory& history = catalog.view().history;
+  return catalog.format() >= kTearsFormat ? history.uncompared() : history.unmended();
+}
+
+// False if it was no longer due.
+template <class Steps>
+Task<bool> complete(Env& env, Steps& steps, FunctionRef<bool()> is_due) {
+  while (!steps.is_done() && is_due()) {
+    if (co_await steps.step()) {
+      co_await give_way(env);
+    } else {
+      co_await sleep(env, kPause);
+    }
+  }
+  co_return steps.is_done();
+}
+
 }  // namespace
 
 Task<> mend_after_overrides(const Context& context, Committer& committer) {
   while (true) {
     co_await sleep(context.env, kPause);
-    const std::set<uint64_t> overrides = context.catalog.view().history.unmended();
+    const std::set<uint64_t> overrides = awaiting_a_pass(context.catalog);
     // A pass that has begun goes on if the catalogue gets another leader, since shards wait for it.
     const auto is_due = [&] {
-      const CatalogView& view = context.catalog.view();
-      return !view.restoring() && std::ranges::any_of(view.history.unmended(), [&](uint64_t name) {
-        return overrides.contains(name);
-      });
+      return !context.catalog.view().restoring() &&
+             std::ranges::any_of(awaiting_a_pass(context.catalog),
+                                 [&](uint64_t name) { return overrides.contains(name); });
     };
     if (!context.catalog.leading() || !is_due()) continue;
     Pass pass(context, committer);
-    while (!pass.is_done() && is_due()) {
-      if (co_await pass.step()) {
-        co_await give_way(context.env);
-      } else {
-        co_await sleep(context.env, kPause);
-      }
+    if (!co_await complete(context.env, pass, is_due)) continue;
+    std::optional<std::vector<Tear>> tears;
+    if (context.catalog.format() >= kTearsFormat) {
+      TearFinder finder(context, pass.stretches(), std::bind_front(&Pass::rewrite, &pass));
+      if (!co_await complete(context.env, finder, is_due)) continue;
+      tears = finder.tears();
+      if (!tears->empty())
+        spdlog::warn("after an override, the past is torn in {} places, and cannot be read there",
+                     tears->size());
     }
-    if (!pass.is_done()) continue;
     if (pass.rewritten() > 0)
       spdlog::warn("after an override, {} rows disagreed with other shards, and were mended",
                    pass.rewritten());
-    std::ignore = co_await context.catalog.confirm_mended(overrides, context.deadline());
+    std::ignore = co_await context.catalog.confirm_mended(overrides, std::move(tears), context.deadline());
   }
 }
 

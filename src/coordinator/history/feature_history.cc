@@ -64,6 +64,9 @@ Task<Result<HistoryPage>> read_history(const Context& context, Session& session,
     request.time = {ReadTime::Mode::current, std::max(place.before, request.time.at)};
   }
   VersionsRequest::Reply reply = CO_TRY(harmless(co_await context.router.call(request, deadline)));
+  for (const PastVersion& version : reply.versions)
+    CO_TRY(
+        check_untorn(context.catalog.view().history.tears, {kLiveMap, collection, version.commit}, id.home));
   advance(session, reply.at);
   HistoryPage page{std::move(reply.versions), reply.since};
   if (reply.more) page.next = sign(context, HistoryCursor{collection, id, page.versions.back().commit});

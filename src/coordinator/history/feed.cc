@@ -58,15 +58,16 @@ Marks rest_of(const ChangeRun& run, const ChangeMark& from) {
 Task<Result<Recent<ChangeRun>::Kept>> find_marks(const Context& context, const Feed& feed,
                                                  const FeedCursor& cursor, std::vector<GridBox> areas,
                                                  Instant deadline) {
+  ChangesRequest request{0,        feed.queries, feed.since,     cursor.until,
+                         feed.net, cursor.from,  feed.limit + 1, feed.alike};
+  if (!feed.cursor.empty() && !feed.net) request.since = cursor.from.at - 1ns;
+  CO_TRY(check_untorn(context.catalog.view().history.tears, request));  // The run may be from before a loss.
   const Recent<ChangeRun>::Kept known = context.feeds.find(cursor.feed_hash, cursor.until);
   if (known && known->from <= cursor.from &&
       (known->ends || rest_of(*known, cursor.from).size() > feed.limit))
     co_return known;
 
-  ChangesRequest request{0,        feed.queries, feed.since,     cursor.until,
-                         feed.net, cursor.from,  feed.limit + 1, feed.alike};
   if (!feed.cursor.empty()) {
-    if (!feed.net) request.since = cursor.from.at - 1ns;
     std::set<Key> shards;
     for (const GridBox& area : areas) {
       for_each_cell(context.router, area, {}, [&](Key /*key*/, KeyRange cell) {

@@ -296,6 +296,10 @@ Task<Result<Answer>> Reader::page_by_id(const Predicate& read, View view) {
   const FeatureKey key{read.query().collection, *read.query().id};
   const Lookups lookups = CO_TRY(co_await look_up({&key, 1}, view));
   CO_TRY(lookups.found.front().check_known());
+  // Only a merge can bring a torn version home, and merges wait for the mending.
+  const PastRead past{kLiveMap, key.collection, view.overlay ? view.overlay->base : lookups.at};
+  if (view.time.mode == ReadTime::Mode::exact && !lookups.found.front().edit)
+    CO_TRY(check_untorn(context_.catalog.view().history.tears, past, key.id.home));
   Answer answer{.at = lookups.at};
   if (const std::optional<Row>& row = lookups.found.front().visible()) {
     append_row(answer.rows, row->feature(), row->version);

@@ -48,21 +48,23 @@ Task<Result<SharedRowsRequest::Reply>> Leader::serve(const SharedRowsRequest& re
   SharedRowsRequest::Reply reply{ledger().keys};
   CO_TRY(co_await admit_to_layer(request.key, request.layer, request.at));
   Evaluator evaluator(env_, SIZE_MAX);
-  Walk walk(kEverywhere, request.from);
+  Walk walk(kEverywhere, request.from, kEndKey, request.from_version);
+  const Lifetimes versions =
+      request.ended ? Lifetimes{.ended_by = request.at} : Lifetimes::visible_at(request.at);
   size_t examined = 0, bytes = 0;
   const auto visit = [&](const Version& row) {
     if (reply.rows.size() == request.limit || bytes > kPageBytes || ++examined > kRowsExamined) {
       reply.next = walk.position();
+      if (request.ended) reply.next_version = row.begin;
     } else if (request.layer.space != kLiveMap || !is_only_in(reply.keys, row.feature)) {
       bytes += reply.rows.emplace_back(Bytes(row.feature.bytes()), row.begin).bytes.size();
+      if (request.ended) reply.ends.push_back(row.end);
     }
     return !reply.next;
   };
   while (true) {
     CO_TRY(check_layer(epoch, request.layer, request.at));
-    if (walk.step(state_.store(), evaluator, request.layer, {Lifetimes::visible_at(request.at)}, kLookUp,
-                  visit))
-      co_return reply;
+    if (walk.step(state_.store(), evaluator, request.layer, {versions}, kLookUp, visit)) co_return reply;
     CO_TRY(co_await next_slice(request.key, evaluator));
   }
 }
@@ -78,8 +80,9 @@ Task<Result<CopiesRequest::Reply>> Leader::serve(const CopiesRequest& request) {
     CopiesRequest::Copy& copy = reply.copies.emplace_back();
     if (!keys.contains(wanted.id.home) && !touches(wanted.area, keys)) continue;
     const auto find = [&] {
-      const auto found = state_.store().find(request.layer, wanted.id, request.at);
+      const auto found = state_.store().find(request.layer, wanted.id, wanted.at.value_or(request.at));
       copy = found ? CopiesRequest::Copy{found->begin, found->feature.is_stub()} : CopiesRequest::Copy{};
+      if (found && wanted.at) std::tie(copy.end, copy.box) = std::pair(found->end, found->feature.box());
     };
     while (evaluator.meter().spent() || !evaluator.attempt(state_.store(), find)) {
       CO_TRY(co_await next_slice(request.key, evaluator));

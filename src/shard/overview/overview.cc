@@ -131,7 +131,10 @@ bool Overview::can_answer(const Question& question) const {
   const Timestamp at = question.at.value_or(kLatest), since = question.since.value_or(at);
   const auto is_kept = [&](CollectionId collection) {
     if (context_.fence.definitions().is_deleted(collection)) return false;
+    const PastRead past{kLiveMap, collection, question.overlay ? question.overlay->base : since, at};
+    if (!check_untorn(view.history.tears, past, question.area)) return false;
     if (const auto& overlay = question.overlay) {
+      if (!check_untorn(view.history.tears, {overlay->space, collection, at}, question.area)) return false;
       // A survey does not mind that the base is pinned only in a box.
       return history_kept(view, {}, at, question.area) &&
              (history_kept(view, {}, overlay->base, question.area) ||

@@ -11,6 +11,19 @@ std::vector<CollectionId> collections_of(const Query& query, const Alike& alike)
   return all;
 }
 
+Status check_untorn(std::span<const Tear> tears, const ChangesRequest& request) {
+  if (!any_outlasts(tears, request.since)) return Done{};
+  for (const Query& query : request.queries) {
+    const GridBox area = Predicate::area_of(query);
+    for (const CollectionId collection : collections_of(query, request.alike)) {
+      TRY(check_untorn(tears, {kLiveMap, collection, request.since}, area));
+      TRY(check_untorn(
+          tears, {kLiveMap, collection, request.net ? request.until : request.since, request.until}, area));
+    }
+  }
+  return Done{};
+}
+
 void FirstMarks::add(const ChangeMark& mark, BytesView client_id) {
   marks_.emplace_back(mark, client_id);
   if (marks_.size() >= 2 * limit_) trim();

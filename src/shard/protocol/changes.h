@@ -5,6 +5,7 @@
 #include <set>
 
 #include "base/rpc/rpc.h"
+#include "catalog/state/tears.h"
 #include "map/feature/predicate.h"
 #include "store/store.h"
 
@@ -66,6 +67,8 @@ struct ChangesRequest {
   Alike alike;
   static constexpr std::tuple kAdded{Added{2, &ChangesRequest::alike}};
 };
+
+Status check_untorn(std::span<const Tear> tears, const ChangesRequest& request);
 
 // Notes that hold an author's name (see coordinator/commit/authors.h). They expire with the records of retry
 // keys.

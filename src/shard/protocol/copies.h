@@ -26,13 +26,24 @@ struct SharedRowsRequest {
     KeyRange keys;
     std::vector<Row> rows;         // As they are stored here, so some may be stubs.
     std::optional<Position> next;  // If more remains. It holds only for a shard with these keys.
+    std::vector<Timestamp> ends;   // Of each row, if they are `ended`,
+    Timestamp next_version{};      // and the first that remains at `next`.
+    static constexpr std::tuple kAdded{Added{4, &Reply::ends}};
   };
   Key key = 0;
   Layer layer;
   Timestamp at{};
   Position from;
   uint32_t limit = 0;
+  bool ended = false;  // Asks instead for the versions that had ended by `at`.
+  Timestamp from_version{};
+  static constexpr std::tuple kAdded{Added{4, &SharedRowsRequest::ended}};
 };
+
+// Each copy is compared with its home, and each home with its copies.
+inline bool must_agree(Feature row, KeyRange found_in, KeyRange other) {
+  return other.contains(row.id().home) || (found_in.contains(row.id().home) && row.resides_in(other));
+}
 
 // Which versions of some rows a shard had at `at`, whether or not it is their home.
 struct CopiesRequest {
@@ -40,11 +51,16 @@ struct CopiesRequest {
   static constexpr bool kCancellable = true;
   struct Wanted {
     FeatureId id;
-    GridBox area;  // A shard that has neither its home nor any of this does not look.
+    GridBox area;                 // A shard that has neither its home nor any of this does not look.
+    std::optional<Timestamp> at;  // An earlier time, whose versions may have been cleaned away.
+    static constexpr std::tuple kAdded{Added{4, &Wanted::at}};
   };
   struct Copy {
     Timestamp version{};  // kNever if there is none.
     bool stub = false;
+    Timestamp end{};  // These two are given only for an earlier time.
+    std::optional<GridBox> box;
+    static constexpr std::tuple kAdded{Added{4, &Copy::end}};
   };
   struct Reply {
     Key begin = 0, end = 0;

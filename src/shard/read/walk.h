@@ -22,8 +22,8 @@ class Walk {
   // Returns whether to go on. After a miss of the evaluator's it must have had no effect, and comes again.
   using Visit = FunctionRef<bool(const Version&, size_t tag)>;
 
-  explicit Walk(const GridBox& area, Position from = {}, Key end = kEndKey)
-      : area_(area), from_{from, kNever}, end_(end) {}
+  explicit Walk(const GridBox& area, Position from = {}, Key end = kEndKey, Timestamp from_version = kNever)
+      : area_(area), from_{from, from_version}, end_(end) {}
 
   // True once it has ended.
   bool step(const Store& store, Evaluator& evaluator, const Rows& rows, Visit visit);

@@ -281,7 +281,7 @@ Task<Status> Reshaper::serve(const SplitRequest& request) {
 
 // See coordinator/backup/mender.h. The catalogue hears of an override only later.
 bool Reshaper::awaits_mending() const {
-  return !group_.overrides().empty() || !catalog_.view().history.unmended().empty();
+  return !group_.overrides().empty() || !catalog_.view().history.uncompared().empty();
 }
 
 Task<> Reshaper::offer_merge() {

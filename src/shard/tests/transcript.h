@@ -26,6 +26,7 @@ class QuietCatalog : public Catalog {
   [[nodiscard]] size_t breadth() const override { return 1; }
   MOCK_METHOD(std::optional<Pin>, pin_of, (Pin::Kind, uint64_t), (const, override));
   MOCK_METHOD(Task<Status>, refresh, (Instant), (override));
+  MOCK_METHOD(Task<Status>, compare_copies, (Instant), (override));
   MOCK_METHOD(bool, has_answered, (), (const, override));
   MOCK_METHOD(Task<Result<Duration>>, await_present_lead, (Instant), (override));
   MOCK_METHOD(bool, has_grown, (), (const, override));
@@ -43,7 +44,8 @@ class QuietCatalog : public Catalog {
   MOCK_METHOD(Task<Status>, drop_stored_requests, ((std::map<RequestDigest, uint64_t>), Timestamp, Instant),
               (override));
   MOCK_METHOD(Task<Status>, confirm_fence, (uint64_t, Timestamp, Instant), (override));
-  MOCK_METHOD(Task<Status>, confirm_mended, (std::set<uint64_t>, Instant), (override));
+  MOCK_METHOD(Task<Status>, confirm_mended, (std::set<uint64_t>, std::optional<std::vector<Tear>>, Instant),
+              (override));
   MOCK_METHOD(Task<Status>, add_pin, (Pin, Errand), (override));
   MOCK_METHOD(Task<Status>, release_pins, (Pin::Kind, uint64_t, Timestamp, Errand), (override));
   MOCK_METHOD(Task<Status>, add_pins, (std::vector<Pin>, Instant), (override));

@@ -99,6 +99,48 @@ TEST_F(CutOff, CannotMissAChangeThatCameWithCallingOffACheck) {
   EXPECT_EQ(ask_outside({"PATCH", path, {}, R"({"enforce":false,"title":"renamed"})"}).status, 504);
 }
 
+// The catalogue's nodes die as soon as one of them has acknowledged a collection.
+class WithoutTheCatalogue : public testing::Test {
+ protected:
+  WithoutTheCatalogue() {
+    stage_.world.run_for(1min);
+    catalogue_ = stage_.cluster.run(stage_.cluster.survey(1, 10s)).value()->catalogue;
+  }
+  void make_pumps_and_lose_it() {
+    ASSERT_EQ(stage_.ask(*catalogue_.begin(), check::post("/collections", R"({"id":"pumps"})")).status, 201);
+    for (const NodeId id : catalogue_) stage_.cluster.node(id).crash(Crash::power);
+  }
+  void expect_pumps_at(NodeId id) {
+    const Answered listed = stage_.ask(id, check::get("/gdal/collections"));
+    EXPECT_EQ(listed.status, 200);
+    EXPECT_THAT(listed.body, testing::HasSubstr("pumps"));
+  }
+
+  static constexpr NodeId kBystander = 9;
+  Stage stage_{{.nodes = kBystander, .settings = {.repair_after = 1h}}};
+  std::set<NodeId> catalogue_;
+};
+
+TEST_F(WithoutTheCatalogue, AGisClientsListHasTheLastCollectionThatWasMade) {
+  make_pumps_and_lose_it();
+  expect_pumps_at(kBystander);
+}
+
+TEST_F(WithoutTheCatalogue, ANodeThatWasAwayAsksTheOthersBeforeItLists) {
+  stage_.cluster.node(kBystander).crash(Crash::process);
+  make_pumps_and_lose_it();
+  for (NodeId id = 1; id < kBystander - 1; ++id) {
+    if (stage_.cluster.node(id).up()) stage_.cluster.node(id).pause(true);
+  }
+  stage_.cluster.node(kBystander).start();
+  stage_.world.after(1200ms, [&] {
+    for (NodeId id = 1; id < kBystander - 1; ++id) {
+      if (stage_.cluster.node(id).up()) stage_.cluster.node(id).pause(false);
+    }
+  });
+  expect_pumps_at(kBystander);
+}
+
 TEST(Schema, ForGdalHasAFieldThatWasJustDeclaredAtAnotherNode) {
   Stage stage({.nodes = 6});
   const std::string path = "/collections/" + check::collection_name("roads");

@@ -95,6 +95,13 @@ class Recovery : public testing::Test {
         R"({"type":"Feature","geometry":{"type":"Point","coordinates":[1,1]},"properties":{}})";
     return stage_.ask(at, check::post(fmt::format("/collections/{}/items", name), kPoint)).status;
   }
+  void rebase(NodeId at, const std::string& workspace) {
+    const Answered listed = stage_.ask(at, check::get(workspace + "/conflicts"));
+    ASSERT_EQ(listed.status, 200) << listed.body;
+    const std::string answer = fmt::format(R"({{"upTo":"{}","others":"mine"}})", listed.document.up_to);
+    const Answered rebased = stage_.ask(at, check::post(workspace + "/rebase", answer));
+    ASSERT_EQ(rebased.status, 200) << rebased.body;
+  }
   std::string count(NodeId at, std::string_view name) {
     return stage_.ask(at, check::get(fmt::format("/collections/{}/count", name))).body;
   }
@@ -512,6 +519,7 @@ class TornCommits : public Recovery, public testing::WithParamInterface<int> {
       ASSERT_EQ(write(team_[1], {op, refs_[index], item(index, 2)}, root).status, 200);
     }
     for (int32_t index = kFeatures; index < kFeatures + 10; ++index) insert(team_[1], index, root);
+    lost_time_ = stage_.search(team_[1], kValley).document.snapshot.value();
     world_.run_for(2s);
     lose_disks({team_[1], team_[2]});
   }
@@ -568,7 +576,34 @@ class TornCommits : public Recovery, public testing::WithParamInterface<int> {
                                      << area.west;
     }
   }
+  void expect_no_answer_of_the_lost_time_to_disagree() {
+    const auto ask = [&](const std::string& target) {
+      const char* joint = target.find('?') == std::string::npos ? "?snapshot=" : "&snapshot=";
+      return stage_.ask(team_[0], check::get(target + joint + check::describe(lost_time_)));
+    };
+    for (const check::Ref& ref : refs_) {
+      std::vector<std::pair<check::Area, std::optional<check::Item>>> answers;
+      for (int32_t x = 1; x < kValley.east; x += 16) {
+        const check::Area area{x, 0, x + 5, 6};
+        const Answered page = ask(check::items_target({.layer = ref.layer, .area = area}, 1000));
+        ASSERT_THAT(page.status, testing::AnyOf(200, 410)) << page.body;
+        if (page.status == 200) answers.emplace_back(area, std::nullopt);
+        for (const auto& [id, item] : page.document.features) {
+          if (id == ref.id) answers.back().second = item;
+        }
+      }
+      const Answered read = ask(check::items_target({.layer = ref.layer, .id = ref.id}, 1));
+      ASSERT_THAT(read.status, testing::AnyOf(200, 404, 410)) << read.body;
+      if (read.status != 410) answers.emplace_back(kValley, std::nullopt);
+      if (read.status == 200) answers.back().second = read.document.features.at(0).second;
+      for (const auto& [where, item] : answers) {
+        for (const auto& [area, other] : answers)
+          EXPECT_TRUE(!item || !item->shape->touches(area) || other == item) << ref.id << " at " << area.west;
+      }
+    }
+  }
 
+  Timestamp lost_time_{};
   std::vector<check::Ref> refs_;
   std::vector<NodeId> team_;
 };
@@ -581,6 +616,12 @@ TEST_P(TornCommits, AreMendedAndLeaveNoGhosts) {
   for (const check::Ref& ref : refs_)
     EXPECT_THAT(stage_.commit(team_[0], {{Op::erase, ref}}).status, testing::AnyOf(200, 404));
   expect_searches_to_agree_with_reads();
+}
+
+TEST_P(TornCommits, LeaveNoPinWhoseCopiesDisagree) {
+  tear();
+  start_and_overrule(team_);
+  expect_no_answer_of_the_lost_time_to_disagree();
 }
 
 TEST_P(TornCommits, AreMendedInAWorkspace) {
@@ -603,6 +644,11 @@ TEST_P(TornCommits, AreMendedAroundLostAreas) {
 TEST_P(TornCommits, CostAWorkspaceNoEditThatSurvivedBesideALostArea) {
   const std::string workspace = stage_.open_workspace();
   lose_areas(workspace);
+  // Its base may be torn.
+  for (const check::Layer layer : {check::Layer::roads, check::Layer::parcels}) {
+    const std::string target = workspace + check::items_target({.layer = layer, .area = kValley}, 1000);
+    if (stage_.ask(team_[0], check::get(target)).status == 410) rebase(team_[0], workspace);
+  }
   expect_searches_to_agree_with_reads(workspace);
   // The workspace has the same shapes as the map, so the same copies have survived.
   for (int32_t index = 0; index < kFeatures; ++index) {
@@ -747,6 +793,13 @@ TEST_P(TornInAnUpgrade, AreMendedBeforeItsEnd) {
   expect_searches_to_agree_with_reads();
 }
 
+TEST_P(TornInAnUpgrade, HaveTheirPastComparedAtItsEnd) {
+  tear();
+  start_and_overrule(team_);
+  upgrade(last_);
+  expect_no_answer_of_the_lost_time_to_disagree();
+}
+
 TEST_P(TornInAnUpgrade, AreNotDoubledByAHugeCommit) {
   tear();
   start_and_overrule(team_);
@@ -790,6 +843,17 @@ TEST_P(TornInAnUpgrade, AreMendedAlthoughTheirReplicasHaveMoved) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, TornInAnUpgrade, testing::Range(1, 5));
+
+TEST_F(RecoveryOfThree, AnOverrideThatLostNothingEndsNoPin) {
+  const check::Ref ref{.id = stage_.commit(4, {river()}).document.ids.at(0)};
+  const Timestamp pin = stage_.ask(4, check::post("/snapshots", "{}")).document.snapshot.value();
+  ASSERT_EQ(stage_.commit(4, {{check::Write::Op::erase, ref}}).status, 200);
+  world_.run_for(2s);
+  lose_disks({2, 3});
+  start_and_overrule({1, 2, 3});
+  const Answered found = stage_.search(1, kValley, "&snapshot=" + check::describe(pin));
+  EXPECT_EQ(found.document.features.size(), kTowns + 1) << found.body;
+}
 
 TEST_F(RecoveryOfThree, AnOverrideThatLostNothingWritesNothing) {
   const Timestamp before = stage_.search(4, kValley).document.snapshot.value();
@@ -921,6 +985,141 @@ TEST_F(OverrideAmongMany, AShardNeitherAnswersNorMergesUntilItHasBeenCompared) {
   expect_houses(1);
 }
 
+// An operator who believed otherwise would go on to replace the next disk.
+TEST_F(OverrideAmongMany, AnEmptyDiskStillCountsAsWaitingUnderANewLeaderOfTheCatalogue) {
+  const auto survey = [&] {
+    return stage_.cluster.run(stage_.cluster.survey(team_[2], 10s)).value().value();
+  };
+  std::set<NodeId> catalogue = survey().catalogue;
+  for (const NodeId id : team_) catalogue.erase(id);
+  ASSERT_THAT(catalogue, testing::SizeIs(3));
+  node(team_[0]).crash(Crash::process);
+  lose_disks({team_[1]});
+  node(team_[1]).start();
+  for (const NodeId id : catalogue) {
+    world_.run_for(5s);
+    node(id).crash(Crash::process);
+    for (int look = 0; look < 20; ++look, world_.run_for(10ms)) {
+      simdjson::dom::parser parser;
+      const auto empty =
+          parser.parse(stage_.ask(team_[2], check::get("/cluster")).body)["nodes"].at(team_[1] - 1);
+      ASSERT_TRUE(!bool(empty["up"]) || uint64_t(empty["waiting"]) > 0) << simdjson::minify(empty);
+    }
+    node(id).start();
+  }
+}
+
+// The first town's shard loses what is done to a river, and the others keep it.
+class TornPast : public Override {
+ protected:
+  using Op = check::Write::Op;
+
+  TornPast() {
+    const std::string roads = "/collections/" + check::collection_name("roads");
+    EXPECT_EQ(ask({"PATCH", roads, {}, R"({"historySeconds":86400})"}).status, 200);
+  }
+  Answered ask(HttpRequest request) { return stage_.ask(team_[1], std::move(request)); }
+  Answered commit(const check::Write& write) {
+    Answered done = stage_.commit(team_[1], {write});
+    EXPECT_EQ(done.status, 200) << done.body;
+    return done;
+  }
+  Timestamp pin() { return ask(check::post("/snapshots", "{}")).document.snapshot.value(); }
+  Answered search_at(Timestamp at, const check::Area& area) {
+    return stage_.search(team_[1], area, "&snapshot=" + check::describe(at));
+  }
+  int feed_since(Timestamp since, const check::Area& area) {
+    return ask(check::get(check::changes_target({.area = area}, since, 10))).status;
+  }
+  void fall_behind() {
+    world_.run_for(2s);
+    node(team_[0]).crash(Crash::process);
+    world_.run_for(5s);
+  }
+  void lose_and_mend() {
+    world_.run_for(2s);
+    lose_disks({team_[1], team_[2]});
+    start_and_overrule(team_);
+  }
+  void expect_every_town_to_refuse(Timestamp at) {
+    for (int32_t index = 0; index < kTowns; ++index) {
+      const Answered refused = search_at(at, town(index));
+      EXPECT_EQ(refused.status, 410) << index;
+      EXPECT_THAT(refused.body, HasSubstr("override"));
+    }
+  }
+
+  static constexpr check::Area kHills{0, 20, 16 * kTowns, 30};
+};
+
+TEST_F(TornPast, IsRefusedOnlyWhereAndWhenCopiesDisagree) {
+  const Timestamp before = pin();
+  fall_behind();
+  commit(river());
+  const Timestamp lost = pin();
+  lose_and_mend();
+  const Timestamp after = pin();
+  expect_every_town_to_refuse(lost);
+  EXPECT_EQ(feed_since(before, town(0)), 410);
+  EXPECT_EQ(feed_since(lost, town(kTowns - 1)), 410);
+  const std::string count = "/collections/" + check::collection_name("roads") + "/count?snapshot=";
+  EXPECT_EQ(ask(check::get(count + check::describe(lost))).status, 410);
+
+  EXPECT_EQ(search_at(lost, kHills).status, 200);
+  EXPECT_EQ(feed_since(before, kHills), 200);
+  EXPECT_EQ(search_at(before, kValley).status, 200);
+  EXPECT_EQ(search_at(after, kValley).status, 200);
+  EXPECT_EQ(feed_since(after, kValley), 200);
+}
+
+// No row of the present shows that.
+TEST_F(TornPast, IsRefusedWhereAFeatureCameAndWentInTheLostTime) {
+  fall_behind();
+  const std::string id = commit(river()).document.ids.at(0);
+  const Timestamp lost = pin();
+  commit({Op::erase, {.id = id}});
+  const Timestamp gone = pin();
+  lose_and_mend();
+  expect_every_town_to_refuse(lost);
+  EXPECT_EQ(search_at(gone, kValley).status, 200);
+}
+
+// A merge brings versions home that the home never had.
+TEST_F(TornPast, GivesAFeatureOneHistoryBeforeAndAfterMerges) {
+  const std::string id = commit(house_in(town(0))).document.ids.at(0);
+  fall_behind();
+  commit({Op::replace, {.id = id}, house_in(town(1)).item});
+  const Timestamp lost = pin();
+  commit({Op::replace, {.id = id}, house_in(town(0)).item});
+  lose_and_mend();
+  const std::string feature = "/collections/" + check::collection_name("roads") + "/items/" + id;
+  const Answered history = ask(check::get(feature + "/history"));
+  ASSERT_EQ(history.status, 200);
+  world_.run_for(30min);
+  ASSERT_EQ(stage_.cluster.shards(1).size(), 2);
+  EXPECT_EQ(ask(check::get(feature + "/history")).status, 410);
+  EXPECT_EQ(ask(check::get(feature + "?snapshot=" + check::describe(lost))).status, 410);
+  EXPECT_EQ(ask(check::get(feature)).status, 200);
+}
+
+TEST_F(TornPast, LetsAWorkspaceOfThatTimeRebaseAndLand) {
+  fall_behind();
+  commit(river());
+  const std::string workspace =
+      "/workspaces/" + ask(check::post("/workspaces", R"({"name":"w"})")).document.id;
+  const HttpRequest search = check::get(workspace + check::items_target({.area = kValley}, 10));
+  ASSERT_EQ(ask(search).status, 200);
+  lose_and_mend();
+  const std::string body = check::transaction_body({}, {house_in(town(1))});
+  ASSERT_EQ(ask(check::post(workspace + "/transactions", body)).status, 200);
+  const Answered refused = ask(search);
+  EXPECT_EQ(refused.status, 410);
+  EXPECT_THAT(refused.body, HasSubstr("rebase"));
+  rebase(team_[1], workspace);
+  EXPECT_EQ(ask(search).status, 200);
+  EXPECT_EQ(ask(check::post(workspace + "/commit")).status, 200);
+}
+
 // Known issues.
 using OpenOverride = Override;
 
@@ -937,23 +1136,6 @@ TEST_F(OpenOverride, KeepsAllOfACommitOrNone) {
   ASSERT_EQ(found.status, 200) << found.body;
   const size_t kept = found.document.features.size();
   EXPECT_NONFATAL_FAILURE(EXPECT_THAT(kept, testing::AnyOf(0U, houses.size())), "");
-}
-
-TEST_F(OpenOverride, LeavesOneMapAtAPinOfTheLostTime) {
-  node(team_[0]).crash(Crash::process);
-  world_.run_for(5s);
-  ASSERT_EQ(stage_.commit(team_[1], {river()}).status, 200);
-  const Timestamp pin = stage_.ask(team_[1], check::post("/snapshots", "{}")).document.snapshot.value();
-  world_.run_for(2s);
-  lose_disks({team_[1], team_[2]});
-  start_and_overrule(team_);
-  std::set<size_t> rivers;
-  for (int32_t index = 0; index < kTowns; ++index) {
-    const Answered found = stage_.search(team_[0], town(index), "&snapshot=" + check::describe(pin));
-    ASSERT_EQ(found.status, 200) << found.body;
-    rivers.insert(found.document.features.size());
-  }
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(rivers, testing::SizeIs(1)), "{ 0, 1 }");
 }
 
 TEST_F(OpenOverride, DoesNotReopenAWorkspaceThatIsInTheMap) {
@@ -989,9 +1171,16 @@ TEST_F(OpenOverrideOfThree, ServesAChildWhoseParentHasMovedOffTheSurvivor) {
   node(1).crash(Crash::process);
   const GroupId parent = stage_.shard_of(0, 2).id;
   ASSERT_EQ(stage_.ask(2, split_request({key_at({3, 3})})).status, 204);
-  ASSERT_EQ(stage_.ask(2, {"DELETE", "/cluster/nodes/4/drain"}).status, 204);
-  ASSERT_EQ(stage_.ask(2, {"PUT", "/cluster/nodes/1/drain"}).status, 204);
+  world_.run_for(2s);
   const GroupId child = stage_.shard_of(1, 2).id;
+  ASSERT_EQ(stage_.ask(2, {"DELETE", "/cluster/nodes/4/drain"}).status, 204);
+  // No request moves just one shard.
+  for (const NodeId id : {2, 3}) {
+    node(id).for_each_group([&](const Group& group) {
+      if (group.id() == parent && group.leader() == host_id(id, 0))
+        std::ignore = const_cast<Group&>(group).reconfigure({host_id(2, 0), host_id(3, 0), host_id(4, 0)});
+    });
+  }
   std::set<GroupId> moved;
   for (const Duration end = world_.now() + 1min; !moved.contains(parent); world_.run_for(100us)) {
     ASSERT_LT(world_.now(), end);
