@@ -185,8 +185,8 @@ class Pass {
       plan.changes.push_back(change_for(wanted[i].row, torn[i], std::move(homes.found[i].row)));
     if (layer_.space == kLiveMap) co_return plan;
 
-    if (layer_.kind == Layer::Kind::features) CO_TRY(co_await add_lost_edits(plan));
     Draft draft = CO_TRY(co_await read_draft({ReadTime::Mode::fresh}));
+    if (layer_.kind == Layer::Kind::features) CO_TRY(co_await add_lost_edits(plan, draft.record.about.base));
     ++draft.record.edition;
     draft.record.about.approver.clear();
     for (const Change& change : plan.changes) {
@@ -199,20 +199,25 @@ class Pass {
   }
 
   // The edit of an insertion lies only at its home. An image without one would land, and not be listed.
-  Task<Status> add_lost_edits(Plan& plan) {
-    std::vector<FetchRequest::Wanted> wanted;
+  Task<Status> add_lost_edits(Plan& plan, Timestamp base) {
+    std::vector<FetchRequest::Wanted> wanted;  // Each edit, and then what it must hide.
     for (const Change& change : plan.changes) {
-      if (change.after && !change.before)
-        wanted.push_back({{edit_layer(layer_.space, layer_.collection), change.row.id}});
+      if (!change.after) continue;
+      wanted.push_back({{edit_layer(layer_.space, layer_.collection), change.row.id}});
+      wanted.push_back({{live_layer(layer_.collection), change.row.id}, base});
     }
     if (wanted.empty()) co_return Done{};
-    const FetchRequest::Reply edits = CO_TRY(co_await reader().fetch(wanted, {ReadTime::Mode::fresh}));
-    plan.after = std::max(plan.after, edits.at);
+    Result<FetchRequest::Reply> fetched = co_await reader().fetch(wanted, {ReadTime::Mode::fresh});
+    if (fetched.is(Errc::history_gone)) co_return Done{};  // The workspace has lost its base too.
+    const FetchRequest::Reply rows = CO_TRY(std::move(fetched));
+    plan.after = std::max(plan.after, rows.at);
     const Bytes whole = encode(Edit{.fields = {.all = true}, .mergeable = false});
-    for (size_t i = 0; i < wanted.size(); ++i) {
+    for (size_t i = 0; i < wanted.size(); i += 2) {
+      if (rows.found[i].row) continue;
       const RowKey& row = wanted[i].row;
-      if (!edits.found[i].row)
-        plan.changes.push_back({.row = row, .after = make_note(row.id, box_of(row.id.home), whole)});
+      const std::optional<Row>& hidden = rows.found[i + 1].row;
+      const GridBox box = hidden ? hidden->feature().box() : box_of(row.id.home);
+      plan.changes.push_back({.row = row, .after = make_note(row.id, box, whole)});
     }
     co_return Done{};
   }
