@@ -13,7 +13,7 @@ constexpr size_t kFewVertices = 12;  // Not worth simplifying.
 constexpr size_t kShortRing = 40;    // Quicker to check here than to hand to GEOS.
 // Rounding makes a long, jagged shore cross itself, and repairing that takes some 20 µs a vertex.
 constexpr size_t kManyVertices = 512;
-constexpr double kHalfAPixel = 4;
+constexpr double kHalfAPixel = 8;  // Of 256 across.
 constexpr size_t kMostCrossings = 5000;
 constexpr double kTiny = 4;       // A flawed polygon of this size becomes its box.
 constexpr size_t kStretch = 128;  // Simplifying can take the square of a path's length.
@@ -154,9 +154,12 @@ void round_paths(Figure& figure) {
 void repair(Figure& polygons) {
   constexpr double kCoarsest = 64;
   if (side_of(polygons.bounds()) <= kTiny) return become_box(polygons);
-  bool is_long = vertices_in(polygons) > kManyVertices;
-  for (double tolerance = kHalfAPixel; std::exchange(is_long, false) || !make_valid(polygons);
-       tolerance *= 4) {
+  if (vertices_in(polygons) > kManyVertices) {
+    simplify(polygons, kHalfAPixel);
+    round_paths(polygons);
+    if (polygons.empty() || is_valid(polygons)) return;
+  }
+  for (double tolerance = 4; !make_valid(polygons); tolerance *= 4) {
     if (tolerance > kCoarsest) return become_box(polygons);
     simplify(polygons, tolerance);
     round_paths(polygons);
