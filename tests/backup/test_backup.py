@@ -4,6 +4,7 @@ import random
 import shutil
 import subprocess
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
@@ -225,6 +226,20 @@ def test_a_restore_that_stopped_shows_nothing_and_can_be_repeated(cluster, make_
         varde("export", "--url", url, "--collection=roads").stdout for url in (target.url, cluster.url)
     }
     assert len(exports) == 1
+
+
+def test_empty_shards_wait_for_a_slow_restore_and_then_merge(make_cluster, small_backup):
+    target = make_cluster(nodes=1)
+    set_window(target, 1)
+    with relay(target, lambda _: True) as url:
+        assert "the line is cut" in varde("restore", "--url", url, small_backup, check=False).stderr
+    before = len(target.status()["shards"])
+    keys = [f"{n << 40:016x}" for n in range(1, 9)]
+    requests.post(f"{target.url}/cluster/splits", json={"keys": keys}, timeout=30).raise_for_status()
+    time.sleep(5)
+    wait_until(lambda: len(target.status()["shards"]) >= before + len(keys), 5)
+    varde("restore", "--url", target.url, small_backup)
+    wait_until(lambda: len(target.status()["shards"]) < before + len(keys), 60)
 
 
 @pytest.mark.parametrize("word", [b"TITLE", b"NAME", b"TEXT", b"lanes >"])
