@@ -183,9 +183,12 @@ class LonePostgis(Postgis):
     def sql(self, *statements: str) -> str:
         return super().sql("SET synchronous_commit = local", *statements)
 
+    def start(self) -> None:
+        super().start()
+        self.sql("ALTER SYSTEM SET synchronous_commit = local", "SELECT pg_reload_conf()")
+
 
 def measure_postgis(server: Postgis, repeats: int) -> None:
-    server.sql("ALTER SYSTEM SET synchronous_commit = local", "SELECT pg_reload_conf()")
     server.sql("ALTER TABLE nordkart SET UNLOGGED")
     run(server.setup.as_client(*server.generator(), "--load", "--threads", 6))
     server.sql(

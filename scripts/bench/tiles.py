@@ -20,8 +20,9 @@ from pathlib import Path
 from typing import Any, NamedTuple
 
 import psycopg2
+from indexes import LonePostgis
 from osgeo import gdal
-from servers import Postgis, Setup, Varde, postgis, varde
+from servers import Postgis, Setup, Varde, running, scratch_folder, varde
 from wide_requests import MAP
 
 Place = tuple[int, int, int]  # Zoom, row and column.
@@ -233,7 +234,7 @@ def main() -> None:
     with varde(setup) as cluster:
         cluster.load()
         cluster.even_out()
-        with postgis(setup.beside()) as database:
+        with scratch_folder(setup) as folder, running(database := LonePostgis(setup.beside(), folder)):
             database.load()
             database.sql(*PREPARE)
             rivals = [Rival(database) for _ in range(CLIENTS)]
