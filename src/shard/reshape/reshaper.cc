@@ -281,11 +281,12 @@ Task<Status> Reshaper::serve(const SplitRequest& request) {
 
 // See coordinator/backup/mender.h. The catalogue hears of an override only later.
 bool Reshaper::awaits_mending() const {
-  return !group_.overrides().empty() || !catalog_.view().history.unmended().empty();
+  return !group_.overrides().empty() || !catalog_.view().history.uncompared().empty();
 }
 
 Task<> Reshaper::offer_merge() {
-  if (awaits_mending()) co_return;
+  // A restore cuts and spreads its shards first, and may come to fill them only an hour later.
+  if (awaits_mending() || catalog_.view().restoring()) co_return;
   const StoreStats stats = state_.store().stats();
   const uint64_t epoch = ledger().epoch;
   const MergeOffer offer{ledger().keys.begin - 1, features_in(stats), stats.live_bytes};
