@@ -326,6 +326,7 @@ void Shards::tick_shards() {
   for (Meter meter(context_.env); next_to_tick_ < awake_.size();) {
     if (meter.spent()) return rest_of_round_.start(1ms, [this] { tick_shards(); });
     Shard& shard = *awake_[next_to_tick_];
+    charge(10us);
     shard.tick(long_ago_);
     if (shard.leader()) report_later(shard);
     if (shard.ticks_awake_ > 1 || shard.may_rest()) --shard.ticks_awake_;
