@@ -221,7 +221,11 @@ Task<Status> Committer::await_turn(Standing& standing, RowKey row) {
   leave(standing.places);
   const Roll::Entry sidelined(context_.env.sidelined(), context_.env.now());
   const TurnRequest place{row.id.home, row, standing.first_tried};
-  CO_TRY(co_await wait_in_line(standing, place));
+  if (const Status passed = co_await wait_in_line(standing, place); !passed) {
+    standing.ticket.reset();
+    co_await give_way(context_.env);  // Refusals are in no hurry, and each step of those that have a turn is.
+    co_return passed;
+  }
   standing.places.push_back(place);
   std::vector newest{standing.places.back()};
   bool first = CO_TRY(co_await keep_asking(context_, std::move(newest), *standing.last_turn, deadline));
