@@ -87,14 +87,13 @@ class Divider {
         cells = cells_under(premise);
       }
       if ((bytes_ += cells.size() * bytes_of(premise)) > kMostWrittenBytes) co_return reads_too_much();
-      for (size_t i = cells.size(); i-- > 0;) {
-        std::vector<Premise>& known = part_of(cells[i]).premises;
-        if (known.size() == known.capacity() && known.size() > kFewPremises) {
-          co_await meter_.pace();
-          make_room(known, &premise - plan.premises.data());
-        }
-        i > 0 ? known.push_back(premise) : known.push_back(std::move(premise));
+      const size_t divided = &premise - plan.premises.data();
+      for (size_t i = 0; divided > kFewPremises && i < cells.size(); ++i) {
+        if (meter_.spent()) co_await meter_.refill();
+        make_room(part_of(cells[i]).premises, divided);
       }
+      for (size_t i = 1; i < cells.size(); ++i) part_of(cells[i]).premises.push_back(premise);
+      if (!cells.empty()) part_of(cells.front()).premises.push_back(std::move(premise));
     }
     bytes_ = 0;
     if (!std::ranges::is_sorted(plan.changes, {}, &Change::row))
@@ -122,6 +121,7 @@ class Divider {
   // For as large a share of all the premises as a part has of those `divided`, but at most for 32 times as
   // many.
   void make_room(std::vector<Premise>& known, size_t divided) const {
+    if (known.size() < known.capacity() || known.size() <= kFewPremises) return;
     charge(kCell * known.size());
     const size_t likely = known.size() * plan_.premises.size() / divided;
     known.reserve(std::clamp(likely, known.size() * 5 / 4, known.size() * 32));
