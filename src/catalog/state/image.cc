@@ -10,9 +10,12 @@ constexpr size_t kLargeBytes = 1 << 20, kBytesPerItem = 64;
 
 using Head = std::pair<uint32_t, uint64_t>;  // The format and the edition.
 
-template <class Out>
-struct WithoutDescriptions : Out {
-  void shared(const SharedBytes& /*description*/) { this->varint(0); }
+// It does not count the bytes first, since a walk of a large catalogue waits for memory at every item.
+struct WithoutDescriptions {
+  Bytes& out;
+  void varint(uint64_t value) { put_varint(out, value); }
+  void bytes(const void* start, size_t count) { out.append(static_cast<const char*>(start), count); }
+  void shared(const SharedBytes& /*description*/) { varint(0); }
 };
 
 Result<uint64_t> read_head(Decoder& decoder) {
@@ -41,10 +44,8 @@ bool is_large(const CatalogState& state) {
 
 Pieces pieces_of(const CatalogState& state) {
   Bytes outline = encode(Head(kImageFormat, state.view.edition));
-  WithoutDescriptions<codec::Counter> counter;
-  codec::walk(counter, state);
-  outline.resize(outline.size() + counter.size);
-  WithoutDescriptions<codec::Writer> writer{{outline.data() + outline.size() - counter.size}};
+  outline.reserve(3 * kBytesPerItem * count_items(state));
+  WithoutDescriptions writer{outline};
   codec::walk(writer, state);
   encode_to(outline, state.shards.shards());
 
