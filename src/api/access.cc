@@ -5,6 +5,7 @@
 
 #include "api/auth/callers.h"
 #include "api/collection/dataset.h"
+#include "api/http/first_steps.h"
 
 namespace varde::api {
 namespace {
@@ -112,7 +113,7 @@ Task<Status> authorize_node(Call& call, const Route& route, CertificateId certif
 }
 
 Task<Status> authorize_afresh(Call& call, const Route& route, std::string token) {
-  const Status learnt = co_await call.callers->inquire(token);
+  const Status learnt = co_await as_a_first_step(call, call.callers->inquire(token));
   if (learnt.is(Errc::not_found)) co_return Error{Errc::unauthenticated, learnt.error().detail};
   CO_TRY(learnt);
   if (const Caller* caller = call.callers->find(token)) co_return admit(call, route, *caller);

@@ -7,6 +7,7 @@
 #include "api/collection/dataset.h"
 #include "api/collection/session_editions.h"
 #include "api/http/compression.h"
+#include "api/http/first_steps.h"
 #include "api/http/json_object.h"
 #include "api/http/preconditions.h"
 #include "api/names.h"
@@ -234,7 +235,7 @@ Reply dispatch(Call& call) {
       if (call.workspace != kLiveMap || route.handler != commit_transaction)
         co_return Error{Errc::invalid, "Varde-Batch is for transactions on the live map"};
       call.session.batch = CO_TRY(parse_batch(*batch));
-      CO_TRY(co_await call.database.await_format(kArchiveFormat, call.deadline()));
+      CO_TRY(co_await as_a_first_step(call, call.database.await_format(kArchiveFormat, call.deadline())));
     }
     // Not a write, which may be the repeat of a commit that the backup has.
     const bool may_tell = method == "GET" && concerns_the_map(call, route);

@@ -7,6 +7,7 @@
 #include "api/collection/fixed_conversions.h"
 #include "api/collection/indexes.h"
 #include "api/collection/rules.h"
+#include "api/http/first_steps.h"
 #include "api/http/json_object.h"
 #include "api/http/json_stream.h"
 #include "api/names.h"
@@ -169,7 +170,7 @@ Task<Summarised> summarise(Call& call, Collection collection, Duration patience 
 
 // Also checks the workspace in the path.
 Task<Status> prepare(Call& call) {
-  CO_TRY(co_await confirm_descriptions(call));
+  CO_TRY(co_await as_a_first_step(call, confirm_descriptions(call)));
   if (call.workspace != kLiveMap) CO_TRY(co_await call.database.workspace(call.session, call.workspace));
   co_return Done{};
 }

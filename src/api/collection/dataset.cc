@@ -1,6 +1,7 @@
 #include "api/collection/dataset.h"
 
 #include "api/collection/session_editions.h"
+#include "api/http/first_steps.h"
 #include "api/read/resume_token.h"
 
 namespace varde::api {
@@ -177,7 +178,8 @@ Result<Dataset> find_dataset(const Call& call, std::string_view name) {
 }
 
 Task<Status> check_workspace_knows(Call& call, Succession succession) {
-  if (CO_TRY(co_await call.database.workspace(call.session, call.workspace)).base >= succession.since)
+  if (CO_TRY(co_await as_a_first_step(call, call.database.workspace(call.session, call.workspace))).base >=
+      succession.since)
     co_return Done{};
   co_return Error{
       Errc::deleted,

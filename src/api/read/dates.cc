@@ -2,6 +2,8 @@
 
 #include <fmt/chrono.h>
 
+#include "api/http/first_steps.h"
+
 namespace varde::api {
 
 std::string format_date(Timestamp date) {
@@ -20,7 +22,7 @@ bool depends_on_dates(const Call& call, const Route& route) {
 
 Reply read_by_dates(Call& call, const Route& route) {
   const Instant deadline = std::min(call.deadline(), call.env.now() + kCatalogPatience);
-  const Duration lead = CO_TRY(co_await call.catalog.await_present_lead(deadline));
+  const Duration lead = CO_TRY(co_await as_a_first_step(call, call.catalog.await_present_lead(deadline)));
   Result<HttpResponse> response = co_await route.handler(call);
   // A shard's reply may have been the first news of a leap.
   if (response && CO_TRY(co_await call.catalog.await_present_lead(deadline)) != lead)

@@ -55,7 +55,7 @@ Reply run_if_awaited(Call& call, const Route& route) {
 
 // As run_if_awaited(), in the time that the search for an earlier try has left.
 Reply run_as_first_try(Call& call, const Route& route, Instant began) {
-  call.session.spent = call.env.now() - began;
+  call.session.spent += call.env.now() - began;
   return run_if_awaited(call, route);
 }
 

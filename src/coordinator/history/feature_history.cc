@@ -54,7 +54,7 @@ Task<Status> add_noted_authors(const Context& context, std::vector<PastVersion>&
 Task<Result<HistoryPage>> read_history(const Context& context, Session& session, CollectionId collection,
                                        FeatureId id, uint32_t limit, std::string cursor) {
   const StageTimer timer(context.env, session.trace.reading);
-  const Instant deadline = context.deadline();
+  const Instant deadline = context.deadline() - session.spent;
   VersionsRequest request{id.home, collection, id, present_for(session), kForever, limit};
   if (!cursor.empty()) {
     const auto place = CO_TRY(verify<HistoryCursor>(context, cursor));

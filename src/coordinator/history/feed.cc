@@ -196,7 +196,7 @@ Task<Result<std::vector<FeedEntry>>> fetch_changes(Reader& reader, const Reads& 
 
 Task<Result<FeedPage>> read_feed(const Context& context, Session& session, Feed feed) {
   const StageTimer timer(context.env, session.trace.reading);
-  Reader reader(context, context.deadline(), &session);
+  Reader reader(context, context.deadline() - session.spent, &session);
   Reads reads;
   std::vector<GridBox> areas;
   Meter meter(context.env);

@@ -139,7 +139,7 @@ class Reverter {
         at_(revert.at),
         until_(revert.at),
         batch_(revert.batch),
-        deadline_(context.deadline()) {}
+        deadline_(context.deadline() - session.spent) {}
 
   // Gives the candidates if the client must choose.
   Task<Result<std::map<uint64_t, CommitTrace>>> choose(std::optional<uint64_t> pick) {

@@ -406,7 +406,8 @@ class Seeker {
     Query query = nearer_than(read_, answer.next);
     query.ids_only = true;
     const Predicate circle = CO_TRY(read_.with(std::move(query)));
-    CO_TRY(co_await count_matches(reader_, circle, view_));
+    Reader counter = reader_;  // A count puts off its deadline, and a search must not.
+    CO_TRY(co_await reader_.while_wanted(count_matches(counter, circle, view_)));
     co_return Done{};
   }
 

@@ -195,7 +195,7 @@ Task<Result<Page>> find_page(const Context& context, Workspaces& workspaces, Ses
   if (search.cursor.empty() && !search.snapshot &&
       context.catalog.view().settings.recent_window < kAnswerWithin + kMostTimeForShards)
     pinning.spawn(keep_present_pinned(context));
-  Reader reader(context, context.deadline(), &session);
+  Reader reader(context, context.deadline() - session.spent, &session);
   const Result<Predicate> compiled = co_await reader.compile(search.query);
   if (!compiled) co_return compiled.error();
   const Predicate& read = *compiled;

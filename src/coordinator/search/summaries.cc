@@ -60,7 +60,7 @@ Task<Result<std::vector<CollectionSummary>>> Summaries::of(std::vector<Collectio
 
 Task<Result<Traits>> survey_collection(const Context& context, Session& session, WorkspaceId workspace,
                                        CollectionId collection, bool with_remnants) {
-  Reader reader(context, context.deadline() + time_for_shards(context, kEverywhere));
+  Reader reader(context, context.deadline() - session.spent + time_for_shards(context, kEverywhere));
   Question question{.topic = Question::Topic::traits, .collections = {collection}};
   if (workspace == kLiveMap) {
     Result<Timestamp> fresh = Error{Errc::unavailable};

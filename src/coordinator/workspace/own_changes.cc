@@ -44,7 +44,7 @@ class Lister {
   Lister(const Context& context, Session& session)
       : context_(context),
         session_(session),
-        deadline_(context.deadline()),
+        deadline_(context.deadline() - session.spent),
         reader_(context, deadline_, &session) {}
 
   Task<Result<OwnChanges>> list(WorkspaceId id, uint32_t limit, std::optional<ChangesCursor> earlier) {

@@ -111,8 +111,8 @@ Task<Result<Workspace>> Workspaces::create(Session& session, Workspace workspace
 }
 
 Task<Result<Workspace>> Workspaces::describe(Session& session, WorkspaceId id) {
-  const Draft draft =
-      CO_TRY(co_await Draft::read({context_, context_.deadline()}, session, id, present_for(session)));
+  const Draft draft = CO_TRY(co_await Draft::read({context_, context_.deadline() - session.spent}, session,
+                                                  id, present_for(session)));
   advance(session, draft.at());
   co_return draft.record.about;
 }

@@ -272,6 +272,23 @@ const Membership* Hub::tombstone(GroupId group) const {
   return found == tombstones_.end() ? nullptr : &found->second.members;
 }
 
+std::vector<GroupId> Hub::heirs_of(GroupId group) const {
+  const auto gone = tombstones_.find(group);
+  if (gone == tombstones_.end()) return {group};
+  std::vector<GroupId> heirs;
+  for (const auto& [index, child] : gone->second.forks)
+    std::ranges::copy(heirs_of(child), std::back_inserter(heirs));
+  return heirs;
+}
+
+void Hub::add_copy(GroupId id, const Replica& original) {
+  Replica& copy = *replicas_.emplace(id, std::make_unique<Replica>(*this, id, original)).first->second;
+  copy.restore();
+  copy.rewrite_if_unchanged();
+  advance_soon(copy);
+  survey_soon();
+}
+
 void Hub::revive(GroupId group) {
   tombstones_.erase(group);
   blank_ballots_.erase(group);

@@ -33,6 +33,14 @@ bool survives_a_failure(const Replica& replica, HostId self) {
          });
 }
 
+// Whether the group can commit nothing until this host has its snapshot.
+bool is_stopped_for(const Hub& hub, GroupId group) {
+  const Replica* replica = hub.find(group);
+  if (replica == nullptr || !replica->members().votes(hub.self)) return false;
+  return !replica->members().is_majority(
+      [&](HostId voter) { return voter != hub.self && hub.peers.alive(voter); });
+}
+
 }  // namespace
 
 Snapshots::Snapshots(Hub& hub) : hub_(hub), checkpointed_(hub.env) {
@@ -94,6 +102,7 @@ Task<Result<OpenSnapshot::Reply>> Snapshots::open(HostId from, OpenSnapshot requ
     }
     if (serves(replica->applied(), replica->members()) && !replica->checkpointing())
       replica->request_checkpoint();
+    if (replica->has_dependants()) break;
   }
   // The checkpoint may be waiting for a child, and the child for the asker's vote.
   if (const Replica* replica = hub_.find(request.group); replica && replica->has_dependants())
@@ -160,8 +169,11 @@ void Snapshots::fetch(GroupId group) {
 
 Task<> Snapshots::work() {
   while (!queue_.empty()) {
-    const GroupId group = queue_.front();
-    queue_.pop_front();
+    charge(30ns * queue_.size());
+    auto next = std::ranges::find_if(queue_, [&](GroupId id) { return is_stopped_for(hub_, id); });
+    if (next == queue_.end()) next = queue_.begin();
+    const GroupId group = *next;
+    queue_.erase(next);
     if (const HostId source = choose_source(group); source != kNoHost) {
       const uint64_t transfer = hub_.env.random().next();
       const Status pulled = co_await pull(group, source, transfer);

@@ -97,11 +97,12 @@ void Replica::learn(const Forks& forks) {
 void Replica::trust_missed_forks() {
   if (missed_forks_.empty() || !(core_.sound() || note_holds())) return;
   for (const auto& [index, child] : std::exchange(missed_forks_, {})) {
-    if (index <= core_.ballot().fresh_after || hub_.tombstone(child) != nullptr) continue;
+    const std::vector<GroupId> heirs = hub_.heirs_of(child);
+    if (index <= core_.ballot().fresh_after || heirs.empty()) continue;
     // Only once: from now on the child may make promises, and only the note can speak for those.
     core_.use_up_freshness(index);
     write_ballot();
-    hub_.find_or_add(child).trust_as_young(*this);
+    for (const GroupId heir : heirs) hub_.find_or_add(heir).trust_as_young(*this);
   }
 }
 

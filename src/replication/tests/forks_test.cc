@@ -274,6 +274,50 @@ std::string trouble_after_news_of_a_fork(Cluster& cluster) {
   return child != nullptr ? child->trouble() : "it has none";
 }
 
+// Node 3 hears that the middle group is dissolved before it hears where that came from.
+std::string trouble_of_a_grandchild_beyond_a_tombstone(Cluster& cluster) {
+  constexpr GroupId kGrandchild = kChild + 1;
+  const auto tell = [&](const auto& message) {
+    cluster.rpc(1).send(host(3), message);
+    cluster.world.run_for(100ms);
+  };
+  tell(RaftMessage{kChild, 1, {raft::Term{1}, raft::RequestVote{true, 1, raft::kGenesis}}});
+  tell(Forks{kChild, {{raft::Index{5}, kGrandchild}}});
+  tell(Roster{kChild, {.version = kDissolved}});
+  EXPECT_EQ(trouble_after_news_of_a_fork(cluster), "it has none");
+  const Group* grandchild = cluster.replicas(3).find(kGrandchild);
+  return grandchild != nullptr ? grandchild->trouble() : "it has none";
+}
+
+TEST(Forks, VouchForAGrandchildThoughItsParentIsDissolvedButOnlyOnce) {
+  Cluster cluster;
+  ASSERT_TRUE(cluster.write());
+  EXPECT_EQ(trouble_of_a_grandchild_beyond_a_tombstone(cluster), "waiting for a snapshot from a peer");
+  cluster.world.run_for(1s);
+  cluster.crash(3);
+  cluster.start(3);
+  cluster.replicas(3).trust_disk();
+  EXPECT_EQ(trouble_of_a_grandchild_beyond_a_tombstone(cluster), "it has none");
+}
+
+// Each parent's snapshot waits for its child, which waits for node 3 to hear of it.
+TEST(Forks, ThatANodeMissedInManyGroupsGoOnSoonWhenAnotherDies) {
+  constexpr GroupId kGroups = 12, kFirst = 100;
+  Cluster cluster;
+  for (GroupId id = kFirst; id < kFirst + kGroups; ++id) ASSERT_TRUE(cluster.write(kGroup, 0, id));
+  cluster.world.run_for(2s);
+  cluster.world.isolate(3);
+  for (int i = 0; i < 600; ++i) std::ignore = cluster.write(kFirst + i % kGroups, 2000);
+  for (GroupId id = kFirst; id < kFirst + kGroups; ++id)
+    std::ignore = cluster.replicas(1).find(id)->propose_fork(encode(cluster.command(0, id + kGroups)));
+  ASSERT_TRUE(cluster.world.run_until([&] { return cluster.machine(1, kFirst + 2 * kGroups - 1) != nullptr; }, 1s));
+  cluster.crash(1);
+  cluster.world.heal();
+  const Duration began = cluster.world.now();
+  for (GroupId id = kFirst; id < kFirst + 2 * kGroups; ++id) ASSERT_TRUE(cluster.write(id)) << cluster.describe(id);
+  EXPECT_LT((cluster.world.now() - began) / 1ms, 3000);
+}
+
 TEST(Forks, VouchForAChildOnlyOnce) {
   Cluster cluster;
   ASSERT_TRUE(cluster.write());

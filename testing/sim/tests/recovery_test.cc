@@ -897,6 +897,48 @@ TEST_F(RecoveryOfThree, AMirrorFromBeforeAnOverrideMustLoadTheMapAgain) {
   EXPECT_EQ(poll(token_of(poll("now"))).status, 200);
 }
 
+class OverridesInAnyOrder : public RecoveryOfThree,
+                            public testing::WithParamInterface<std::vector<NodeId>> {};
+
+INSTANTIATE_TEST_SUITE_P(, OverridesInAnyOrder,
+                         testing::Values(std::vector<NodeId>{1, 2, 3, 4}, std::vector<NodeId>{4, 3, 2, 1},
+                                         std::vector<NodeId>{2, 3, 1, 4}));
+
+// The survivor's leftover of the parent is the child's only copy.
+TEST_P(OverridesInAnyOrder, ServesAChildWhoseParentHasMovedOffTheSurvivor) {
+  ASSERT_EQ(stage_.commit(4, {house_in({5, 5, 5, 5})}).status, 200);
+  world_.run_for(2s);
+  node(1).crash(Crash::process);
+  ASSERT_EQ(stage_.commit(4, {house_in({1, 1, 1, 1})}).status, 200);  // The parent's later copy has it.
+  const GroupId parent = stage_.shard_of(0, 2).id;
+  ASSERT_EQ(stage_.ask(2, split_request({key_at({3, 3})})).status, 204);
+  world_.run_for(2s);
+  const GroupId child = stage_.cluster.shards(2).at(1).id;
+  ASSERT_EQ(stage_.ask(2, {"DELETE", "/cluster/nodes/4/drain"}).status, 204);
+  // No request moves just one shard.
+  for (const NodeId id : {2, 3}) {
+    node(id).for_each_group([&](const Group& group) {
+      if (group.id() == parent && group.leader() == host_id(id, 0))
+        std::ignore = const_cast<Group&>(group).reconfigure({host_id(2, 0), host_id(3, 0), host_id(4, 0)});
+    });
+  }
+  std::set<GroupId> moved;
+  for (const Duration end = world_.now() + 1min; !moved.contains(parent); world_.run_for(100us)) {
+    ASSERT_LT(world_.now(), end);
+    node(4).for_each_group([&](const Group& group) {
+      if (group.members().votes(host_id(4, 0))) moved.insert(group.id());
+    });
+  }
+  ASSERT_FALSE(moved.contains(child));
+  lose_disks({2, 3});
+  start_and_overrule(GetParam());
+  EXPECT_THAT(lost_areas(), testing::IsEmpty());
+  expect_houses(kTowns + 2);
+  for (NodeId id = 1; id <= 4; ++id) upgrade(id);  // Only restarts them.
+  expect_houses(kTowns + 2);
+  for (const ShardState& shard : stage_.cluster.shards(1)) EXPECT_THAT(shard.replicas, testing::SizeIs(3));
+}
+
 class Override : public Recovery {
  protected:
   explicit Override(uint32_t nodes = 7) : Recovery({.nodes = nodes, .settings = {.repair_after = 24h}}) {}
@@ -1138,6 +1180,18 @@ TEST_F(OpenOverride, KeepsAllOfACommitOrNone) {
   EXPECT_NONFATAL_FAILURE(EXPECT_THAT(kept, testing::AnyOf(0U, houses.size())), "");
 }
 
+TEST_F(OpenOverride, KeepsOrRefusesAPinOfAWhollyLostCommit) {
+  node(team_[0]).crash(Crash::process);
+  world_.run_for(5s);
+  ASSERT_EQ(stage_.commit(team_[1], {house_in(town(0))}).status, 200);
+  const Timestamp pin = stage_.ask(team_[1], check::post("/snapshots", "{}")).document.snapshot.value();
+  lose_disks({team_[1], team_[2]});
+  start_and_overrule(team_);
+  const Answered found = stage_.search(team_[0], town(0), "&snapshot=" + check::describe(pin));
+  ASSERT_EQ(found.status, 200) << found.body;
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(found.document.features, testing::SizeIs(1)), "size");
+}
+
 TEST_F(OpenOverride, DoesNotReopenAWorkspaceThatIsInTheMap) {
   const std::vector<NodeId> team = stage_.cluster.shards(1).back().replicas;  // It has the record.
   const std::string workspace = stage_.open_workspace();
@@ -1164,35 +1218,6 @@ TEST_F(OpenOverrideOfThree, LeavesADiscardedWorkspaceOutOfTheWayOfBackups) {
   override_after_a_discard();
   const Answered begun = stage_.ask(1, {"POST", "/cluster/backups"});
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(begun.status / 100, 2) << "status " << begun.status, "status 409");
-}
-
-// The survivor's leftover of the parent is the child's only copy, and never leads.
-TEST_F(OpenOverrideOfThree, ServesAChildWhoseParentHasMovedOffTheSurvivor) {
-  node(1).crash(Crash::process);
-  const GroupId parent = stage_.shard_of(0, 2).id;
-  ASSERT_EQ(stage_.ask(2, split_request({key_at({3, 3})})).status, 204);
-  world_.run_for(2s);
-  const GroupId child = stage_.shard_of(1, 2).id;
-  ASSERT_EQ(stage_.ask(2, {"DELETE", "/cluster/nodes/4/drain"}).status, 204);
-  // No request moves just one shard.
-  for (const NodeId id : {2, 3}) {
-    node(id).for_each_group([&](const Group& group) {
-      if (group.id() == parent && group.leader() == host_id(id, 0))
-        std::ignore = const_cast<Group&>(group).reconfigure({host_id(2, 0), host_id(3, 0), host_id(4, 0)});
-    });
-  }
-  std::set<GroupId> moved;
-  for (const Duration end = world_.now() + 1min; !moved.contains(parent); world_.run_for(100us)) {
-    ASSERT_LT(world_.now(), end);
-    node(4).for_each_group([&](const Group& group) {
-      if (group.members().votes(host_id(4, 0))) moved.insert(group.id());
-    });
-  }
-  ASSERT_FALSE(moved.contains(child));
-  lose_disks({2, 3});
-  start_and_overrule({1, 2, 3, 4});
-  const int status = stage_.search(1, town(0)).status;
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status, 200), "503");
 }
 
 // A new leader must log an entry, on a majority.
