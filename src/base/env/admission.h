@@ -20,11 +20,13 @@ struct AdmissionRules {
   // messages take what time they need, so a fixed slice would be a smaller share the busier the loop is.
   double weight = 0;
   Duration longest_slice = slice;
+  // So much of that work earns nothing. A round of commits takes it now and then on any busy loop.
+  Duration ordinary{};
 };
 
 // A read does nearly all its work in its slice, and a write little of it. See journal/floods.md.
 inline constexpr AdmissionRules kReadAdmission{
-    .slice = 1ms, .refusals_per_start = 0.1, .weight = 2, .longest_slice = 20ms};
+    .slice = 1ms, .refusals_per_start = 0.1, .weight = 2, .longest_slice = 20ms, .ordinary = 4ms};
 inline constexpr AdmissionRules kWriteAdmission{
     .slice = 1ms, .refusals_per_start = 0.1, .weight = 0.25, .longest_slice = 5ms};
 // For requests that come all at once and then not for hours, so that a long queue of them is no overload.
@@ -104,7 +106,8 @@ class AdmissionQueue {
   void run_slice(Instant due) {
     timer_.reset();
     const Instant began = loop_.now();
-    const auto share = std::chrono::duration_cast<Duration>((began - due - own_work_) * rules_.weight);
+    const auto share =
+        std::chrono::duration_cast<Duration>((began - due - own_work_ - rules_.ordinary) * rules_.weight);
     const Duration slice = std::clamp(share - own_work_, rules_.slice, rules_.longest_slice);
     for (Instant now = began; !waiting_.empty() && now - began < slice; now = loop_.now()) {
       const Duration waited = now - waiting_.front()->since_;

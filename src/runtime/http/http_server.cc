@@ -238,8 +238,8 @@ Task<bool> HttpServer::reply(Stream& stream, const HttpResponse& response, bool 
   co_await stream.flush_time();
   const Instant began = Loop::now();
   Soon<Io> sending = stream.write(std::span(pieces).first(with_body ? 3 : 1), limits_.patience);
-  // Receiving and parsing the request took about half as long as this.
-  if (read) intake_.reads().queue().note_own_work((Loop::now() - began) * 3 / 2);
+  // Polling, receiving, parsing and freeing take about as long again.
+  if (read) intake_.reads().queue().note_own_work((Loop::now() - began) * 2);
   const Io sent = co_await sending;
   co_return sent == Io::ok&& keep_alive;
 }
