@@ -78,10 +78,17 @@ void Demand::note(Key key, Duration work) {
   }
 }
 
+void Demand::note_commit(Key key, size_t writes) {
+  const Duration work = 80us + Duration(5us) * std::min<size_t>(writes, 100);
+  commit_work_ += work;
+  note(key, work);
+}
+
 Duration Demand::tick(Instant now) {
   const Duration elapsed = now - counted_from_;
   if (elapsed <= 0ns) return {};
   load_ = steadied(load_, work_ * 1.0 / elapsed, elapsed, age_);
+  commit_load_ = steadied(commit_load_, std::exchange(commit_work_, {}) * 1.0 / elapsed, elapsed, age_);
   age_ += elapsed;
   counted_from_ = now;
   return std::exchange(work_, {});

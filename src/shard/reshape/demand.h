@@ -38,19 +38,19 @@ class Demand {
 
   // Work is estimated from counts rather than timed, so that a simulated run decides the same way.
   void note_read(Key key, size_t bytes) { note(key, 25us + Duration(bytes / 2)); }
-  void note_commit(Key key, size_t writes) {
-    note(key, 80us + Duration(5us) * std::min<size_t>(writes, 100));
-  }
+  void note_commit(Key key, size_t writes);
 
   Duration tick(Instant now);  // Returns the work since the last one.
   void calibrate(const HostLoad& host) { host_ = host; }
   void divide(size_t pieces) {
     load_ /= static_cast<double>(pieces);
+    commit_load_ /= static_cast<double>(pieces);
     keys_.clear();
   }
-  // Both as a share of one core.
+  // Each as a share of one core.
   [[nodiscard]] double estimate() const { return load_; }
   [[nodiscard]] double load() const { return load_ * host_.scale; }
+  [[nodiscard]] double load_of_commits() const { return commit_load_ * host_.scale; }
   [[nodiscard]] double host_load() const {
     return host_.estimate * host_.scale;
   }  // Of all that its host leads.
@@ -63,9 +63,9 @@ class Demand {
   void note(Key key, Duration work);
 
   Instant counted_from_;
-  Duration work_{};
+  Duration work_{}, commit_work_{};
   Duration age_{};
-  double load_ = 0;
+  double load_ = 0, commit_load_ = 0;
   HostLoad host_;
   std::vector<Key> keys_;
   size_t noted_ = 0;

@@ -180,10 +180,12 @@ void Reshaper::consider() {
   const uint64_t rows = stats.rows * env_.thinning();
   const bool large = features > settings.shard_features || stats.live_bytes > settings.shard_bytes;
   // Pieces make work of their own, just when there is least time for it. So where places are spread already,
-  // or every host can search the shard, it must be more than a host's share.
+  // it must be more than a host's share. Where every host can search the shard, pieces spread only commits.
   const auto stands_out = [&] {
-    return demand_.load() > catalog_.cluster_load().mean ||
-           (catalog_.breadth() == 1 && catalog_.hosts().size() > group_.members().voters.size());
+    const bool above_its_share = demand_.load() > catalog_.cluster_load().mean;
+    if (catalog_.hosts().size() <= group_.members().voters.size())
+      return above_its_share && demand_.load_of_commits() > 2 * kHotLoad;
+    return above_its_share || catalog_.breadth() == 1;
   };
   const bool hot = demand_.pieces(rows) > 1 && rows > kSmallestHotShard && stands_out();
   const bool small = features_in(stats) <= largest_merged(env_, catalog_) / 4 &&
