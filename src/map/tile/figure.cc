@@ -1,16 +1,8 @@
 #include "map/tile/figure.h"
 
-#include <boost/geometry/algorithms/simplify.hpp>
-#include <boost/geometry/geometries/register/linestring.hpp>
-#include <boost/geometry/geometries/register/point.hpp>
-#include <boost/geometry/strategies/strategies.hpp>
-
 #include "map/geo/edges.h"
 #include "map/geo/exact.h"
 #include "map/geo/geos.h"
-
-BOOST_GEOMETRY_REGISTER_POINT_2D(varde::Vertex, double, boost::geometry::cs::cartesian, x, y)
-BOOST_GEOMETRY_REGISTER_LINESTRING(varde::Path)
 
 namespace varde::tile {
 namespace {
@@ -19,6 +11,9 @@ using namespace geos;
 
 constexpr size_t kFewVertices = 12;  // Not worth simplifying.
 constexpr size_t kShortRing = 40;    // Quicker to check here than to hand to GEOS.
+// Rounding makes a long, jagged shore cross itself, and repairing that takes some 20 µs a vertex.
+constexpr size_t kManyVertices = 512;
+constexpr double kHalfAPixel = 4;
 constexpr size_t kMostCrossings = 5000;
 constexpr double kTiny = 4;       // A flawed polygon of this size becomes its box.
 constexpr size_t kStretch = 128;  // Simplifying can take the square of a path's length.
@@ -96,6 +91,25 @@ bool make_valid(Figure& polygons) {
   return replace(polygons, GEOSMakeValidWithParams_r(geos, built(polygons).get(), method.get()));
 }
 
+// Douglas and Peucker's method. Moves the vertices that stay, of those after `from` and up to `to`, to `out`.
+Vertex* thin_out(const Vertex* from, const Vertex* to, double tolerance, Vertex* out) {
+  const Vertex start = *from;
+  const double east = to->x - start.x, south = to->y - start.y, length = east * east + south * south;
+  const double per_length = length > 0 ? 1 / length : 0;
+  double worst = tolerance * tolerance;
+  const Vertex* furthest = nullptr;
+  for (const Vertex* vertex = from + 1; vertex < to; ++vertex) {
+    const double x = vertex->x - start.x, y = vertex->y - start.y;
+    const double along = std::clamp((x * east + y * south) * per_length, 0.0, 1.0);
+    const double off_x = x - along * east, off_y = y - along * south, off = off_x * off_x + off_y * off_y;
+    furthest = off > worst ? vertex : furthest;
+    worst = std::max(worst, off);
+  }
+  if (furthest != nullptr) return thin_out(furthest, to, tolerance, thin_out(from, furthest, tolerance, out));
+  *out = *to;
+  return out + 1;
+}
+
 void simplify_path(Path& path, double tolerance) {
   // Most vertices of a finely drawn line are close to the one before, and this is much quicker.
   const Vertex last = path.back();
@@ -105,16 +119,13 @@ void simplify_path(Path& path, double tolerance) {
   path.erase(std::unique(path.begin(), path.end(), are_close), path.end());
   if (path.size() == 1 || path.back() != last) path.push_back(last);
   if (path.size() <= kFewVertices) return;
-  Path simple, stretch, kept;
+  Vertex* end = path.data() + 1;
   for (size_t first = 0; first + 1 < path.size(); first += kStretch) {
-    stretch.assign(path.begin() + std::ptrdiff_t(first),
-                   path.begin() + std::ptrdiff_t(std::min(first + kStretch + 1, path.size())));
-    spend(kVertex * stretch.size());
-    kept.clear();
-    boost::geometry::simplify(stretch, kept, tolerance);
-    simple.insert(simple.end(), kept.begin() + (first == 0 ? 0 : 1), kept.end());
+    const size_t edges = std::min(kStretch, path.size() - 1 - first);
+    spend(kVertex * edges);
+    end = thin_out(&path[first], &path[first + edges], tolerance, end);
   }
-  path = std::move(simple);
+  path.resize(end - path.data());
 }
 
 Vertex rounded(const Vertex& vertex) { return {whole_units(vertex.x), whole_units(vertex.y)}; }
@@ -143,7 +154,9 @@ void round_paths(Figure& figure) {
 void repair(Figure& polygons) {
   constexpr double kCoarsest = 64;
   if (side_of(polygons.bounds()) <= kTiny) return become_box(polygons);
-  for (double tolerance = 4; !make_valid(polygons); tolerance *= 4) {
+  bool is_long = vertices_in(polygons) > kManyVertices;
+  for (double tolerance = kHalfAPixel; std::exchange(is_long, false) || !make_valid(polygons);
+       tolerance *= 4) {
     if (tolerance > kCoarsest) return become_box(polygons);
     simplify(polygons, tolerance);
     round_paths(polygons);
