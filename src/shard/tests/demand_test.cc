@@ -77,6 +77,17 @@ TEST(Demand, ShardsAreNotBlamedForOtherWorkButTheHostReportsIt) {
   EXPECT_GT(0.1 * scale_after(1, 1) + shares.report({}).other, 0.9);
 }
 
+TEST(Demand, TellsTheLoadOfCommitsFromThatOfSearches) {
+  Instant now;
+  Demand demand(now);
+  for (Key key = 0; key < 8000; ++key) demand.note_read(key, 0);
+  for (Key key = 0; key < 1000; ++key) demand.note_commit(key, 4);
+  demand.tick(now += 1s);
+  demand.calibrate({demand.estimate(), 2});
+  EXPECT_NEAR(demand.load(), 0.6, 0.01);
+  EXPECT_NEAR(demand.load_of_commits(), 0.2, 0.01);
+}
+
 TEST(Demand, AShardThatSwampsItsHostIsCutManyWaysUnlessItIsNew) {
   Instant now;
   Demand demand(now);

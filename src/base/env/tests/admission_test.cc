@@ -111,6 +111,12 @@ TEST_F(ReadAdmissionTest, ABacklogOfReadsDoesNotLengthenItsOwnSlices) {
   EXPECT_LT(longest_turn_, 4ms);
 }
 
+TEST_F(ReadAdmissionTest, ARoundOfCommitsLeavesTurnsShort) {
+  other_work_ = 3ms;
+  offer(2, 2s, /*clients=*/500);
+  EXPECT_LT(longest_turn_, 6ms);
+}
+
 TEST_F(ReadAdmissionTest, ACrowdAddsLittleToATurnThatIsLongAlready) {
   other_work_ = 200ms;
   offer(10, 10s);
