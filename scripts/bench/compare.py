@@ -15,7 +15,7 @@ from dataclasses import replace
 from pathlib import Path
 
 from plot import plot_latency
-from servers import Database, Postgis, Report, Setup, Varde, postgis, varde
+from servers import Database, Postgis, Report, Setup, Varde, outside_gates, p99, postgis, varde
 
 CLIENTS_PER_CORE = 32  # Enough to saturate it.
 POOLS = (1, 2, 4, 8, 16)
@@ -28,9 +28,10 @@ FIRST_SHARE, STEP = 0.6, 0.15
 # Their number grows with the rate, so they get a second for each this many operations a second.
 OPENING_RATE = 4000
 # Short trials find the limit roughly. Only a long one counts, and each failure lowers the rate this much.
-STEP_DOWN = 0.07
+LONG_STEP = 0.07
 LATE_MS = 2  # A generator whose own p99 is above this takes too much of the gates.
 STOLEN = 0.01  # Of the processors' time. A host that takes more decides the p99.
+LEGEND = "Search/fix p99 in ms, * if inside the gates"
 PARTS = ("costs", "gates", "heavy")
 
 
@@ -49,6 +50,9 @@ def describe_trial(run: Report) -> str:
         notes.append(f"the generator was {run['lateP99']:.1f} ms late")
     if run["stolen"] > STOLEN:
         notes.append(f"the host took {run['stolen']:.0%} of the time")
+    if not run["passed"] and (slow := outside_gates(seconds := run["timeline"])):
+        worst = max(slow, key=lambda index: p99(seconds[index], "fix"))
+        notes.append(f"{len(slow)} s outside the gates, and fixes slowest in second {worst}")
     figures = f"{run['offered']:.0f}: {run['search']['p99']:.1f}/{run['fix']['p99']:.1f}"
     return figures + ("*" if run["passed"] else "") + "".join(f" ({note})" for note in notes)
 
@@ -148,6 +152,15 @@ class Comparison:
         timing = ("--seconds", seconds, "--opening", opening, "--warm-up", self.given.trial_warm_up)
         return database.bench(*timing, "--rate", round(rate, -2))[0]
 
+    def highest_rate_near(self, database: Database, rate: float) -> float:
+        """That passed the gates, or zero. All trials are long, and each is a step from the one before."""
+        runs: list[Report] = []
+        for _ in range(self.given.long_trials):
+            runs.append(self.trial(database, rate, self.given.long_seconds))
+            rate *= 1 + LONG_STEP if runs[-1]["passed"] else 1 - LONG_STEP
+        self.trials.append(f"{database.name}. {LEGEND}\n  long: {'  '.join(map(describe_trial, runs))}")
+        return float(max((run["offered"] for run in runs if run["passed"]), default=0))
+
     def highest_rate(self, database: Database, peak: float, curve: list[Report]) -> float:
         """That passed the gates in a long trial, or zero."""
         for _ in range(self.given.trials):
@@ -155,8 +168,8 @@ class Comparison:
         rate = max((run["offered"] for run in curve if run["passed"]), default=FIRST_SHARE * peak / 2)
         long: list[Report] = []
         while len(long) < self.given.long_trials and not any(run["passed"] for run in long):
-            long.append(self.trial(database, rate * (1 - STEP_DOWN) ** len(long), self.given.long_seconds))
-        self.trials.append(f"{database.name}, peak {peak:.0f}. Search/fix p99 in ms, * if inside the gates")
+            long.append(self.trial(database, rate * (1 - LONG_STEP) ** len(long), self.given.long_seconds))
+        self.trials.append(f"{database.name}, peak {peak:.0f}. {LEGEND}")
         for name, runs in (("short", curve), ("long", long)):
             self.trials.append(f"  {name}: {'  '.join(map(describe_trial, runs))}")
         return float(long[-1]["offered"] if long[-1]["passed"] else 0)
@@ -167,11 +180,13 @@ class Comparison:
         peaks = self.run(ours, *self.saturate), self.with_best_pool(theirs, *self.saturate)
         curves: dict[str, list[Report]] = {ours.name: [], theirs.name: []}
 
-        def search(database: Database, peak: Callable[[int], Report]) -> float:
+        def search(database: Database, peak: Callable[[int], Report], start: int | None) -> float:
+            if start:
+                return self.highest_rate_near(database, start)
             return self.highest_rate(database, peak(1)["rate"], curves[database.name])
 
         with ThreadPoolExecutor(2 if self.given.postgis_cpus else 1) as pool:
-            first, second = pool.map(search, (ours, theirs), peaks)
+            first, second = pool.map(search, (ours, theirs), peaks, self.given.start_rates or (None, None))
         if self.given.plot:
             self.given.plot.write_text(plot_latency(curves))
         target = 8 if self.given.tls or self.given.node_threads > 1 else 10
@@ -223,6 +238,13 @@ def main() -> None:
     parser.add_argument("--trial-seconds", type=int, default=15, help="of a short one [%(default)s]")
     parser.add_argument("--trial-warm-up", type=int, default=10, help="in seconds [%(default)s]")
     parser.add_argument("--long-trials", type=int, default=5, help="of each, at most [%(default)s]")
+    parser.add_argument(
+        "--start-rates",
+        type=int,
+        nargs=2,
+        metavar=("VARDE", "POSTGIS"),
+        help="run no short trials, and all the long ones: from these rates, up after a pass and else down",
+    )
     parser.add_argument("--long-seconds", type=int, default=120, help="of a long one [%(default)s]")
     parser.add_argument("--only", nargs="+", choices=PARTS, default=PARTS, help="just these parts")
     parser.add_argument("--heavy-features", default="300k", help="[%(default)s]")
