@@ -6,6 +6,7 @@
 #include "api/auth/callers.h"
 #include "api/collection/dataset.h"
 #include "api/collection/session_editions.h"
+#include "api/corrections.h"
 #include "api/http/compression.h"
 #include "api/http/json_object.h"
 #include "api/http/preconditions.h"
@@ -256,21 +257,6 @@ Reply dispatch(Call& call) {
   co_return answer_without_route(call, path);
 }
 
-// Comes after the work, which has brought this host's own map up to date.
-void correct_route(const Call& call, HttpResponse& response) {
-  const std::optional<Key> near = parse_hex(call.header("varde-near").value_or(""));
-  const bool wants_readers = call.header("varde-readers").has_value();
-  const std::optional<Lead> route = near ? call.admin.route_of(*near, wants_readers) : std::nullopt;
-  if (!route) return;
-  response.headers.emplace_back("Varde-Route", fmt::format("{:016x} {:016x} {}", route->keys.begin,
-                                                           route->keys.end, route->leader.url));
-  response.headers.emplace_back("Varde-Thread", std::to_string(route->leader.lane));
-  std::string readers;
-  for (const auto& [url, lane] : route->followers)
-    fmt::format_to(std::back_inserter(readers), "{}{} {}", readers.empty() ? "" : " ", url, lane);
-  if (!readers.empty()) response.headers.emplace_back("Varde-Readers", std::move(readers));
-}
-
 }  // namespace
 
 Api::Api(Services services) : services_(services) {
@@ -309,7 +295,7 @@ Task<HttpResponse> Api::handle(const HttpRequest& request) {
   if (response.status >= 400 && response.status < 429) services_.database.catch_up(call.session);
   response.headers.emplace_back("Varde-Session", session_in_reply(call));
   if (cluster != 0) response.headers.emplace_back("Varde-Cluster", format_hex(cluster));
-  correct_route(call, response);
+  correct_routes(call, response);
   response.reserved = std::move(call.session.reserved);
   response.trace = call.session.trace;
   compress_if_asked(request, response);

@@ -6,6 +6,8 @@
 
 namespace varde {
 
+class LeadChanges;
+
 struct NodeInfo {
   enum class State : uint8_t {
     active,
@@ -95,6 +97,7 @@ class Admin {
   [[nodiscard]] virtual std::vector<ShardInfo> known_shards() const = 0;  // In key order.
   // Nothing if it is not known who leads the key's shard. Nor if this host does, unless `even_here`.
   [[nodiscard]] virtual std::optional<Lead> route_of(Key key, bool even_here) const = 0;
+  [[nodiscard]] virtual const LeadChanges& lead_changes() const = 0;
 
   // For a node that is about to start with an empty folder. It joins when its hosts first report.
   virtual Task<Result<Admission>> admit_node(Instant deadline) = 0;

@@ -14,6 +14,7 @@ class ClusterAdmin final : public Admin {
   [[nodiscard]] Timestamp clock() const override { return rpc_.clock().now(); }
   [[nodiscard]] std::vector<ShardInfo> known_shards() const override { return router_.map().shards(); }
   [[nodiscard]] std::optional<Lead> route_of(Key key, bool even_here) const override;
+  [[nodiscard]] const LeadChanges& lead_changes() const override { return router_.lead_changes(); }
   Task<Result<Admission>> admit_node(Instant deadline) override;
   Task<Status> drain_node(NodeId node, bool drain, Errand errand) override;
   Task<Status> remove_node(NodeId node, Errand errand) override;

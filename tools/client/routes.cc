@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/knob.h"
 #include "base/numbers.h"
 
 namespace varde {
@@ -12,11 +13,19 @@ constexpr Duration kKeepToTheReachedFor = 30s;
 // Followers move, and cease to be needed, without a correction from the leader.
 constexpr Duration kAskForReadersAfter = 1s, kReadersLifetime = 3s;
 constexpr Duration kUnsoundDelay = 1s;
+// A client that knows fewer ranges works in few places, and would hear mostly of others.
+constexpr size_t kManyRanges = 64;
 
-std::string_view take_word(std::string_view& text) {
-  const std::string_view word = text.substr(0, text.find(' '));
+std::string_view take_word(std::string_view& text, char end = ' ') {
+  const std::string_view word = text.substr(0, text.find(end));
   text.remove_prefix(std::min(word.size() + 1, text.size()));
   return word;
+}
+
+std::optional<KeyRange> take_keys(std::string_view& text) {
+  const std::optional<Key> begin = parse_hex(take_word(text));
+  const std::optional<Key> end = parse_hex(take_word(text));
+  return begin && end && *begin < *end ? std::optional(KeyRange{*begin, *end}) : std::nullopt;
 }
 
 Duration delay_of(const Routes::Place& place, Instant now) {
@@ -43,12 +52,9 @@ void Routes::learn(KeyRange keys, Range range) {
 
 Routes::Peer* Routes::learn(std::string_view correction, std::string_view thread, std::string_view readers,
                             Instant now) {
-  constexpr size_t kField = 17;  // A key's digits, and a space.
-  if (correction.size() <= 2 * kField) return nullptr;
-  const std::optional<Key> begin = parse_hex(correction.substr(0, kField - 1)),
-                           end = parse_hex(correction.substr(kField, kField - 1));
-  if (!begin || !end || *begin >= *end) return nullptr;
-  Peer& leader = peer_at(correction.substr(2 * kField));
+  const std::optional<KeyRange> keys = take_keys(correction);
+  if (!keys || correction.empty()) return nullptr;
+  Peer& leader = peer_at(correction);
   Range range{{&leader, parse_number<uint8_t>(thread)}, {}, now};
   while (!readers.empty()) {
     const std::string_view url = take_word(readers);
@@ -56,8 +62,28 @@ Routes::Peer* Routes::learn(std::string_view correction, std::string_view thread
       range.followers.push_back({&peer_at(url), lane});
   }
   if (range.followers.empty()) range.listed_at = {};
-  learn({*begin, *end}, std::move(range));
+  learn(*keys, std::move(range));
   return &leader;
+}
+
+void Routes::learn_changes(const Place& from, std::string_view list) {
+  const std::optional<uint64_t> last = parse_hex(take_word(list, ','));
+  if (!last) return;
+  from.changes() = {.seen = *last, .due = true};
+  while (!list.empty()) {
+    std::string_view change = take_word(list, ',');
+    const std::optional<KeyRange> keys = take_keys(change);
+    if (!keys) return;
+    const std::string_view url = take_word(change);
+    const Place leader = url.empty() ? from : Place{&peer_at(url), parse_number<uint8_t>(change)};
+    if (range_of(keys->begin).leader != leader) learn(*keys, Range{leader});
+  }
+}
+
+// Leaders seldom change one at a time.
+void Routes::expect_changes(const Place& before, const Place& after) const {
+  if (before.peer != nullptr && before != after && ranges_.size() >= kManyRanges && KNOB(BULK, 1))
+    before.changes().due = after.changes().due = true;
 }
 
 Routes::Peer* Routes::leader_of(std::optional<Key> key) const {
@@ -80,8 +106,15 @@ Headers Routes::begin(Trip& trip, Instant now) {
   trip.expected = leader_of(trip.near);
   trip.sent = now;
   if (trip.place.peer->unanswered++ == 0) trip.place.peer->owes_since = now;
+  if (trip.answerer != Answerer::unspecified) trip.place.promptness().ask(now);
+  Headers headers = headers_for_readers(trip, now);
+  if (trip.place.thread && std::exchange(trip.place.changes().due, false))
+    headers.emplace_back("varde-changes", format_hex(trip.place.changes().seen));
+  return headers;
+}
+
+Headers Routes::headers_for_readers(const Trip& trip, Instant now) const {
   if (trip.answerer == Answerer::unspecified) return {};
-  trip.place.promptness().ask(now);
   if (trip.answerer == Answerer::leader) return {{"varde-read", "leader"}};
   if (trip.to_follower) return {{"varde-read", "here"}, {"varde-readers", "?"}};
   if (now > range_of(*trip.near).listed_at + kAskForReadersAfter) return {{"varde-readers", "?"}};
@@ -113,7 +146,10 @@ Routes::Lesson Routes::end(const Trip& trip, const Result<HttpResponse>& reply, 
   peer.hidden = false;
   peer.owes_since = now;
   const auto header = [&](std::string_view name) { return find_header(reply->headers, name); };
+  const Place believed = trip.near ? range_of(*trip.near).leader : Place{};
+  learn_changes(trip.place, header("varde-changes"));
   Peer* const leader = learn(header("varde-route"), header("varde-thread"), header("varde-readers"), now);
+  if (leader != nullptr && trip.near) expect_changes(believed, range_of(*trip.near).leader);
   if (trip.expected == nullptr || trip.expected == leader) return {};
   const bool deposed = served && trip.expected->silent(now);
   if (deposed) note_failure(*trip.expected, now);

@@ -25,6 +25,11 @@ enum class Answerer : uint8_t {
 
 class Routes {
  public:
+  // How far a client has read a thread's changes of leader, and whether it has cause to read on.
+  struct Changes {
+    uint64_t seen = 0;
+    bool due = false;
+  };
   struct Peer {
     std::string url;
     bool down = false;  // Since it failed. It gets requests only if all are, until a probe finds it ready.
@@ -36,6 +41,7 @@ class Routes {
     Instant owes_since;  // Its last reply, or the first request after that.
     Instant bypassed_at, probed_at;
     std::map<uint8_t, Promptness> threads;  // At searches.
+    std::map<uint8_t, Changes> changes;
 
     // A machine without power or network closes no connection, and shows only this way.
     [[nodiscard]] bool silent(Instant now) const { return unanswered > 0 && now - owes_since > 400ms; }
@@ -48,6 +54,7 @@ class Routes {
     std::optional<uint8_t> thread;
 
     [[nodiscard]] Promptness& promptness() const { return peer->threads[thread.value_or(0)]; }
+    [[nodiscard]] Changes& changes() const { return peer->changes[thread.value_or(0)]; }
     bool operator==(const Place&) const = default;
   };
   // One request's way to a node and back.
@@ -111,6 +118,9 @@ class Routes {
     Instant listed_at;
   };
   void learn(KeyRange keys, Range range);
+  void learn_changes(const Place& from, std::string_view list);
+  void expect_changes(const Place& before, const Place& after) const;
+  [[nodiscard]] Headers headers_for_readers(const Trip& trip, Instant now) const;
   std::optional<Place> choose_follower(Key key, Instant now);  // Nothing if the leader is the better choice.
   void doubt(Peer& peer, Instant now);
   void note_failure(Peer& peer, Instant now);

@@ -6,6 +6,7 @@ namespace varde::catalog {
 namespace {
 
 constexpr Duration kSettlingTime = 2s;
+constexpr Duration kSilenceOfTheDeposed = 800ms;
 constexpr size_t kRelayFanOut = 16;
 constexpr int kMissedHeartbeats = 2;
 constexpr Duration kFirstProbation = 10s, kLongestProbation = 5min;
@@ -105,6 +106,8 @@ bool Census::hear(HostId host, const Heartbeat& heartbeat, Instant now) {
     if (!is_new && heard.leader != known.leader) {
       shard.inherited_load = shard.load(now);
       shard.settled_at = now + kSettlingTime;
+      if (const auto last = hosts_.find(known.leader); last != hosts_.end())
+        last->second.deposed |= last->second.silence >= kSilenceOfTheDeposed;
     }
     changed |= leaps(shard.noted_load, led.report.load, kLeapOfAShard) || !is_placed_alike(shard.last, led);
     shard.last = led;

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/knob.h"
+
 namespace varde::catalog::placement {
 namespace {
 
@@ -66,7 +68,7 @@ Cost::Cost(const Ring& ring)
     : mean_load_(ring.mean(&Seat::load)),
       mean_size_(ring.mean(&Seat::size)),
       mean_leaders_(ring.mean(&Seat::leaders)),
-      detours_(detours(ring.size(), mean_load_)),
+      detours_(detours(KNOB(BIG, 0) ? 120 : ring.size(), mean_load_)),
       ideal_{.size = ring.least(&Seat::size),
              .load = ring.least(&Seat::load),
              .leaders = ring.least(&Seat::leaders)} {}

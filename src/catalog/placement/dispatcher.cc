@@ -5,6 +5,8 @@
 #include "catalog/leader/departures.h"
 #include "catalog/placement/move_log.h"
 
+#include "base/knob.h"
+
 namespace varde::catalog {
 namespace {
 
@@ -90,7 +92,7 @@ std::vector<placement::Host> Dispatcher::survey_hosts() const {
                          record.silence - state_.view.settings.repair_after < kLongestStandby;
     hosts.push_back({.id = id,
                      .zone = node->second.zone,
-                     .up = record.up,
+                     .up = record.up && !(record.deposed && KNOB(DEPOSED, 1)),
                      .fit = record.trouble.empty(),
                      .leaving = dead || draining,
                      .awaited = awaited,

@@ -28,6 +28,11 @@ double share_of_wide_repair(double load) {
   return std::clamp((kSaturatedHost - load) / kAmpleSpare, kLeast, 1.0);
 }
 
+double work_of_a_copy(uint64_t shard_bytes) {
+  constexpr double kBytesAsDearAsAMove = 2 << 20;
+  return 1 + static_cast<double>(shard_bytes) / kBytesAsDearAsAMove;
+}
+
 double share_of_copies(int copies, uint64_t shard_bytes, Pace pace) {
   const AtOnce& at_once = kAtOnce.at(static_cast<size_t>(pace));
   return 1 / (shard_bytes > 0 ? at_once.shards : at_once.empty_shards) +

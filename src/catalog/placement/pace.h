@@ -14,6 +14,9 @@ Pace pace_of_repair(double load, int margin);
 // How much of its usual speed the repair of many nodes keeps, where the mean machine is this busy.
 double share_of_wide_repair(double load);
 
+// What it costs a shard's hosts to copy it, where an empty shard costs one.
+double work_of_a_copy(uint64_t shard_bytes);
+
 // The share of a host's budget that it takes to copy a shard so many times at once.
 double share_of_copies(int copies, uint64_t shard_bytes, Pace pace);
 

@@ -9,6 +9,8 @@
 #include "catalog/placement/grain.h"
 #include "catalog/placement/pace.h"
 
+#include "base/knob.h"
+
 namespace varde::catalog::placement {
 namespace {
 
@@ -27,6 +29,8 @@ constexpr uint64_t kAmpleBytes = 512 << 20;
 // only a few of them then copy at a time (journal/repair.md).
 constexpr size_t kNodesToAWideLoss = 8;
 constexpr double kHostsToACopy = 3, kFewestCopies = 4;
+// But until they are done, one more failure stops a shard. So they keep up with a schedule.
+constexpr Duration kLongestRebuilding = 8min, kLongestArrears = 2s;
 
 // A second's allowance for up to so many hosts.
 constexpr Allowance kEachSecond{.handovers = 20, .copies = 6, .bytes = 30e6};
@@ -82,6 +86,7 @@ class Planner {
       for (Seat* seat : shard.standbys) seat->reclaiming |= seat->up && shard.leader->up;
       reclaiming_ |= std::ranges::any_of(shard.standbys, &Seat::reclaiming);
       account(shard, +1);
+      all_work_ += work_of_a_copy(group.bytes);
     }
     loss_is_wide_ = lost.size() > 1 && lost.size() * kNodesToAWideLoss > lost.size() + nodes.size();
     has_clients_ = ring_.mean(&Seat::measured) > kNoticeable;
@@ -94,6 +99,7 @@ class Planner {
     cost_.emplace(ring_);
     const double mean = ring_.mean(&Seat::load),
                  emptiest = ring_.least(&Seat::size) / ring_.mean(&Seat::size);
+    mean_load_ = mean;
     serving_ = mean > kServing;
     if (serving_ && emptiest > kUneven) relieve_above_ = std::min(mean + kWellAbove, kSaturatedHost);
     lopsided_ = emptiest < kLopsided && !cluster.hosts_are_returning;
@@ -107,11 +113,15 @@ class Planner {
   Plan plan() && {
     for (Shard* shard : most_endangered_first()) {
       const bool urgent = !std::ranges::all_of(shard->team, &Seat::up) || is_mostly_slow(shard->team);
-      if (!has_room_for_repairs()) break;
+      if (!has_room_for_repairs() && !rebuilding_is_due()) break;
+      if (!has_room_for_repairs() && is_hot_spot(*shard->leader)) continue;
       if (is_free(*shard) && shard->leader->can_send() && (urgent || shard->leader->can_be_disturbed()))
         weigh(*shard, &Planner::repair);
+      if (shard->moving && rebuilding_is_due())
+        allowance_.rebuilding -= work_of_a_copy(shard->group.bytes) / all_work_;
     }
     improving_ = true;
+    if (KNOB(RELIEF, 1)) relieve();
     for (Shard* shard : busiest_first()) {
       if (may_improve(*shard)) weigh(*shard, &Planner::improve);
     }
@@ -168,7 +178,15 @@ class Planner {
     if (!may_need_repair(shard))
       return serving_ || (has_clients_ && !is_in_distress(*shard.leader)) ? Pace::serving : Pace::idle;
     if (!serving_ && !has_clients_ && seat.measured <= kServing) return Pace::idle;
-    return pace_of_repair(seat.measured + seat.overhead, margin_of(shard.team));
+    const Pace pace = pace_of_repair(seat.measured + seat.overhead, margin_of(shard.team));
+    // One at a time would leave a host waiting for the catalogue for most of each move.
+    return rebuilding_is_due() && !is_hot_spot(seat) ? std::min(pace, Pace::busy) : pace;
+  }
+
+  [[nodiscard]] bool rebuilding_is_due() const { return loss_is_wide_ && allowance_.rebuilding > 0; }
+
+  [[nodiscard]] bool is_hot_spot(const Seat& seat) const {
+    return seat.measured > std::max(kSaturatedHost, mean_load_ + kWellAbove);
   }
 
   [[nodiscard]] bool has_room_for_repairs() const {
@@ -274,12 +292,16 @@ class Planner {
     account(shard, +1);
     for_each_neighbour(shard, [](Company& total, Company /*part*/) { total = {}; });
     if (chosen.leader == nullptr) return;
+    if (const int copies = copies_for(shard, chosen.team); can_wait(shard, copies))
+      allowance_.spend(copies, shard.weight.bytes);
+    begin_move(shard, std::move(chosen));
+  }
+
+  void begin_move(Shard& shard, Option chosen) {
     Move move{.group = shard.group.id, .leader = chosen.leader->id};
     for (const Seat* seat : chosen.team) move.replicas.push_back(seat->id);
     std::ranges::sort(move.replicas);
     move.standbys = standbys_beside(shard, chosen.team);
-    if (const int copies = copies_for(shard, chosen.team); can_wait(shard, copies))
-      allowance_.spend(copies, shard.weight.bytes);
     moves_.push_back({shard.index, std::move(move), improving_ ? gain_for(shard) : fault_of(shard)});
     reassign(shard, std::move(chosen.team), chosen.leader);
   }
@@ -481,6 +503,26 @@ class Planner {
 
   static bool is_in_distress(const Seat& leader) { return leader.measured > kSaturatedHost || leader.slow; }
 
+  void relieve() {
+    const double above = std::max(KNOB(ABOVE, 0.65), ring_.mean(&Seat::measured) + KNOB(OVER, 0.05));
+    std::vector<Shard*> order;
+    for (Shard& shard : shards_) {
+      if (is_free(shard) && shard.group.load >= KNOB(LEAST, 0.004) && shard.group.id != kCatalogGroup &&
+          !shard.group.has_learners && !has_news_of_a_standby(shard) && (KNOB(UNSETTLED, 0) || !shard.group.settling))
+        order.push_back(&shard);
+    }
+    std::ranges::sort(order, std::greater(), [](const Shard* shard) { return std::pair(shard->weight.load, shard->index); });
+    for (int pass = 0; pass < KNOB(PASSES, 2); ++pass)
+    for (Shard* shard : order) {
+      if (shard->moving || shard->leader->load <= above) continue;
+      Seat* heir = *std::ranges::min_element(shard->team, {}, [](const Seat* seat) {
+        return seat->open && !seat->slow ? seat->load : HUGE_VAL;
+      });
+      if (heir->open && !heir->slow && heir->load + shard->weight.load + KNOB(GAP, 0.08) < shard->leader->load)
+        begin_move(*shard, {shard->team, heir});
+    }
+  }
+
   // As the pieces of a town are when it has just been cut. They are of no use until they have spread.
   [[nodiscard]] bool is_huddled(const Shard& shard) const {
     return std::ranges::count(around(shard, span_ / 3), shard.leader, &Shard::leader) > 3;
@@ -540,7 +582,8 @@ class Planner {
   Allowance allowance_;
   bool has_clients_ = false, serving_ = false, improving_ = false, lopsided_ = false;
   bool reclaiming_ = false;  // Some seat is, and until that is over the hosts only look uneven.
-  double repair_share_ = 1;
+  double mean_load_ = 0, repair_share_ = 1;
+  double all_work_ = 0;  // Of copying every shard once.
   bool loss_is_wide_ = false;
   double copying_ = 0;  // The moves that copy. Empty shards count for less.
   double relieve_above_ = 0;
@@ -561,6 +604,7 @@ void Allowance::refill(Duration passed, size_t hosts) {
     const double rate = kEachSecond.*part * scale;
     this->*part = std::min(this->*part + rate * (passed * 1.0 / 1s), 2 * rate);
   }
+  rebuilding = std::min(rebuilding + passed * 1.0 / kLongestRebuilding, kLongestArrears * 1.0 / kLongestRebuilding);
 }
 
 void Allowance::spend(int copies_made, double shard_bytes) {

@@ -43,6 +43,8 @@ struct Group {
 // would call for more moves without end (journal/scatter.md).
 struct Allowance {
   double handovers = HUGE_VAL, copies = HUGE_VAL, bytes = HUGE_VAL;
+  // After a wide loss: the share of all shards that is due to be repaired, however busy the hosts are.
+  double rebuilding = 0;
 
   void refill(Duration passed, size_t hosts);
   void spend(int copies_made, double shard_bytes);  // With no copies, on a handover.

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <numeric>
 
+#include "base/knob.h"
+
 namespace varde::catalog::placement {
 namespace {
 
@@ -76,6 +78,11 @@ Ring::Ring(const Cluster& cluster) : reach_(std::max(cluster.hosts.size() < 10 ?
 
 double Ring::mean(Measure measure) const {
   double total = 0;
+  if (KNOB(UPMEAN, 1) && (measure == &Seat::load || measure == &Seat::measured)) {
+    double up = 0;
+    for (const Seat* placed : ring_) if (placed->up) total += placed->*measure, ++up;
+    return total / std::max(up, 1.0);
+  }
   for (const Seat* placed : ring_) total += placed->*measure;
   return total / static_cast<double>(std::max<size_t>(ring_.size(), 1));
 }

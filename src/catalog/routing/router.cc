@@ -71,6 +71,9 @@ void Router::learn(const ShardInfo& shard) {
   const HostId last_leader = map_.at(shard.keys.begin).shard.leader;
   if (!map_.learn(shard)) return;
   wake(shard.keys, [](const ShardInfo& /*shard*/) { return true; });
+  const ShardMap::Cell& cell = map_.at(shard.keys.begin);
+  if (const bool leads = cell.shard.leader == rpc_.self(); leads != (last_leader == rpc_.self()))
+    lead_changes_.note(cell.keys, leads, env_.now(), env_.wall_clock());
   if (shard.leader == rpc_.self() && last_leader != rpc_.self()) tell_askers(shard, last_leader);
 }
 

@@ -11,6 +11,7 @@
 #include "base/rpc/rpc.h"
 #include "catalog/routing/detours.h"
 #include "catalog/routing/host_tree.h"
+#include "catalog/routing/lead_changes.h"
 #include "catalog/routing/popularity.h"
 #include "catalog/routing/shard_map.h"
 #include "catalog/state/lost_areas.h"
@@ -27,6 +28,7 @@ class Router {
   [[nodiscard]] bool is_led_on_this_node(Key key) const { return is_on_this_node(map_.at(key).shard.leader); }
   [[nodiscard]] bool is_on_this_node(HostId host) const { return node_of(host) == node_of(rpc_.self()); }
   [[nodiscard]] const ShardMap& map() const { return map_; }
+  [[nodiscard]] const LeadChanges& lead_changes() const { return lead_changes_; }
   HostTree& hosts() { return hosts_; }
   Popularity& popularity() { return popularity_; }
   [[nodiscard]] const Popularity& popularity() const { return popularity_; }
@@ -234,6 +236,7 @@ class Router {
   Rpc& rpc_;
   Env& env_;
   ShardMap map_;
+  LeadChanges lead_changes_;
   HostTree hosts_{rpc_};
   Popularity popularity_;
   LostAreas lost_areas_;

@@ -278,6 +278,7 @@ class Core {
   uint32_t ticks_to_campaign_ = 0, campaigns_ = 0;
   bool stateless_, behind_ = false, diverged_ = false, reluctant_ = false, congested_ = false,
                    cramped_ = false, spurned_ = false;
+  bool met_a_rival_ = false;  // Since it last had a leader.
   Effects effects_;
 };
 

@@ -1,0 +1,50 @@
+#include "api/corrections.h"
+
+#include "base/numbers.h"
+#include "catalog/admin.h"
+#include "catalog/routing/lead_changes.h"
+
+namespace varde::api {
+namespace {
+
+constexpr size_t kBytesOfChanges = 2500;  // Some proxies allow a reply 4 KB of headers.
+
+void correct_route(const Call& call, HttpResponse& response) {
+  const std::optional<Key> near = parse_hex(call.header("varde-near").value_or(""));
+  const bool wants_readers = call.header("varde-readers").has_value();
+  const std::optional<Lead> route = near ? call.admin.route_of(*near, wants_readers) : std::nullopt;
+  if (!route) return;
+  response.headers.emplace_back("Varde-Route", fmt::format("{:016x} {:016x} {}", route->keys.begin,
+                                                           route->keys.end, route->leader.url));
+  response.headers.emplace_back("Varde-Thread", std::to_string(route->leader.lane));
+  std::string readers;
+  for (const auto& [url, lane] : route->followers)
+    fmt::format_to(std::back_inserter(readers), "{}{} {}", readers.empty() ? "" : " ", url, lane);
+  if (!readers.empty()) response.headers.emplace_back("Varde-Readers", std::move(readers));
+}
+
+void list_changes(const Call& call, std::string_view after, HttpResponse& response) {
+  uint64_t last = parse_hex(after).value_or(0);
+  std::string list;
+  for (const LeadChanges::Change& change : call.admin.lead_changes().after(last, call.env.now())) {
+    if (list.size() >= kBytesOfChanges) break;
+    last = change.number;
+    if (const std::optional<Lead> route = call.admin.route_of(change.keys.begin, /*even_here=*/false)) {
+      fmt::format_to(std::back_inserter(list), ",{:016x} {:016x} {} {}", route->keys.begin, route->keys.end,
+                     route->leader.url, route->leader.lane);
+    } else if (change.gained) {
+      fmt::format_to(std::back_inserter(list), ",{:016x} {:016x}", change.keys.begin, change.keys.end);
+    }
+  }
+  if (!list.empty()) response.headers.emplace_back("Varde-Changes", format_hex(last) + list);
+}
+
+}  // namespace
+
+void correct_routes(const Call& call, HttpResponse& response) {
+  correct_route(call, response);
+  if (const auto after = call.header("varde-changes"); after && response.status < 400)
+    list_changes(call, *after, response);
+}
+
+}  // namespace varde::api
