@@ -114,9 +114,9 @@ Task<Result<HttpResponse>> RoutedClient::exchange(HttpRequest request, Routes::T
       if (lesson.replaced) {
         for (const Future<bool>& turn : std::exchange(expected.waiting, {})) turn.set(true);
       }
-      if (lesson.deposed) {
-        for (const auto& each : expected.under_way) each.set(Error{Errc::outcome_unknown, "abandoned"});
-      }
+    }
+    for (auto& [key, deposed] : lines_[lesson.deposed]) {
+      for (const auto& each : deposed.under_way) each.set(Error{Errc::outcome_unknown, "abandoned"});
     }
   });
   reply.emplace(co_await *under_way);

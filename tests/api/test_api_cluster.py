@@ -45,6 +45,29 @@ def test_a_reply_names_the_leader_unless_it_comes_from_there(cluster, live):
     assert [node["url"] for node in live.get("/cluster/nodes")["nodes"]] == [n.url for n in cluster.nodes]
 
 
+def test_nodes_list_the_keys_that_they_have_lately_begun_or_ceased_to_lead(cluster, live):
+    keys = [f"{number << 52:016x}" for number in range(0x201, 0x2FF)]
+    live.call("POST", "/cluster/splits", 204, json={"keys": keys})
+
+    def listed_by(url):
+        leaders, seen = {}, "0"
+        while page := Service(url).call("GET", "/", 200, headers={"Varde-Changes": seen}).headers.get(
+            "Varde-Changes"
+        ):
+            assert len(page) < 3000
+            seen, *changes = page.split(",")
+            leaders |= {words[0]: (words[2:] or [url])[0] for words in map(str.split, changes)}
+        return leaders
+
+    def lists_are_right():
+        urls = {node.id: node.url for node in cluster.nodes}
+        leaders = {shard["keys"][0]: urls.get(shard["leader"]) for shard in cluster.status()["shards"]}
+        lists = [listed_by(url) for url in urls.values()]
+        return sum(map(len, lists)) > 50 and all(each.items() <= leaders.items() for each in lists)
+
+    wait_until(lists_are_right)
+
+
 def test_settings(cluster, live):
     changed = {**live.get("/cluster/settings"), "recentSeconds": 600}
     assert live.call("PATCH", "/cluster/settings", 200, json={"recentSeconds": 600}).json() == changed

@@ -313,7 +313,7 @@ Async<Result<HttpResponse>> Client::exchange(Turn turn, const HttpRequest& reque
       if (std::get<Path>(kind) != Path::spill) allowance.wake_all();
     }
   }
-  if (lesson.deposed) http_.abandon(trip.expected->url);
+  if (lesson.deposed) http_.abandon(lesson.deposed->url);
   co_return reply;
 }
 

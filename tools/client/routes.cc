@@ -15,6 +15,9 @@ constexpr Duration kAskForReadersAfter = 1s, kReadersLifetime = 3s;
 constexpr Duration kUnsoundDelay = 1s;
 // A client that knows fewer ranges works in few places, and would hear mostly of others.
 constexpr size_t kManyRanges = 64;
+// No request will go to a dead leader to find that out, once its ranges are known to have moved.
+constexpr size_t kSuspiciousLoss = 4;
+constexpr Duration kTimeForAProbe = 100ms;
 
 std::string_view take_word(std::string_view& text, char end = ' ') {
   const std::string_view word = text.substr(0, text.find(end));
@@ -23,8 +26,11 @@ std::string_view take_word(std::string_view& text, char end = ' ') {
 }
 
 std::optional<KeyRange> take_keys(std::string_view& text) {
-  const std::optional<Key> begin = parse_hex(take_word(text));
-  const std::optional<Key> end = parse_hex(take_word(text));
+  const auto take_key = [&] {
+    const std::string_view digits = take_word(text);
+    return digits.size() == 2 * sizeof(Key) ? parse_hex(digits) : std::nullopt;
+  };
+  const std::optional<Key> begin = take_key(), end = take_key();
   return begin && end && *begin < *end ? std::optional(KeyRange{*begin, *end}) : std::nullopt;
 }
 
@@ -66,7 +72,7 @@ Routes::Peer* Routes::learn(std::string_view correction, std::string_view thread
   return &leader;
 }
 
-void Routes::learn_changes(const Place& from, std::string_view list) {
+void Routes::learn_changes(const Place& from, std::string_view list, Instant now) {
   const std::optional<uint64_t> last = parse_hex(take_word(list, ','));
   if (!last) return;
   from.changes() = {.seen = *last, .due = true};
@@ -76,8 +82,28 @@ void Routes::learn_changes(const Place& from, std::string_view list) {
     if (!keys) return;
     const std::string_view url = take_word(change);
     const Place leader = url.empty() ? from : Place{&peer_at(url), parse_number<uint8_t>(change)};
-    if (range_of(keys->begin).leader != leader) learn(*keys, Range{leader});
+    const Place before = range_of(keys->begin).leader;
+    if (before == leader) continue;
+    learn(*keys, Range{leader});
+    if (before.peer != nullptr && before.peer != from.peer) note_loss(*before.peer, now);
   }
+}
+
+void Routes::note_loss(Peer& peer, Instant now) {
+  if (++peer.ranges_lost != kSuspiciousLoss) return;
+  note_failure(peer, now);
+  next_probes_ = now;
+  losers_.push_back(&peer);
+}
+
+Routes::Peer* Routes::take_deposed(Instant now) {
+  std::erase_if(losers_, [](const Peer* peer) { return !peer->down || peer->unanswered == 0; });
+  const auto found = std::ranges::find_if(
+      losers_, [&](const Peer* peer) { return peer->silent(now) && now > peer->failed_at + kTimeForAProbe; });
+  if (found == losers_.end()) return nullptr;
+  Peer* const deposed = *found;
+  losers_.erase(found);
+  return deposed;
 }
 
 // Leaders seldom change one at a time.
@@ -145,15 +171,16 @@ Routes::Lesson Routes::end(const Trip& trip, const Result<HttpResponse>& reply, 
   peer.reached = true;
   peer.hidden = false;
   peer.owes_since = now;
+  peer.ranges_lost = 0;
   const auto header = [&](std::string_view name) { return find_header(reply->headers, name); };
   const Place believed = trip.near ? range_of(*trip.near).leader : Place{};
-  learn_changes(trip.place, header("varde-changes"));
+  learn_changes(trip.place, header("varde-changes"), now);
   Peer* const leader = learn(header("varde-route"), header("varde-thread"), header("varde-readers"), now);
   if (leader != nullptr && trip.near) expect_changes(believed, range_of(*trip.near).leader);
-  if (trip.expected == nullptr || trip.expected == leader) return {};
+  if (trip.expected == nullptr || trip.expected == leader) return {.deposed = take_deposed(now)};
   const bool deposed = served && trip.expected->silent(now);
   if (deposed) note_failure(*trip.expected, now);
-  return {.replaced = leader != nullptr, .deposed = deposed};
+  return {.replaced = leader != nullptr, .deposed = deposed ? trip.expected : take_deposed(now)};
 }
 
 void Routes::doubt(Peer& peer, Instant now) { doubts_.try_emplace(peer.url, Doubt{now, kFirstProbePause}); }
@@ -179,6 +206,7 @@ std::vector<Routes::Peer*> Routes::begin_probes(Instant now) {
 void Routes::end_probe(Peer& peer, const Result<HttpResponse>& reply, Instant now) {
   peer.down = !reply || reply->status >= 500;  // A node of version 0.3.0 answers 401 or 404.
   if (!peer.down) {
+    peer.ranges_lost = 0;
     doubts_.erase(peer.url);
     return;
   }

@@ -42,6 +42,7 @@ class Routes {
     Instant bypassed_at, probed_at;
     std::map<uint8_t, Promptness> threads;  // At searches.
     std::map<uint8_t, Changes> changes;
+    size_t ranges_lost = 0;  // Since its last reply, by the lists of other nodes.
 
     // A machine without power or network closes no connection, and shows only this way.
     [[nodiscard]] bool silent(Instant now) const { return unanswered > 0 && now - owes_since > 400ms; }
@@ -70,10 +71,10 @@ class Routes {
     Trip trip;
     Duration after;
   };
-  // What the end of a trip has shown about the leader that was expected.
+  // What the end of a trip has shown.
   struct Lesson {
-    bool replaced = false;  // Requests that wait for their turn there should choose again.
-    bool deposed = false;   // It is silent and the cluster has gone on, so give up those under way too.
+    bool replaced = false;  // Requests that wait for their turn at the expected leader should choose again.
+    Peer* deposed = nullptr;   // It is silent and the cluster has gone on, so give up those under way there.
   };
 
   Routes(const std::vector<std::string>& seeds, uint64_t random_seed);
@@ -118,11 +119,13 @@ class Routes {
     Instant listed_at;
   };
   void learn(KeyRange keys, Range range);
-  void learn_changes(const Place& from, std::string_view list);
+  void learn_changes(const Place& from, std::string_view list, Instant now);
   void expect_changes(const Place& before, const Place& after) const;
   [[nodiscard]] Headers headers_for_readers(const Trip& trip, Instant now) const;
   std::optional<Place> choose_follower(Key key, Instant now);  // Nothing if the leader is the better choice.
   void doubt(Peer& peer, Instant now);
+  void note_loss(Peer& peer, Instant now);
+  Peer* take_deposed(Instant now);
   void note_failure(Peer& peer, Instant now);
   void note_hidden(Peer& peer, Instant now);
   Peer* way_round_a_firewall(Instant now);  // Null unless one seems to hide the nodes.
@@ -133,6 +136,7 @@ class Routes {
   std::vector<Peer*> peers_;
   std::map<Key, Range> ranges_{{0, {}}};      // Each holds until the next key.
   std::map<std::string_view, Doubt> doubts_;  // By the peer's URL.
+  std::vector<Peer*> losers_;  // Of many ranges, which have yet to show that they are alive.
   Instant next_probes_;
   ReaderChoice choice_;
   Instant keep_to_the_reached_until_;

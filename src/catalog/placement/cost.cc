@@ -46,7 +46,7 @@ double company(const Seat& seat, bool leads) {
 // The load of the requests that a move sends astray. A larger cluster has more clients, and a fuller one
 // takes longer to work them off. So moves cease as it fills, where they would otherwise feed on each other.
 double detours(size_t hosts, double mean_load) {
-  constexpr double kPerHost = 0.0005;
+  const double kPerHost = KNOB(DETOUR, 0.0005);
   const double fullness = std::clamp(mean_load, 0.5, 0.95);
   return kPerHost * static_cast<double>(std::clamp<size_t>(hosts, 3, 64) - 3) * fullness / (1 - fullness);
 }
@@ -100,7 +100,7 @@ double Cost::of_move(const Weight& shard, const Seat& from, int copies) const {
   const double pressure = square(mean_load_) * mean_load_;
   const double megabytes = shard.bytes / (1 << 20);
   return 1 + copies * (copies > 1 ? kCopyToANewTeam : kCopy) * (shard.size + pressure * megabytes) +
-         kStrain * shard.load * (kLoadNoise + (copies > 0 ? pressure : 0)) +
+         kStrain * shard.load * (kLoadNoise + (copies > 0 ? pressure * std::min(1.0, KNOB(SMALL, 1) + megabytes / 16) : 0)) +
          kStrain * square(from.load) * std::min(shard.load, detours_);
 }
 

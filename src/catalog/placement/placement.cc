@@ -111,16 +111,39 @@ class Planner {
   }
 
   Plan plan() && {
+    // The repairs of a wide loss would otherwise take a saturated host's whole budget for minutes.
+    if (loss_is_wide_ && KNOB(FIRST, 1)) {
+      improving_ = true;
+      for (Shard* shard : busiest_first()) {
+        if (shard->weight.load < kNoticeable) break;
+        if (is_in_distress(*shard->leader) && may_improve(*shard)) weigh(*shard, &Planner::improve);
+      }
+      improving_ = false;
+    }
     for (Shard* shard : most_endangered_first()) {
       const bool urgent = !std::ranges::all_of(shard->team, &Seat::up) || is_mostly_slow(shard->team);
       if (!has_room_for_repairs() && !rebuilding_is_due()) break;
-      if (!has_room_for_repairs() && is_hot_spot(*shard->leader)) continue;
       if (is_free(*shard) && shard->leader->can_send() && (urgent || shard->leader->can_be_disturbed()))
         weigh(*shard, &Planner::repair);
       if (shard->moving && rebuilding_is_due())
         allowance_.rebuilding -= work_of_a_copy(shard->group.bytes) / all_work_;
     }
     improving_ = true;
+    if (KNOB(DUMP, 0)) {
+      std::map<HostId, std::vector<Shard*>> led;
+      for (Shard& s : shards_) led[s.leader->id].push_back(&s);
+      fmt::print("P mean {:.2f} allow {:.0f} {:.0f}:", mean_load_, allowance_.handovers, allowance_.copies);
+      for (auto& [h, v] : led) fmt::print(" {}={:.0f}{}", node_of(h), 100 * ring_.seat(h).measured, ring_.seat(h).slow ? "S" : ring_.seat(h).up ? "" : "D");
+      fmt::print("\n");
+      for (auto& [h, v] : led) {
+        if (ring_.seat(h).measured < 0.85) continue;
+        std::ranges::sort(v, std::greater(), [](Shard* s) { return s->group.load; });
+        double sum = 0; for (Shard* s : v) sum += s->group.load;
+        fmt::print("H {} m{:.2f} led{:.2f} n{}:", node_of(h), ring_.seat(h).measured, sum, v.size());
+        for (size_t i = 0; i < 6 && i < v.size(); ++i) fmt::print(" {:.3f}{}{}", v[i]->group.load, v[i]->group.settling ? "s" : "", v[i]->moving ? "m" : "");
+        fmt::print("\n");
+      }
+    }
     if (KNOB(RELIEF, 1)) relieve();
     for (Shard* shard : busiest_first()) {
       if (may_improve(*shard)) weigh(*shard, &Planner::improve);
@@ -302,6 +325,7 @@ class Planner {
     for (const Seat* seat : chosen.team) move.replicas.push_back(seat->id);
     std::ranges::sort(move.replicas);
     move.standbys = standbys_beside(shard, chosen.team);
+    if (KNOB(DUMP, 0)) fmt::print("M {}>{} {:.3f} c{}\n", node_of(shard.leader->id), node_of(chosen.leader->id), shard.group.load, copies_for(shard, chosen.team));
     moves_.push_back({shard.index, std::move(move), improving_ ? gain_for(shard) : fault_of(shard)});
     reassign(shard, std::move(chosen.team), chosen.leader);
   }
@@ -504,7 +528,7 @@ class Planner {
   static bool is_in_distress(const Seat& leader) { return leader.measured > kSaturatedHost || leader.slow; }
 
   void relieve() {
-    const double above = std::max(KNOB(ABOVE, 0.65), ring_.mean(&Seat::measured) + KNOB(OVER, 0.05));
+    const double above = std::max(KNOB(ABOVE, .7), ring_.mean(&Seat::measured) + KNOB(OVER, 0.05));
     std::vector<Shard*> order;
     for (Shard& shard : shards_) {
       if (is_free(shard) && shard.group.load >= KNOB(LEAST, 0.004) && shard.group.id != kCatalogGroup &&
@@ -512,14 +536,19 @@ class Planner {
         order.push_back(&shard);
     }
     std::ranges::sort(order, std::greater(), [](const Shard* shard) { return std::pair(shard->weight.load, shard->index); });
+    std::map<const Seat*, double> shed, gained;
+    for (Shard& shard : shards_) if (shard.moving || shard.group.settling) gained[shard.leader] += shard.weight.load;
     for (int pass = 0; pass < KNOB(PASSES, 2); ++pass)
     for (Shard* shard : order) {
       if (shard->moving || shard->leader->load <= above) continue;
       Seat* heir = *std::ranges::min_element(shard->team, {}, [](const Seat* seat) {
         return seat->open && !seat->slow ? seat->load : HUGE_VAL;
       });
-      if (heir->open && !heir->slow && heir->load + shard->weight.load + KNOB(GAP, 0.08) < shard->leader->load)
+      if (heir->open && !heir->slow && heir->load + shard->weight.load + KNOB(GAP, 0.08) < shard->leader->load &&
+          heir->load + shard->weight.load < KNOB(CAP, .72) && gained[heir] < KNOB(GAIN, .1) && shed[shard->leader] < KNOB(SHED, .2)) {
+        gained[heir] += shard->weight.load; shed[shard->leader] += shard->weight.load;
         begin_move(*shard, {shard->team, heir});
+      }
     }
   }
 
@@ -561,13 +590,18 @@ class Planner {
     for (Seat* out : shard.team) {
       if (!may_pay(1) || (out->up && !all_up)) continue;
       const Team rest = without(shard.team, out);
+      if (KNOB(FAR, 0) && !out->up) {
+        const auto price = [&](const Seat& seat) { return cost_->of_replica(shard.weight, seat, true); };
+        if (Seat* near = ring_.recruit(rest, price, 0)) consider(shard, with(rest, ring_.further_than(*near, rest, price, 100)), best);
+      }
       Seat* in = recruit(shard, rest, /*to_lead=*/out == shard.leader || !all_up);
       Ring::Misfit worst = ring_.misfit(*out, rest);
       worst.strangers = 0;
       if (in && in != out && ring_.misfit(*in, rest) <= worst) consider(shard, with(rest, in), best);
     }
     const auto consider_anew = [&](Team team) {
-      if (fill(shard, team) && !ring_.crowded(team) && !gives_up_a_zone(shard, team))
+      // A zone whose member is silent is no reason to keep a shard on a saturated host.
+      if (fill(shard, team) && !ring_.crowded(team) && !((all_up || !KNOB(ZONE, 1)) && gives_up_a_zone(shard, team)))
         consider(shard, team, best);
     };
     for (const auto [with, length] : borders_[shard.index]) {

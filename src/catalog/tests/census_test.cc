@@ -47,5 +47,19 @@ TEST_F(CensusOfManyShards, AsksAtOnceWhenALoadLeapsOrAShardMoves) {
   EXPECT_FALSE(asks_for_a_plan());
 }
 
+TEST_F(CensusOfManyShards, SuspectsAHostThatWasReplacedInItsSilenceUntilItIsHeard) {
+  const auto elect = [&](HostId leader) {
+    shard_.report.info.leader = leader;
+    ++shard_.report.info.term;
+    census_.hear(leader, {.shards = {shard_}}, now_);
+    return census_.hosts().at(kHost).deposed;
+  };
+  EXPECT_FALSE(elect(host_id(2, 0)));
+  elect(kHost);
+  census_.pass_time({}, 1s, kNoHost);
+  EXPECT_TRUE(elect(host_id(2, 0)));
+  EXPECT_FALSE(elect(kHost));
+}
+
 }  // namespace
 }  // namespace varde::catalog

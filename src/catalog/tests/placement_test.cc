@@ -585,6 +585,54 @@ TEST_F(Repair, OfAZoneIsGentleOnBusyHostsAndGivesThemFewNewPeers) {
   EXPECT_LE(replicas().second, 500);
 }
 
+class LostZone : public Repair {
+ protected:
+  void SetUp() override {
+    spread_out(120, 24'000);
+    for (NodeId node = 3; node <= 120; node += 3) host(host_id(node, 0)).up = false;
+    round();
+  }
+  void end_grace() {
+    for (NodeId node = 3; node <= 120; node += 3) {
+      lose(node);
+      host(host_id(node, 0)).awaited = true;
+    }
+  }
+  // Returns those that a plan takes to other hosts.
+  size_t heat_one_team() {
+    for (Host& each : cluster_.hosts) each.other_load = 0.3;
+    const Group first = cluster_.groups.front();
+    std::map<HostId, int> heated;
+    for (Group& group : cluster_.groups) {
+      if (group.replicas == first.replicas && heated[group.leader]++ < 3) group.load = 0.25;
+    }
+    return std::ranges::count_if(plan(cluster_).moves, [&](const Planned& each) {
+      return each.reason == "its leader is saturated" && cluster_.groups[each.index].load > 0 &&
+             std::ranges::count(first.replicas, each.move.leader) == 0;
+    });
+  }
+};
+
+TEST_F(LostZone, IsRebuiltWithinTenMinutesByMachinesThatHaveNothingToSpare) {
+  constexpr Duration kMove = 1500ms;  // Until the planner has heard that it is done.
+  end_grace();
+  for (Host& each : cluster_.hosts) std::tie(each.other_load, each.overhead) = std::pair(0.5, 0.3);
+  cluster_.allowance = {0, 0, 0};
+  for (Duration passed{}; passed < 10min; passed += kMove) {
+    cluster_.allowance.refill(kMove, cluster_.hosts.size());
+    const Allowance left = plan(cluster_).left;
+    ASSERT_LE(round(), 100);
+    cluster_.allowance = left;
+  }
+  expect_apart(2);
+}
+
+TEST_F(LostZone, KeepsNoHotShardsOnASaturatedPairDuringItsGraceOrItsRebuilding) {
+  EXPECT_GE(heat_one_team(), 2);
+  end_grace();
+  EXPECT_GE(heat_one_team(), 2);
+}
+
 TEST_F(PlacementTest, ThePiecesOfAQuietTownSpreadInABusyCluster) {
   add_nodes(30);
   add_shards(3000);

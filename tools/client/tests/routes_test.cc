@@ -70,6 +70,67 @@ TEST_F(OneLeader, ThatAnswers503IsAvoidedOnlyIfItIsNotReady) {
   EXPECT_EQ(routes_.choose(5, kNow).url, "http://seed");
 }
 
+class ManyRanges : public testing::Test {
+ protected:
+  ManyRanges() {
+    for (Key key = 0; key < 100; ++key) routes_.learn({key, key + 1}, lost_, 0);
+  }
+  // Returns what the request asked of changes.
+  std::string exchange(Key key, Headers in_reply, Instant now = kNow) {
+    Routes::Trip trip = routes_.plan(key, Answerer::unspecified, now);
+    const Headers sent = routes_.begin(trip, now);
+    lesson_ = routes_.end(trip, HttpResponse{200, std::move(in_reply)}, /*withdrawn=*/false, now);
+    return std::string(find_header(sent, "varde-changes"));
+  }
+  void find_an_heir() {
+    exchange(0, {{"varde-route", "0000000000000000 0000000000000001 http://heir"}, {"varde-thread", "0"}});
+  }
+  static Headers gains(Key first, Key end) {
+    std::string list = "00000000000000aa";
+    for (Key key = first; key < end; ++key) list += fmt::format(",{:016x} {:016x}", key, key + 1);
+    return {{"varde-changes", list}};
+  }
+
+  Routes routes_{{"http://seed"}, 1};
+  Routes::Peer& lost_ = routes_.peer_at("http://lost");
+  Routes::Lesson lesson_;
+};
+
+TEST_F(ManyRanges, AreAllCorrectedAfterOneHasGoneAstray) {
+  EXPECT_EQ(exchange(0, {}), "");
+  find_an_heir();
+  EXPECT_EQ(exchange(0, gains(1, 50)), "0000000000000000");
+  EXPECT_EQ(routes_.leader_of(49)->url, "http://heir");
+  EXPECT_EQ(routes_.leader_of(50), &lost_);
+  EXPECT_EQ(exchange(0, {{"varde-changes", "ab,0000000000000001 0000000000000002 http://next 3,nonsense"}}),
+            "00000000000000aa");
+  EXPECT_EQ(routes_.plan(1, Answerer::leader, kNow).place, (Routes::Place{&routes_.peer_at("http://next"), 3}));
+  EXPECT_EQ(exchange(0, {}), "00000000000000ab");
+  EXPECT_EQ(exchange(0, {}), "");
+}
+
+TEST_F(ManyRanges, ThatLeaveASilentNodeEndTheRequestsThatWaitThere) {
+  find_an_heir();
+  Routes::Trip stuck = routes_.plan(5, Answerer::leader, kNow);
+  std::ignore = routes_.begin(stuck, kNow);
+  exchange(0, gains(1, 100), kNow + 1s);
+  EXPECT_EQ(lesson_.deposed, nullptr);
+  EXPECT_EQ(routes_.begin_probes(kNow + 1s), std::vector{&lost_});
+  exchange(0, {}, kNow + 1200ms);
+  EXPECT_EQ(lesson_.deposed, &lost_);
+}
+
+TEST_F(ManyRanges, ThatLeaveAReadyNodeDoNotEndItsSlowRequests) {
+  find_an_heir();
+  Routes::Trip slow = routes_.plan(99, Answerer::leader, kNow);
+  std::ignore = routes_.begin(slow, kNow);
+  exchange(0, gains(1, 50), kNow + 1s);
+  ASSERT_EQ(routes_.begin_probes(kNow + 1s), std::vector{&lost_});
+  routes_.end_probe(lost_, HttpResponse{200}, kNow + 1s);
+  exchange(0, {}, kNow + 2s);
+  EXPECT_EQ(lesson_.deposed, nullptr);
+}
+
 TEST(Routes, NodesThatAFirewallHidesAreNotDialledInTurn) {
   std::vector<std::string> urls{"http://proxy"};
   for (int node = 0; node < 100; ++node) urls.push_back("http://node" + std::to_string(node));

@@ -132,6 +132,23 @@ TEST(Core, ElectsAndCommitsThenFallsQuiet) {
     EXPECT_TRUE(s[name].quiet() && !s[name].has_deferred() && s[name].commit() == Index{4});
 }
 
+TEST(Core, TheFollowerThatMissesItsLeaderLastInheritsOnlyItsShare) {
+  int inherited = 0;
+  for (int entries = 0; entries < 40; ++entries) {
+    Script s("abc");
+    s.elect('a', "abc");
+    for (int i = 0; i < entries; ++i) s['a'].propose("x");
+    s.settle("abc");
+    s['b'].step(host('a'), {s['a'].term(), Resigned{}});
+    s.settle("bc");
+    s['c'].step(host('a'), {s['a'].term(), Resigned{}});
+    s.talk("bc");
+    ASSERT_NE(s['b'].leading(), s['c'].leading());
+    inherited += s['c'].leading() ? 1 : 0;
+  }
+  EXPECT_NEAR(inherited, 20, 8);
+}
+
 TEST(Core, ASlowFollowerIsPassedOver) {
   Script s("abc");
   s.elect('a', "abc");
