@@ -1,10 +1,5 @@
 #include "sim/day.h"
 
-#include <unistd.h>
-#include <signal.h>
-#include <fstream>
-#include <sstream>
-#include "base/knob.h"
 #include <numeric>
 #include <ranges>
 
@@ -53,33 +48,6 @@ class Day {
   Result<DayResult> play() {
     for_each_env([](SimEnv& env) { env.disk().faults.cache_miss = 0; });
     TRY(map_.load(*cluster_, options_.shard_features));
-    if (const char* list = getenv("TRIALS")) {  // Each line is played from the one loaded cluster.
-      signal(SIGCHLD, SIG_IGN);
-      puts("loaded"); fflush(stdout);
-      for (size_t done = 0;; ::sleep(1)) {
-        std::string line;
-        { std::ifstream in(list); for (size_t i = 0; i <= done; ++i) if (!std::getline(in, line)) line.clear(); }
-        if (line.empty()) continue;
-        if (line == "end") _exit(0);
-        ++done;
-        if (fork() != 0) continue;
-        std::istringstream words(line);
-        std::string word;
-        words >> word;
-        (void)!freopen(word.c_str(), "w", stdout);
-        while (words >> word) putenv(strdup(word.c_str()));
-        ++knob_round;
-        auto& o = const_cast<DayOptions&>(options_);
-        o.rate = KNOB(RATE, 1000); o.seconds = KNOB(SECS, 24); o.trouble_at = KNOB(AT, 5);
-        o.trouble = Trouble(int(KNOB(TROUBLE, 6))); o.traffic.shift_seconds = KNOB(SHIFT, 15);
-        if (KNOB(BACK, 0)) o.back_at = KNOB(BACK, 0);
-        if (KNOB(NODE, 0)) o.troubled = {NodeId(KNOB(NODE, 0))};
-        std::destroy_at(&traffic_); std::construct_at(&traffic_, map_.whole(), o.traffic, uint64_t(KNOB(SEED, 1)), 0);
-        tablets_ = 1 + static_cast<size_t>(o.rate * kTabletsPerOperation);
-        tokens_.resize(tablets_ + kFloodTablets); seconds_.resize(o.seconds);
-        break;
-      }
-    }
     const HttpResponse routes = TRY(cluster_->call(1, {"GET", "/cluster/routes"}));
     while (generators_.size() < (options_.flood > 0 ? 2 : 1) * kGenerators)
       generators_.emplace_back(*cluster_, routes.body, world_.random().next(),

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "base/knob.h"
 #include "base/numbers.h"
 
 namespace varde {
@@ -108,7 +107,7 @@ Routes::Peer* Routes::take_deposed(Instant now) {
 
 // Leaders seldom change one at a time.
 void Routes::expect_changes(const Place& before, const Place& after) const {
-  if (before.peer != nullptr && before != after && ranges_.size() >= kManyRanges && KNOB(BULK, 1))
+  if (before.peer != nullptr && before != after && ranges_.size() >= kManyRanges)
     before.changes().due = after.changes().due = true;
 }
 

@@ -73,8 +73,8 @@ class Routes {
   };
   // What the end of a trip has shown.
   struct Lesson {
-    bool replaced = false;  // Requests that wait for their turn at the expected leader should choose again.
-    Peer* deposed = nullptr;   // It is silent and the cluster has gone on, so give up those under way there.
+    bool replaced = false;    // Requests that wait for their turn at the expected leader should choose again.
+    Peer* deposed = nullptr;  // It is silent and the cluster has gone on, so give up those under way there.
   };
 
   Routes(const std::vector<std::string>& seeds, uint64_t random_seed);
@@ -136,7 +136,7 @@ class Routes {
   std::vector<Peer*> peers_;
   std::map<Key, Range> ranges_{{0, {}}};      // Each holds until the next key.
   std::map<std::string_view, Doubt> doubts_;  // By the peer's URL.
-  std::vector<Peer*> losers_;  // Of many ranges, which have yet to show that they are alive.
+  std::vector<Peer*> losers_;                 // Of many ranges, which have yet to show that they are alive.
   Instant next_probes_;
   ReaderChoice choice_;
   Instant keep_to_the_reached_until_;

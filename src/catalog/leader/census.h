@@ -25,7 +25,8 @@ class Census {
     Duration silence{};
     bool resting = true;  // Its last heartbeat, if any, reported no shards.
     bool roused = false;
-    // Its followers have replaced it during its silence. They miss a dead host seconds before the census does.
+    // Its followers have replaced it during its silence. They miss a dead host seconds before the census
+    // does.
     bool deposed = false;
     uint64_t free_bytes = 0;
     std::vector<GroupId> waiting;  // Sorted.

@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "base/knob.h"
-
 namespace varde::catalog::placement {
 namespace {
 
@@ -19,6 +17,8 @@ constexpr double kSlowLeader = 200;
 
 constexpr double kFollowerShare = 0.1;  // Of a shard's load.
 constexpr double kBytesPerSize = 64 << 20;
+// The pieces of a town are small, and copying one is over before it has added much to a queue.
+constexpr double kLeastBulk = 0.1, kBulkyMegabytes = 16;
 constexpr double kTolerance = 0.06;  // Of a host's share of replicas or leaders.
 
 double square(double value) { return value * value; }
@@ -46,7 +46,7 @@ double company(const Seat& seat, bool leads) {
 // The load of the requests that a move sends astray. A larger cluster has more clients, and a fuller one
 // takes longer to work them off. So moves cease as it fills, where they would otherwise feed on each other.
 double detours(size_t hosts, double mean_load) {
-  const double kPerHost = KNOB(DETOUR, 0.0005);
+  constexpr double kPerHost = 0.0001;
   const double fullness = std::clamp(mean_load, 0.5, 0.95);
   return kPerHost * static_cast<double>(std::clamp<size_t>(hosts, 3, 64) - 3) * fullness / (1 - fullness);
 }
@@ -65,10 +65,10 @@ void Weight::put_on(Seat& seat, bool leads, int sign) const {
 }
 
 Cost::Cost(const Ring& ring)
-    : mean_load_(ring.mean(&Seat::load)),
+    : mean_load_(ring.mean_at_work(&Seat::load)),
       mean_size_(ring.mean(&Seat::size)),
       mean_leaders_(ring.mean(&Seat::leaders)),
-      detours_(detours(KNOB(BIG, 0) ? 120 : ring.size(), mean_load_)),
+      detours_(detours(ring.size(), mean_load_)),
       ideal_{.size = ring.least(&Seat::size),
              .load = ring.least(&Seat::load),
              .leaders = ring.least(&Seat::leaders)} {}
@@ -99,8 +99,9 @@ double Cost::of_ideal_team(const Weight& shard, size_t members, double borders) 
 double Cost::of_move(const Weight& shard, const Seat& from, int copies) const {
   const double pressure = square(mean_load_) * mean_load_;
   const double megabytes = shard.bytes / (1 << 20);
+  const double bulk = std::min(1.0, kLeastBulk + megabytes / kBulkyMegabytes);
   return 1 + copies * (copies > 1 ? kCopyToANewTeam : kCopy) * (shard.size + pressure * megabytes) +
-         kStrain * shard.load * (kLoadNoise + (copies > 0 ? pressure * std::min(1.0, KNOB(SMALL, 1) + megabytes / 16) : 0)) +
+         kStrain * shard.load * (kLoadNoise + (copies > 0 ? pressure * bulk : 0)) +
          kStrain * square(from.load) * std::min(shard.load, detours_);
 }
 

@@ -5,8 +5,6 @@
 #include "catalog/leader/departures.h"
 #include "catalog/placement/move_log.h"
 
-#include "base/knob.h"
-
 namespace varde::catalog {
 namespace {
 
@@ -92,7 +90,7 @@ std::vector<placement::Host> Dispatcher::survey_hosts() const {
                          record.silence - state_.view.settings.repair_after < kLongestStandby;
     hosts.push_back({.id = id,
                      .zone = node->second.zone,
-                     .up = record.up && !(record.deposed && KNOB(DEPOSED, 1)),
+                     .up = record.up && !record.deposed,
                      .fit = record.trouble.empty(),
                      .leaving = dead || draining,
                      .awaited = awaited,

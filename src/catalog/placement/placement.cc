@@ -9,8 +9,6 @@
 #include "catalog/placement/grain.h"
 #include "catalog/placement/pace.h"
 
-#include "base/knob.h"
-
 namespace varde::catalog::placement {
 namespace {
 
@@ -89,15 +87,15 @@ class Planner {
       all_work_ += work_of_a_copy(group.bytes);
     }
     loss_is_wide_ = lost.size() > 1 && lost.size() * kNodesToAWideLoss > lost.size() + nodes.size();
-    has_clients_ = ring_.mean(&Seat::measured) > kNoticeable;
+    has_clients_ = ring_.mean_at_work(&Seat::measured) > kNoticeable;
     for (const Host& host : cluster.hosts) {
       Seat& seat = ring_.seat(host.id);
       seat.overhead = host.overhead;
       if (host.other_load) seat.load = seat.measured = std::max(0.0, seat.measured + *host.other_load);
     }
-    repair_share_ = share_of_wide_repair(ring_.mean(&Seat::measured) + ring_.mean(&Seat::overhead));
+    repair_share_ = share_of_wide_repair(ring_.mean_at_work(&Seat::measured) + ring_.mean(&Seat::overhead));
     cost_.emplace(ring_);
-    const double mean = ring_.mean(&Seat::load),
+    const double mean = ring_.mean_at_work(&Seat::load),
                  emptiest = ring_.least(&Seat::size) / ring_.mean(&Seat::size);
     mean_load_ = mean;
     serving_ = mean > kServing;
@@ -111,15 +109,7 @@ class Planner {
   }
 
   Plan plan() && {
-    // The repairs of a wide loss would otherwise take a saturated host's whole budget for minutes.
-    if (loss_is_wide_ && KNOB(FIRST, 1)) {
-      improving_ = true;
-      for (Shard* shard : busiest_first()) {
-        if (shard->weight.load < kNoticeable) break;
-        if (is_in_distress(*shard->leader) && may_improve(*shard)) weigh(*shard, &Planner::improve);
-      }
-      improving_ = false;
-    }
+    if (loss_is_wide_) relieve_distress();
     for (Shard* shard : most_endangered_first()) {
       const bool urgent = !std::ranges::all_of(shard->team, &Seat::up) || is_mostly_slow(shard->team);
       if (!has_room_for_repairs() && !rebuilding_is_due()) break;
@@ -129,22 +119,6 @@ class Planner {
         allowance_.rebuilding -= work_of_a_copy(shard->group.bytes) / all_work_;
     }
     improving_ = true;
-    if (KNOB(DUMP, 0)) {
-      std::map<HostId, std::vector<Shard*>> led;
-      for (Shard& s : shards_) led[s.leader->id].push_back(&s);
-      fmt::print("P mean {:.2f} allow {:.0f} {:.0f}:", mean_load_, allowance_.handovers, allowance_.copies);
-      for (auto& [h, v] : led) fmt::print(" {}={:.0f}{}", node_of(h), 100 * ring_.seat(h).measured, ring_.seat(h).slow ? "S" : ring_.seat(h).up ? "" : "D");
-      fmt::print("\n");
-      for (auto& [h, v] : led) {
-        if (ring_.seat(h).measured < 0.85) continue;
-        std::ranges::sort(v, std::greater(), [](Shard* s) { return s->group.load; });
-        double sum = 0; for (Shard* s : v) sum += s->group.load;
-        fmt::print("H {} m{:.2f} led{:.2f} n{}:", node_of(h), ring_.seat(h).measured, sum, v.size());
-        for (size_t i = 0; i < 6 && i < v.size(); ++i) fmt::print(" {:.3f}{}{}", v[i]->group.load, v[i]->group.settling ? "s" : "", v[i]->moving ? "m" : "");
-        fmt::print("\n");
-      }
-    }
-    if (KNOB(RELIEF, 1)) relieve();
     for (Shard* shard : busiest_first()) {
       if (may_improve(*shard)) weigh(*shard, &Planner::improve);
     }
@@ -182,7 +156,7 @@ class Planner {
   // A saturated host cannot show how much more is asked of it. The more room the others have, the more is
   // assumed, so that its shards scatter in one round rather than a few at a time.
   void allow_for_hidden_demand() {
-    const double mean = ring_.mean(&Seat::load);
+    const double mean = ring_.mean_at_work(&Seat::load);
     for (Shard& shard : shards_) {
       if (shard.leader->measured <= kSaturatedHost) continue;
       account(shard, -1);
@@ -315,17 +289,12 @@ class Planner {
     account(shard, +1);
     for_each_neighbour(shard, [](Company& total, Company /*part*/) { total = {}; });
     if (chosen.leader == nullptr) return;
-    if (const int copies = copies_for(shard, chosen.team); can_wait(shard, copies))
-      allowance_.spend(copies, shard.weight.bytes);
-    begin_move(shard, std::move(chosen));
-  }
-
-  void begin_move(Shard& shard, Option chosen) {
     Move move{.group = shard.group.id, .leader = chosen.leader->id};
     for (const Seat* seat : chosen.team) move.replicas.push_back(seat->id);
     std::ranges::sort(move.replicas);
     move.standbys = standbys_beside(shard, chosen.team);
-    if (KNOB(DUMP, 0)) fmt::print("M {}>{} {:.3f} c{}\n", node_of(shard.leader->id), node_of(chosen.leader->id), shard.group.load, copies_for(shard, chosen.team));
+    if (const int copies = copies_for(shard, chosen.team); can_wait(shard, copies))
+      allowance_.spend(copies, shard.weight.bytes);
     moves_.push_back({shard.index, std::move(move), improving_ ? gain_for(shard) : fault_of(shard)});
     reassign(shard, std::move(chosen.team), chosen.leader);
   }
@@ -512,11 +481,11 @@ class Planner {
     return order;
   }
 
-  std::vector<Shard*> busiest_first() {
+  std::vector<Shard*> busiest_first(double least_load = 0) {
     std::vector<Shard*> order;
     order.reserve(shards_.size());
     for (Shard& shard : shards_) {
-      if (may_improve(shard)) order.push_back(&shard);
+      if (shard.weight.load >= least_load && may_improve(shard)) order.push_back(&shard);
     }
     // Not in order of key, or an empty host would be filled with shards that adjoin.
     std::ranges::sort(order, std::greater(), [](const Shard* shard) {
@@ -527,29 +496,13 @@ class Planner {
 
   static bool is_in_distress(const Seat& leader) { return leader.measured > kSaturatedHost || leader.slow; }
 
-  void relieve() {
-    const double above = std::max(KNOB(ABOVE, .7), ring_.mean(&Seat::measured) + KNOB(OVER, 0.05));
-    std::vector<Shard*> order;
-    for (Shard& shard : shards_) {
-      if (is_free(shard) && shard.group.load >= KNOB(LEAST, 0.004) && shard.group.id != kCatalogGroup &&
-          !shard.group.has_learners && !has_news_of_a_standby(shard) && (KNOB(UNSETTLED, 0) || !shard.group.settling))
-        order.push_back(&shard);
+  // The repairs of a wide loss would otherwise take a saturated host's whole budget for minutes.
+  void relieve_distress() {
+    improving_ = true;
+    for (Shard* shard : busiest_first(kNoticeable)) {
+      if (is_in_distress(*shard->leader) && may_improve(*shard)) weigh(*shard, &Planner::improve);
     }
-    std::ranges::sort(order, std::greater(), [](const Shard* shard) { return std::pair(shard->weight.load, shard->index); });
-    std::map<const Seat*, double> shed, gained;
-    for (Shard& shard : shards_) if (shard.moving || shard.group.settling) gained[shard.leader] += shard.weight.load;
-    for (int pass = 0; pass < KNOB(PASSES, 2); ++pass)
-    for (Shard* shard : order) {
-      if (shard->moving || shard->leader->load <= above) continue;
-      Seat* heir = *std::ranges::min_element(shard->team, {}, [](const Seat* seat) {
-        return seat->open && !seat->slow ? seat->load : HUGE_VAL;
-      });
-      if (heir->open && !heir->slow && heir->load + shard->weight.load + KNOB(GAP, 0.08) < shard->leader->load &&
-          heir->load + shard->weight.load < KNOB(CAP, .72) && gained[heir] < KNOB(GAIN, .1) && shed[shard->leader] < KNOB(SHED, .2)) {
-        gained[heir] += shard->weight.load; shed[shard->leader] += shard->weight.load;
-        begin_move(*shard, {shard->team, heir});
-      }
-    }
+    improving_ = false;
   }
 
   // As the pieces of a town are when it has just been cut. They are of no use until they have spread.
@@ -590,10 +543,6 @@ class Planner {
     for (Seat* out : shard.team) {
       if (!may_pay(1) || (out->up && !all_up)) continue;
       const Team rest = without(shard.team, out);
-      if (KNOB(FAR, 0) && !out->up) {
-        const auto price = [&](const Seat& seat) { return cost_->of_replica(shard.weight, seat, true); };
-        if (Seat* near = ring_.recruit(rest, price, 0)) consider(shard, with(rest, ring_.further_than(*near, rest, price, 100)), best);
-      }
       Seat* in = recruit(shard, rest, /*to_lead=*/out == shard.leader || !all_up);
       Ring::Misfit worst = ring_.misfit(*out, rest);
       worst.strangers = 0;
@@ -601,7 +550,7 @@ class Planner {
     }
     const auto consider_anew = [&](Team team) {
       // A zone whose member is silent is no reason to keep a shard on a saturated host.
-      if (fill(shard, team) && !ring_.crowded(team) && !((all_up || !KNOB(ZONE, 1)) && gives_up_a_zone(shard, team)))
+      if (fill(shard, team) && !ring_.crowded(team) && !(all_up && gives_up_a_zone(shard, team)))
         consider(shard, team, best);
     };
     for (const auto [with, length] : borders_[shard.index]) {
@@ -638,7 +587,8 @@ void Allowance::refill(Duration passed, size_t hosts) {
     const double rate = kEachSecond.*part * scale;
     this->*part = std::min(this->*part + rate * (passed * 1.0 / 1s), 2 * rate);
   }
-  rebuilding = std::min(rebuilding + passed * 1.0 / kLongestRebuilding, kLongestArrears * 1.0 / kLongestRebuilding);
+  rebuilding =
+      std::min(rebuilding + passed * 1.0 / kLongestRebuilding, kLongestArrears * 1.0 / kLongestRebuilding);
 }
 
 void Allowance::spend(int copies_made, double shard_bytes) {

@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <numeric>
 
-#include "base/knob.h"
-
 namespace varde::catalog::placement {
 namespace {
 
@@ -78,13 +76,18 @@ Ring::Ring(const Cluster& cluster) : reach_(std::max(cluster.hosts.size() < 10 ?
 
 double Ring::mean(Measure measure) const {
   double total = 0;
-  if (KNOB(UPMEAN, 1) && (measure == &Seat::load || measure == &Seat::measured)) {
-    double up = 0;
-    for (const Seat* placed : ring_) if (placed->up) total += placed->*measure, ++up;
-    return total / std::max(up, 1.0);
-  }
   for (const Seat* placed : ring_) total += placed->*measure;
   return total / static_cast<double>(std::max<size_t>(ring_.size(), 1));
+}
+
+double Ring::mean_at_work(Measure measure) const {
+  double total = 0, hosts = 0;
+  for (const Seat* placed : ring_) {
+    if (!placed->up) continue;
+    total += placed->*measure;
+    ++hosts;
+  }
+  return total / std::max(hosts, 1.0);
 }
 
 double Ring::least(Measure measure) const {

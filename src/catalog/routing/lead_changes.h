@@ -1,5 +1,5 @@
-// The keys that a host has lately begun or ceased to lead. They change by the hundred when a node fails, and a
-// client that had to find each out for itself would send as many requests astray (journal/failover.md).
+// The keys that a host has lately begun or ceased to lead. They change by the hundred when a node fails, and
+// a client that had to find each out for itself would send as many requests astray (journal/failover.md).
 #pragma once
 
 #include <algorithm>
@@ -28,7 +28,9 @@ class LeadChanges {
 
   // The oldest first.
   [[nodiscard]] auto after(uint64_t number, Instant now) const {
-    const auto is_old = [&](const Change& each) { return each.number <= number || each.at + kLifetime < now; };
+    const auto is_old = [&](const Change& each) {
+      return each.number <= number || each.at + kLifetime < now;
+    };
     return std::ranges::subrange(std::ranges::partition_point(changes_, is_old), changes_.end());
   }
 

@@ -1,7 +1,6 @@
 #include <set>
 #include <utility>
 
-#include "base/knob.h"
 #include "base/rules.h"
 #include "replication/raft/core.h"
 #include "replication/raft/steps.h"
@@ -103,7 +102,7 @@ void Core::answer_trial(HostId from, Term term, const RequestVote& request) {
   bool granted = leader() == kNoHost && term >= this->term() && long_enough;
   if (const auto* rival = std::get_if<Candidate>(&role_); rival != nullptr && sound()) {
     // Campaigns before the rival's first do not count, or the last host to miss a leader would inherit all.
-    const bool first_try = (!std::exchange(met_a_rival_, true) && KNOB(RIVAL, 1)) || campaigns_ <= 1;
+    const bool first_try = !std::exchange(met_a_rival_, true) || campaigns_ <= 1;
     if (first_try ? outranks(from, request.last) : request.last < log_.last()) {
       granted = false;
       if (rival->trial) request_vote(from);  // It may have refused while it still had a leader.

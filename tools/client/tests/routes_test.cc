@@ -104,7 +104,8 @@ TEST_F(ManyRanges, AreAllCorrectedAfterOneHasGoneAstray) {
   EXPECT_EQ(routes_.leader_of(50), &lost_);
   EXPECT_EQ(exchange(0, {{"varde-changes", "ab,0000000000000001 0000000000000002 http://next 3,nonsense"}}),
             "00000000000000aa");
-  EXPECT_EQ(routes_.plan(1, Answerer::leader, kNow).place, (Routes::Place{&routes_.peer_at("http://next"), 3}));
+  EXPECT_EQ(routes_.plan(1, Answerer::leader, kNow).place,
+            (Routes::Place{&routes_.peer_at("http://next"), 3}));
   EXPECT_EQ(exchange(0, {}), "00000000000000ab");
   EXPECT_EQ(exchange(0, {}), "");
 }
