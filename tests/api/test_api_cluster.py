@@ -51,9 +51,8 @@ def test_nodes_list_the_keys_that_they_have_lately_begun_or_ceased_to_lead(clust
 
     def listed_by(url):
         leaders, seen = {}, "0"
-        while page := Service(url).call("GET", "/", 200, headers={"Varde-Changes": seen}).headers.get(
-            "Varde-Changes"
-        ):
+        name = "Varde-Changes"
+        while page := Service(url).call("GET", "/", 200, headers={name: seen}).headers.get(name):
             assert len(page) < 3000
             seen, *changes = page.split(",")
             leaders |= {words[0]: (words[2:] or [url])[0] for words in map(str.split, changes)}

@@ -90,7 +90,7 @@ std::vector<placement::Host> Dispatcher::survey_hosts() const {
                          record.silence - state_.view.settings.repair_after < kLongestStandby;
     hosts.push_back({.id = id,
                      .zone = node->second.zone,
-                     .up = record.up && !record.deposed,
+                     .up = is_up(id),
                      .fit = record.trouble.empty(),
                      .leaving = dead || draining,
                      .awaited = awaited,
@@ -151,7 +151,7 @@ void Dispatcher::note_returns(const std::vector<placement::Host>& hosts) {
 
 bool Dispatcher::is_up(HostId host) const {
   const auto found = census_.hosts().find(host);
-  return found != census_.hosts().end() && found->second.up;
+  return found != census_.hosts().end() && found->second.up && !found->second.deposed;
 }
 
 std::string_view Dispatcher::objection_to(const UnderWay& under_way, const placement::Group& group) const {

@@ -53,7 +53,7 @@ class Ring {
   [[nodiscard]] size_t size() const { return ring_.size(); }
   [[nodiscard]] double mean(Measure measure) const;
   [[nodiscard]] double mean_at_work(Measure measure) const;  // Among the hosts that are up.
-  [[nodiscard]] double least(Measure measure) const;  // Among the open hosts.
+  [[nodiscard]] double least(Measure measure) const;         // Among the open hosts.
 
   // How badly a host suits a team that it is not in; lower is better.
   struct Misfit {

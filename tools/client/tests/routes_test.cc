@@ -102,7 +102,8 @@ TEST_F(ManyRanges, AreAllCorrectedAfterOneHasGoneAstray) {
   EXPECT_EQ(exchange(0, gains(1, 50)), "0000000000000000");
   EXPECT_EQ(routes_.leader_of(49)->url, "http://heir");
   EXPECT_EQ(routes_.leader_of(50), &lost_);
-  EXPECT_EQ(exchange(0, {{"varde-changes", "ab,0000000000000001 0000000000000002 http://next 3,nonsense"}}),
+  EXPECT_EQ(exchange(0, {{"varde-changes",
+                          "00000000000000ab,0000000000000001 0000000000000002 http://next 3,nonsense"}}),
             "00000000000000aa");
   EXPECT_EQ(routes_.plan(1, Answerer::leader, kNow).place,
             (Routes::Place{&routes_.peer_at("http://next"), 3}));
