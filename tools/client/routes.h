@@ -25,6 +25,11 @@ enum class Answerer : uint8_t {
 
 class Routes {
  public:
+  // How far a client has read a thread's changes of leader, and whether it has cause to read on.
+  struct Changes {
+    uint64_t seen = 0;
+    bool due = false;
+  };
   struct Peer {
     std::string url;
     bool down = false;  // Since it failed. It gets requests only if all are, until a probe finds it ready.
@@ -36,6 +41,8 @@ class Routes {
     Instant owes_since;  // Its last reply, or the first request after that.
     Instant bypassed_at, probed_at;
     std::map<uint8_t, Promptness> threads;  // At searches.
+    std::map<uint8_t, Changes> changes;
+    size_t ranges_lost = 0;  // Since its last reply, by the lists of other nodes.
 
     // A machine without power or network closes no connection, and shows only this way.
     [[nodiscard]] bool silent(Instant now) const { return unanswered > 0 && now - owes_since > 400ms; }
@@ -48,6 +55,7 @@ class Routes {
     std::optional<uint8_t> thread;
 
     [[nodiscard]] Promptness& promptness() const { return peer->threads[thread.value_or(0)]; }
+    [[nodiscard]] Changes& changes() const { return peer->changes[thread.value_or(0)]; }
     bool operator==(const Place&) const = default;
   };
   // One request's way to a node and back.
@@ -63,10 +71,10 @@ class Routes {
     Trip trip;
     Duration after;
   };
-  // What the end of a trip has shown about the leader that was expected.
+  // What the end of a trip has shown.
   struct Lesson {
-    bool replaced = false;  // Requests that wait for their turn there should choose again.
-    bool deposed = false;   // It is silent and the cluster has gone on, so give up those under way too.
+    bool replaced = false;    // Requests that wait for their turn at the expected leader should choose again.
+    Peer* deposed = nullptr;  // It is silent and the cluster has gone on, so give up those under way there.
   };
 
   Routes(const std::vector<std::string>& seeds, uint64_t random_seed);
@@ -111,8 +119,13 @@ class Routes {
     Instant listed_at;
   };
   void learn(KeyRange keys, Range range);
+  void learn_changes(const Place& from, std::string_view list, Instant now);
+  void expect_changes(const Place& before, const Place& after) const;
+  [[nodiscard]] Headers headers_for_readers(const Trip& trip, Instant now) const;
   std::optional<Place> choose_follower(Key key, Instant now);  // Nothing if the leader is the better choice.
   void doubt(Peer& peer, Instant now);
+  void note_loss(Peer& peer, Instant now);
+  Peer* take_deposed(Instant now);
   void note_failure(Peer& peer, Instant now);
   void note_hidden(Peer& peer, Instant now);
   Peer* way_round_a_firewall(Instant now);  // Null unless one seems to hide the nodes.
@@ -123,6 +136,7 @@ class Routes {
   std::vector<Peer*> peers_;
   std::map<Key, Range> ranges_{{0, {}}};      // Each holds until the next key.
   std::map<std::string_view, Doubt> doubts_;  // By the peer's URL.
+  std::vector<Peer*> losers_;                 // Of many ranges, which have yet to show that they are alive.
   Instant next_probes_;
   ReaderChoice choice_;
   Instant keep_to_the_reached_until_;

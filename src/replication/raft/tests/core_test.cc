@@ -132,6 +132,23 @@ TEST(Core, ElectsAndCommitsThenFallsQuiet) {
     EXPECT_TRUE(s[name].quiet() && !s[name].has_deferred() && s[name].commit() == Index{4});
 }
 
+TEST(Core, TheFollowerThatMissesItsLeaderLastInheritsOnlyItsShare) {
+  int inherited = 0;
+  for (int entries = 0; entries < 40; ++entries) {
+    Script s("abc");
+    s.elect('a', "abc");
+    for (int i = 0; i < entries; ++i) s['a'].propose("x");
+    s.settle("abc");
+    s['b'].step(host('a'), {s['a'].term(), Resigned{}});
+    s.settle("bc");
+    s['c'].step(host('a'), {s['a'].term(), Resigned{}});
+    s.talk("bc");
+    ASSERT_NE(s['b'].leading(), s['c'].leading());
+    inherited += s['c'].leading() ? 1 : 0;
+  }
+  EXPECT_NEAR(inherited, 20, 8);
+}
+
 TEST(Core, ASlowFollowerIsPassedOver) {
   Script s("abc");
   s.elect('a', "abc");
@@ -184,13 +201,16 @@ TEST(Core, ADeposedLeaderNeitherConfirmsNorKeepsItsEntries) {
   s.talk("a");
   s['c'].campaign();
   s.settle("c");
-  s.elect('b', "bc");
+  s['b'].campaign();
+  s.settle("bc");
+  const char heir = s['b'].leading() ? 'b' : 'c';
+  ASSERT_TRUE(s[heir].leading());
   const uint64_t round = s['a'].confirm();
   s.speak('a', "bc");
   EXPECT_LT(s['a'].confirmed(), round);
   s.settle("abc");
-  EXPECT_EQ(s['a'].leader(), host('b'));
-  EXPECT_EQ(s['a'].log().last(), s['b'].log().last());
+  EXPECT_EQ(s['a'].leader(), host(heir));
+  EXPECT_EQ(s['a'].log().last(), s[heir].log().last());
 }
 
 // Figure 3.7 of the dissertation.
