@@ -25,12 +25,12 @@ def peer_ports(cluster: Varde) -> range:
     return range(min(ports), max(ports) + 1)
 
 
-def packets_sent(cluster: Varde) -> Counter[Flow]:
-    """By each open link since it opened, as the kernel counts. Bare acknowledgements are left out."""
+def packets_sent(cluster: Varde, bare: bool = False) -> Counter[Flow]:
+    """By each open link since it opened, as the kernel counts. Only `bare` counts mere acknowledgements."""
     ports = peer_ports(cluster)
     ends = (f"( {end} >= :{ports[0]} and {end} <= :{ports[-1]} )" for end in ("sport", "dport"))
     sockets = subprocess.check_output(["ss", "-HOtin", " or ".join(ends)], text=True)
-    found = re.findall(r":(\d+) +\S+:(\d+) .*data_segs_out:(\d+)", sockets)
+    found = re.findall(rf":(\d+) +\S+:(\d+) .* {'' if bare else 'data_'}segs_out:(\d+)", sockets)
     return Counter({(int(source), int(target)): int(sent) for source, target, sent in found})
 
 

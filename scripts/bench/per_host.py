@@ -29,8 +29,10 @@ def pad_with_empty_shards(cluster: Nation, wanted: int) -> None:
 
 
 def count(cluster: Nation, rate: int, seconds: int, kinds: bool) -> None:
+    every = peer_traffic.packets_sent(cluster, bare=True)
     sent, cpu, began = peer_traffic.packets_sent(cluster), cluster.cpu_seconds(), time.monotonic()
     time.sleep(seconds - 3 - CAPTURE_SECONDS * kinds)
+    every = peer_traffic.packets_sent(cluster, bare=True) - every
     sent, cpu = peer_traffic.packets_sent(cluster) - sent, cluster.cpu_seconds() - cpu
     took = time.monotonic() - began
     each = f"{len(sent) / cluster.nodes:.0f} links in use and {cpu / took / cluster.nodes:.2%} of a core"
@@ -40,8 +42,8 @@ def count(cluster: Nation, rate: int, seconds: int, kinds: bool) -> None:
     if kinds:
         print(peer_traffic.tally(cluster, CAPTURE_SECONDS).table(rate))
     print(
-        f"{sent.total() / took / rate:.3f} packets and {1e6 * cpu / took / rate:.0f} microseconds "
-        f"for each operation; a node has {each}"
+        f"{sent.total() / took / rate:.3f} packets ({every.total() / took / rate:.3f} with bare "
+        f"acknowledgements) and {1e6 * cpu / took / rate:.0f} microseconds for each operation; a node has {each}"
     )
 
 
