@@ -152,8 +152,17 @@ void SimEnv::send(HostId to, Bytes message) {
   if (world_.addresses_needed && node_of(to) != node_of(id_) && !known_.contains(node_of(to))) return;
   auto packet = std::ranges::find(outbox_, to, &std::pair<HostId, Packet>::first);
   if (packet == outbox_.end()) packet = outbox_.insert(packet, {to, {}});
+  if (auto held = held_.extract(to)) std::ranges::move(held.mapped(), std::back_inserter(packet->second));
   packet->second.push_back(std::move(message));
   want_turn();
+}
+
+void SimEnv::send_within(Duration patience, HostId to, Bytes message) {
+  if (crashed_ || patience <= 0ns) return send(to, std::move(message));
+  held_[to].push_back(message);
+  start_timer(patience, [this, to, message = std::move(message)] {
+    if (std::erase(held_[to], message) > 0) send(to, message);
+  });
 }
 
 void SimEnv::receive(HostId from, std::shared_ptr<const Packet> packet) {
@@ -245,6 +254,7 @@ void SimEnv::crash(Crash how) {
   posted_.clear();
   turn_end_.clear();
   outbox_.clear();
+  held_.clear();
   paused_ = turn_wanted_ = false;
   receiver_ = nullptr;
   known_.clear();

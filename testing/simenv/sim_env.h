@@ -85,6 +85,7 @@ class SimEnv final : public Env, Network {
   [[nodiscard]] Duration slice() const override;
   void set_address(NodeId node, const std::string& /*address*/) override { known_.insert(node); }
   void send(HostId to, Bytes message) override;
+  void send_within(Duration patience, HostId to, Bytes message) override;
 
   void handle(Agenda::EventId event);
   void receive(HostId from, std::shared_ptr<const Packet> packet);
@@ -122,6 +123,7 @@ class SimEnv final : public Env, Network {
   std::set<NodeId> known_;
   std::set<HostId> heard_from_;
   std::vector<std::pair<HostId, Packet>> outbox_;
+  std::map<HostId, Packet> held_;  // By send_within().
 };
 
 }  // namespace varde::sim

@@ -94,6 +94,8 @@ class Network {
   // A node that has sent us a message can be answered without this.
   virtual void set_address(NodeId node, const std::string& address) = 0;
   virtual void send(HostId to, Bytes message) = 0;
+  // The message may wait so long for another to that peer, and share its packet.
+  virtual void send_within(Duration patience, HostId to, Bytes message) = 0;
   // Within seconds, nothing more passes to or from them. Does nothing where nobody is a stranger, as in
   // simulation.
   virtual void bar(const Barred& /*barred*/) {}

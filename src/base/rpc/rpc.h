@@ -42,9 +42,14 @@ class Rpc : Network::Receiver {
   // One way. A message's BytesView fields are valid only during the handler.
   template <class Message>
   void send(HostId to, const Message& message) {
+    env_.network().send(to, frame_of(message));
+  }
+
+  template <class Message>
+  Bytes frame_of(const Message& message) {
     Bytes frame = start_frame(Message::kVerb);
     encode_to(frame, message);
-    env_.network().send(to, std::move(frame));
+    return frame;
   }
 
   template <class Message>

@@ -1,10 +1,15 @@
 #include "catalog/routing/detours.h"
 
+#include <cmath>
+
 namespace varde {
 namespace {
 
 constexpr Format kDetourFormat = 4;
-constexpr Duration kHedgeDelay = 8ms, kShunTime = 1s;
+constexpr Duration kShunTime = 1s;
+// Each hedge lengthens the delay, and time shortens it. They balance at about three hedges a second.
+constexpr Duration kLeastHedgeDelay = 8ms, kLongestHedgeDelay = 2s, kHalfLife = 1s;
+constexpr Duration kQuickReply = 12ms, kLongestGathering = 12ms;
 constexpr size_t kMostReplicas = 3;  // With more, one witness makes no majority.
 
 }  // namespace
@@ -31,9 +36,11 @@ struct Detours::Overtaken {
 
 Detours::Detours(Rpc& rpc, const Testify& testify, const std::set<HostId>& suspects)
     : rpc_(rpc), suspects_(suspects) {
-  rpc.on<ToFollower>([&rpc, &testify](HostId from, const ToFollower& message) {
-    rpc.send(message.leader,
-             ToLeader{from, rpc.self(), message.frame, testify ? testify(message.shard) : std::nullopt});
+  rpc.on<ToFollower>([this, &testify](HostId from, const ToFollower& message) {
+    const ToLeader onward{from, rpc_.self(), message.frame, testify ? testify(message.shard) : std::nullopt};
+    static const int kOn = getenv("NOGATHER") == nullptr;
+    const Duration gathering = kOn * std::clamp((hedge_delay() - kQuickReply) / 3, 0ns, kLongestGathering);
+    rpc_.env().network().send_within(gathering, message.leader, rpc_.frame_of(onward));
   });
   rpc.on<ToLeader>([this](HostId from, const ToLeader& message) { deliver(from, message); });
   rpc.on<Overtaken>([this](HostId /*from*/, Overtaken news) {
@@ -41,19 +48,26 @@ Detours::Detours(Rpc& rpc, const Testify& testify, const std::set<HostId>& suspe
   });
 }
 
+Duration Detours::hedge_delay() const {
+  const auto faded = last_hedge_delay_ * std::exp2((hedged_at_ - rpc_.env().turn_began()) * 1.0 / kHalfLife);
+  return std::clamp(std::chrono::duration_cast<Duration>(faded), kLeastHedgeDelay, kLongestHedgeDelay);
+}
+
+// All callers prefer the same few followers of a leader, so that those have more reads to gather.
 HostId Detours::follower_for(const ShardInfo& shard) {
   const NodeId here = node_of(rpc_.self());
   if (rpc_.cluster_format() < kDetourFormat || shard.replicas.size() > kMostReplicas ||
       node_of(shard.leader) == here)
     return kNoHost;
+  const auto rank = [&](HostId host) { return Random(static_cast<uint64_t>(shard.leader) << 32 | static_cast<uint32_t>(host)).next(); };
   HostId chosen = kNoHost;
-  for (uint64_t fit = 0; const HostId host : shard.replicas) {
+  for (const HostId host : shard.replicas) {
     const auto shunned = shunned_until_.find(host);
     if (host == shard.leader || host == rpc_.self() || suspects_.contains(host) ||
         (shunned != shunned_until_.end() && rpc_.env().turn_began() < shunned->second))
       continue;
     if (node_of(host) == here) return host;
-    if (rpc_.env().random().below(++fit) == 0) chosen = host;
+    if (chosen == kNoHost || rank(host) < rank(chosen)) chosen = host;
   }
   return chosen;
 }
@@ -62,7 +76,10 @@ void Detours::send(const ShardInfo& shard, Bytes frame, Timer& hedge) {
   const HostId follower = follower_for(shard);
   if (follower == kNoHost) return rpc_.env().network().send(shard.leader, std::move(frame));
   rpc_.send(follower, ToFollower{shard.id, shard.leader, frame});
-  hedge.start(kHedgeDelay, [this, follower, leader = shard.leader, frame = std::move(frame)] {
+  const Duration delay = hedge_delay();
+  hedge.start(delay, [this, delay, follower, leader = shard.leader, frame = std::move(frame)] {
+    last_hedge_delay_ = std::max(hedge_delay(), delay + delay / 4);  // The reads of one stall count as one.
+    hedged_at_ = rpc_.env().turn_began();
     rpc_.send(leader, ToLeader{rpc_.self(), follower, frame});
   });
 }

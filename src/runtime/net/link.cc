@@ -15,6 +15,7 @@ constexpr size_t kPackedBytes = 8 << 10;
 constexpr size_t kLargeRead = 16 << 10, kBurstBytes = 4 << 20;
 constexpr Duration kBurstTime = 50ms;  // Small requests can make those bytes seconds of work.
 constexpr Duration kPatience = 10s;
+constexpr Duration kLongestDelayedAck = 52ms;  // Linux's 40 ms, on a coarse timer.
 
 }  // namespace
 
@@ -62,7 +63,7 @@ Task<> Link::read_frames() {
     if (input.status != Io::ok) co_return end(input.status);
     const bool room = burst < kBurstBytes && Loop::now() - loop_.turn_began() < kBurstTime;
     burst = input.bytes.size() >= kLargeRead && room ? burst + input.bytes.size() : 0;
-    used_ = true;
+    used_ = may_acknowledge_at_once_ = true;
     heard_at_ = loop_.turn_began();
     metrics_.received_bytes.add(std::ssize(input.bytes));
     BytesView rest = partial.empty() ? input.bytes : BytesView(partial.append(input.bytes));
@@ -138,6 +139,11 @@ Duration Link::backlog_age() const {
 void Link::close_if_idle() {
   if (std::exchange(used_, false)) return;
   leaving_ ? end(Io::timed_out) : say_goodbye();
+}
+
+void Link::delay_acknowledgements() {
+  if (silence() > kLongestDelayedAck && std::exchange(may_acknowledge_at_once_, false))
+    stream_->delay_acknowledgements();
 }
 
 void Link::close_if_barred() {

@@ -37,6 +37,9 @@ class Link {
   // Call it now and then. A link that has carried nothing since the last call says goodbye.
   void close_if_idle();
   void close_if_barred();
+  // Call it often. Once TCP has waited in vain for a message to carry its acknowledgement, it no longer
+  // waits. On a quiet link, each request would then be acknowledged in a packet just ahead of its reply.
+  void delay_acknowledgements();
   void say_goodbye();
   void abandon() { end(Io::timed_out); }
 
@@ -57,6 +60,7 @@ class Link {
   size_t unsent_bytes_ = 0;
   Instant heard_at_ = Loop::now();
   std::optional<Instant> writing_since_;
+  bool may_acknowledge_at_once_ = false;
   bool open_ = false, used_ = true, leaving_ = false, peer_left_ = false, ended_ = false;
   Scope tasks_;
 };

@@ -20,6 +20,7 @@ constexpr Duration kSilenceBeforeMoving = 1s;
 constexpr Duration kTimeToAnswerForItself = 2s;
 constexpr Duration kGreetingTime = 10s;
 constexpr Duration kDismissalPause = 250ms;
+constexpr Duration kTendingGap = 20ms, kGapForALink = 200us;
 
 void log_refusal(const std::string& why) {
   thread_local Throttle throttle;
@@ -52,6 +53,21 @@ void PeerNetwork::set_address(NodeId node, const std::string& address) {
 
 void PeerNetwork::send(HostId to, Bytes message) {
   Peer& peer = peers_[to];
+  queue(to, peer, std::move(message));
+  flush_soon(to, peer);
+}
+
+void PeerNetwork::send_within(Duration patience, HostId to, Bytes message) {
+  Peer& peer = peers_[to];
+  queue(to, peer, std::move(message));
+  if (patience <= 0ns) return flush_soon(to, peer);
+  const Instant due = loop_.turn_began() + patience;
+  if (peer.unflushed || (peer.departure && peer.departs_at <= due)) return;
+  peer.departs_at = due;
+  peer.departure.emplace(env_).start(patience, [this, to] { flush_soon(to, peers_[to]); });
+}
+
+void PeerNetwork::queue(HostId to, Peer& peer, Bytes message) {
   if (node_of(to) == context_.node) {
     peer.local.push_back(std::move(message));
   } else {
@@ -59,6 +75,9 @@ void PeerNetwork::send(HostId to, Bytes message) {
     const bool pass = message.size() <= kExpressBytes && main.backlog_age() > kLongBacklog;
     (pass ? dialled(peer.express, to, true) : main).queue(std::move(message));
   }
+}
+
+void PeerNetwork::flush_soon(HostId to, Peer& peer) {
   if (std::exchange(peer.unflushed, true)) return;
   if (unflushed_.empty()) loop_.at_flush([this] { flush(); });
   unflushed_.push_back(to);
@@ -68,11 +87,20 @@ void PeerNetwork::flush() {
   for (const HostId to : unflushed_) {
     Peer& peer = peers_[to];
     peer.unflushed = false;
+    peer.departure.reset();
     if (peer.main) peer.main->flush();
     if (peer.express) peer.express->flush();
     if (!peer.local.empty()) hand_to_lane(lane_of(to), std::exchange(peer.local, {}));
   }
   unflushed_.clear();
+  delay_acknowledgements();
+}
+
+void PeerNetwork::delay_acknowledgements() {
+  static const bool kOff = getenv("NOACK") != nullptr;
+  if (kOff || loop_.turn_began() < links_tended_at_ + kTendingGap + kGapForALink * links_.size()) return;
+  links_tended_at_ = loop_.turn_began();
+  for (const auto& [key, link] : links_) link->delay_acknowledgements();
 }
 
 void PeerNetwork::hand_to_lane(uint8_t lane, std::vector<Bytes> messages) {

@@ -39,6 +39,7 @@ class PeerNetwork final : public Network, Link::Owner {
   void listen(Receiver* receiver) override { receiver_ = receiver; }
   void set_address(NodeId node, const std::string& address) override;
   void send(HostId to, Bytes message) override;
+  void send_within(Duration patience, HostId to, Bytes message) override;
   void bar(const Barred& barred) override;
   void dismiss(NodeId node, const std::string& address) override;
 
@@ -50,6 +51,8 @@ class PeerNetwork final : public Network, Link::Owner {
     Link *main = nullptr, *express = nullptr;
     Instant redial_at;
     std::vector<Bytes> local;  // For a lane of this node.
+    std::optional<Timer> departure;  // Of messages that wait for company.
+    Instant departs_at;
     bool unflushed = false;
     bool lost = false;  // The log says so.
   };
@@ -83,7 +86,10 @@ class PeerNetwork final : public Network, Link::Owner {
   void link_up(const Hello& hello, Connection connection);
   Task<> contest(Hello hello, Connection connection);
   Task<> turn_away(Hello refusal, Connection connection);
+  void queue(HostId to, Peer& peer, Bytes message);
+  void flush_soon(HostId to, Peer& peer);
   void flush();
+  void delay_acknowledgements();
   void hand_to_lane(uint8_t lane, std::vector<Bytes> messages);
   void close_idle_links();
   Task<> close_barred_links();
@@ -105,6 +111,7 @@ class PeerNetwork final : public Network, Link::Owner {
   std::optional<Workers> resolver_, resolver_of_barred_;  // Their names may be slow to fail.
   std::set<NodeId> dismissing_;
   std::map<Link*, std::unique_ptr<Link>> links_;
+  Instant links_tended_at_;
   Barred barred_;
   Timer idle_timer_;
   Scope tasks_, dismissals_;

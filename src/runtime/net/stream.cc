@@ -95,6 +95,11 @@ Duration Stream::silence() const {
   return std::chrono::milliseconds(info.tcpi_last_data_recv);
 }
 
+void Stream::delay_acknowledgements() const {
+  const int at_once = 0;
+  setsockopt(connection_.socket.get(), IPPROTO_TCP, TCP_QUICKACK, &at_once, sizeof at_once);
+}
+
 Task<Io> Stream::handshake(Instant deadline) {
   while (secure()) {
     const TlsSession::Step step = connection_.tls->handshake();

@@ -39,6 +39,7 @@ class Stream {
   [[nodiscard]] CertificateId peer_certificate() const { return connection_.peer_certificate(); }
   [[nodiscard]] bool hung_up() const;      // The other end has closed at least its own direction.
   [[nodiscard]] Duration silence() const;  // Since the kernel last received data, whenever that was read.
+  void delay_acknowledgements() const;     // Until the kernel next has to send one alone.
   Task<Io> handshake(Instant deadline);    // Nothing to do without TLS.
   Watch::Wait readable(Instant deadline) { return watch_->readable(deadline); }
   // Some bytes, at most `limit`. They lie in the thread's one read buffer: use them before suspending.
