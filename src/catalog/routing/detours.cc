@@ -38,8 +38,7 @@ Detours::Detours(Rpc& rpc, const Testify& testify, const std::set<HostId>& suspe
     : rpc_(rpc), suspects_(suspects) {
   rpc.on<ToFollower>([this, &testify](HostId from, const ToFollower& message) {
     const ToLeader onward{from, rpc_.self(), message.frame, testify ? testify(message.shard) : std::nullopt};
-    static const int kOn = getenv("NOGATHER") == nullptr;
-    const Duration gathering = kOn * std::clamp((hedge_delay() - kQuickReply) / 3, 0ns, kLongestGathering);
+    const Duration gathering = std::clamp((hedge_delay() - kQuickReply) / 3, 0ns, kLongestGathering);
     rpc_.env().network().send_within(gathering, message.leader, rpc_.frame_of(onward));
   });
   rpc.on<ToLeader>([this](HostId from, const ToLeader& message) { deliver(from, message); });
@@ -59,7 +58,9 @@ HostId Detours::follower_for(const ShardInfo& shard) {
   if (rpc_.cluster_format() < kDetourFormat || shard.replicas.size() > kMostReplicas ||
       node_of(shard.leader) == here)
     return kNoHost;
-  const auto rank = [&](HostId host) { return Random(static_cast<uint64_t>(shard.leader) << 32 | static_cast<uint32_t>(host)).next(); };
+  const auto rank = [&](HostId host) {
+    return Random(static_cast<uint64_t>(shard.leader) << 32 | static_cast<uint32_t>(host)).next();
+  };
   HostId chosen = kNoHost;
   for (const HostId host : shard.replicas) {
     const auto shunned = shunned_until_.find(host);

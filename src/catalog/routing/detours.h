@@ -2,8 +2,8 @@
 // confirmation and replies directly, so the read takes three messages instead of four.
 //
 // Slow replies usually mean machines that are short of time, so slowness must save packets and not add any.
-// Only the slowest few reads are sent twice, and the slower those are, the longer a follower gathers reads for
-// one packet.
+// Only the slowest few reads are sent twice, and the slower those are, the longer a follower gathers reads
+// for one packet.
 #pragma once
 
 #include "base/rpc/rpc.h"

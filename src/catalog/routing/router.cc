@@ -16,6 +16,8 @@ constexpr Duration kWakeGap = 100us;
 constexpr Duration kTroubleLifetime = 1s, kLongestHandover = 1s;
 constexpr Duration kLongestInquiryGap = 1s;
 constexpr Duration kTooShortToTell = 1s, kLongSilence = 3 * kLongestInquiryGap;
+// Followers wait longer than this for a silent leader, so an earlier inquiry would find no successor.
+constexpr Duration kStillAtWork = 700ms;
 constexpr uint32_t kFreeRedirects = 3;
 constexpr size_t kMaxInquiries = 4096;
 
@@ -136,7 +138,13 @@ Task<> Router::watch(Errand& errand, FunctionRef<void()> resend, FunctionRef<voi
     locate_here(errand.key);
     if (map_.at(errand.key).shard.leader != errand.asked) break;
     thread_stats.slow_call = {env_.now(), map_.at(errand.key).shard.id, errand.asked};
-    if (env_.now() > errand.gives_up && env_.now() > last_heard_[errand.asked] + kLongSilence) {
+    if (waits_in_line(errand)) {
+      errand.sidelined.reset();
+      inquired.reset();
+      continue;
+    }
+    const Instant heard = std::max(last_heard_[errand.asked], answers_[errand.asked].at);
+    if (env_.now() > errand.gives_up && env_.now() > heard + kLongSilence) {
       errand.deadline = env_.now();
       break;
     }
@@ -156,6 +164,12 @@ Task<> Router::watch(Errand& errand, FunctionRef<void()> resend, FunctionRef<voi
   if (!errand.in_doubt) co_await sleep(env_, kLongestPause);
   suspects_.insert(errand.asked);
   abandon();
+}
+
+bool Router::waits_in_line(const Errand& errand) {
+  const LastAnswer& last = answers_[errand.asked];
+  return inquiry_gap_ > 0ns && env_.now() < last.at + kStillAtWork &&
+         last.asked_at < errand.asked_at + kFirstResend && env_.now() + kTroubleLifetime < errand.deadline;
 }
 
 std::optional<Error> Router::give_up_on(Errand& errand, const Error& error) {

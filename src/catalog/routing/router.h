@@ -142,6 +142,9 @@ class Router {
     HostId leader = kNoHost;
     Instant at;
   };
+  struct LastAnswer {
+    Instant at, asked_at;
+  };
   // One call's progress.
   struct Errand {
     Key key = 0;
@@ -197,6 +200,7 @@ class Router {
     if (of_leader) tries.spawn(watch(errand, send, abandon));
     Answer answer = CO_TRY(co_await first);
     answered = true;
+    answers_[errand.asked] = {env_.turn_began(), errand.asked_at};
     if (answer.index() == 0) co_return std::get<0>(std::move(answer));
     for (const ShardInfo& shard : std::get<1>(answer).shards) learn(shard);
     co_return Error{Errc::moved};
@@ -217,6 +221,9 @@ class Router {
   }
   // While an answer is slow to come: looks for a new leader, and repeats the request in case it was lost.
   Task<> watch(Errand& errand, FunctionRef<void()> resend, FunctionRef<void()> abandon);
+  // Whether the host is still answering calls of about this one's age. It is then only slow, and in a large
+  // cluster the inquiries and repeats of all its callers would make it slower.
+  bool waits_in_line(const Errand& errand);
   // The error to return, or nothing to try again.
   std::optional<Error> give_up_on(Errand& errand, const Error& error);
   Task<bool> find_leader(Errand& errand);  // False at the deadline.
@@ -244,6 +251,7 @@ class Router {
   Detours detours_{rpc_, witness_, suspects_};
   std::map<GroupId, Inquiry> inquiries_;
   std::map<HostId, Instant> next_inquiry_, last_heard_;
+  std::map<HostId, LastAnswer> answers_;
   std::map<HostId, Asker> askers_;
   Duration inquiry_gap_{};                                       // To one host, about whichever shard.
   std::map<std::pair<Key, uint64_t>, Future<Duration>> paused_;  // Each is told how soon to go on.

@@ -16,6 +16,15 @@ struct Echo {
   Bytes payload;
 };
 
+struct FreshEcho {
+  static constexpr Verb kVerb = 65;
+  using Reply = bool;  // Whether it came with a witness.
+  Key key = 0;
+  std::optional<Witness> witness;
+
+  [[nodiscard]] static bool needs_witness() { return true; }
+};
+
 class RouterTest : public testing::Test {
  protected:
   struct Node {
@@ -24,6 +33,12 @@ class RouterTest : public testing::Test {
       router.learn(test.truth_);
       if (id <= 3) router.set_local_knowledge([&test](Key /*key*/) { return std::vector{test.truth_}; });
       router.serve<Echo>([this, &test](const Echo& echo) { return answer(test, echo); });
+      router.serve<FreshEcho>([this, &test](const FreshEcho& echo) { return answer(test, echo); });
+      if (id <= 3) router.set_local_witness([this](GroupId shard) { return Witness{shard, 1, env.id()}; });
+    }
+    Task<Result<bool>> answer(RouterTest& test, const FreshEcho& echo) {
+      co_await sleep(env, test.work_);
+      co_return echo.witness.has_value();
     }
     Task<Result<NodeId>> answer(RouterTest& test, const Echo& echo) {
       if (test.truth_.leader != env.id()) co_return Error{Errc::moved};
@@ -48,6 +63,23 @@ class RouterTest : public testing::Test {
   Result<NodeId> call(NodeId from = 4, Echo echo = {}) {
     Node& node = *nodes_[from];
     return world_.run(node.env, node.router.call(std::move(echo), node.env.now() + 8s)).value();
+  }
+
+  // Node 4 starts one every 5 ms, and all must succeed.
+  template <class Request>
+  double messages_for_each_of(int calls) {
+    int messages = 0, answered = 0;
+    world_.watch = [&](HostId, HostId, BytesView) { ++messages; };
+    Node& node = *nodes_[4];
+    const auto one = [&](int index) -> Task<> {
+      co_await sleep(node.env, index * 5ms);
+      answered += bool(co_await node.router.call(Request{}, node.env.now() + 8s));
+    };
+    Scope scope;
+    for (int index = 0; index < calls; ++index) scope.spawn(one(index));
+    EXPECT_TRUE(world_.run_until([&] { return answered == calls; }));
+    world_.watch = {};
+    return 1.0 * messages / calls;
   }
 
   sim::World world_{1};
@@ -117,6 +149,45 @@ TEST_F(RouterTest, NorRepeatedWhileNothingComesFromItsHost) {
   world_.after(4s, [&] { nodes_[1]->env.pause(false); });
   EXPECT_EQ(*call(4, {.payload = Bytes(1000, 'x')}), 1);
   EXPECT_EQ(sent, 1);
+}
+
+TEST_F(RouterTest, ASlowHostOfALargeClusterIsHardlyAskedWhoLeads) {
+  nodes_[4]->router.set_cluster_size(21);
+  work_ = 300ms;
+  EXPECT_LT(messages_for_each_of<Echo>(2000), 2.05);
+}
+
+TEST_F(RouterTest, ALargeClusterLeavesAPausedLeaderAsSoon) {
+  nodes_[4]->router.set_cluster_size(120);
+  ASSERT_TRUE(call());
+  nodes_[1]->env.pause(true);
+  world_.after(1s, [&] { elect(3); });
+  EXPECT_EQ(*call(), 3);
+  EXPECT_LT(world_.now(), 1400ms);
+}
+
+TEST_F(RouterTest, AndRepeatsALostRequestToAHostThatAnswersOthers) {
+  nodes_[4]->router.set_cluster_size(120);
+  world_.after(100ms, [&] { world_.cut(4, 1); });
+  world_.after(400ms, [&] { world_.heal(); });
+  EXPECT_LT(messages_for_each_of<Echo>(2000), 2.1);
+}
+
+TEST_F(RouterTest, SlowFreshReadsAreNotAllSentTwice) {
+  work_ = 30ms;
+  EXPECT_LT(messages_for_each_of<FreshEcho>(2000), 3.2);
+}
+
+TEST_F(RouterTest, AFreshReadSoonPassesAPausedFollower) {
+  for (const NodeId follower : {2, 3}) {
+    nodes_[follower]->env.pause(true);
+    Node& node = *nodes_[4];
+    const Duration began = world_.now();
+    EXPECT_TRUE(world_.run(node.env, node.router.call(FreshEcho{}, node.env.now() + 8s)).value());
+    EXPECT_LT(world_.now() - began, 12ms);
+    nodes_[follower]->env.pause(false);
+    world_.run_for(2s);
+  }
 }
 
 TEST_F(RouterTest, AShardWithoutALeaderIsUnavailableAndSaysWhy) {

@@ -10,7 +10,8 @@ namespace {
 
 constexpr Duration kCostlyHedge = 1s;
 constexpr Duration kSuspectsDelay = 1s;
-constexpr Duration kGrantAge = 50ms;  // At a follower that is much searched.
+constexpr Duration kLateReply = 400ms;  // Pings wait in the same queue, and twice this is taken for a death.
+constexpr Duration kGrantAge = 50ms;    // At a follower that is much searched.
 
 }  // namespace
 
@@ -89,6 +90,9 @@ Task<Result<SearchReply>> ReplicaReads::race(SearchRequest request, ReadFrom fro
   const size_t first = here      ? own
                        : popular ? choice_.choose({delays.data(), delays.size()}, env_.random())
                                  : 0;
+  // Only a search that has cost nothing yet.
+  if (request.time.mode != ReadTime::Mode::exact && arrears_[hosts[first]].are_too_long(env_.now()))
+    co_return fail(Errc::overloaded, "node {} has too many searches waiting", node_of(hosts[first]));
   // A slow follower is usually waiting for its leader, which has then no time for a hedge either.
   const size_t second = first > 0 ? 0 : std::min_element(delays.begin() + 1, delays.end()) - delays.begin();
 
@@ -127,11 +131,20 @@ Task<Result<SearchReply>> ReplicaReads::timed(HostId host, Task<Result<SearchRep
   Promptness& promptness = hosts_[host];
   const Instant sent = env_.now();
   bool replied = false;
+  Arrears& arrears = arrears_[host];
   promptness.ask(sent);
-  const Finally end([&] { promptness.end(sent, env_.now(), replied); });
+  arrears.ask();
+  const Finally end([&] {
+    promptness.end(sent, env_.now(), replied);
+    arrears.end();
+  });
   Result<SearchReply> reply = co_await call;
   replied = static_cast<bool>(reply);
-  if (replied && host != self_) choice_.note_reply(env_.now() - sent, env_.now());
+  if (replied && host != self_) {
+    const Instant now = env_.now();
+    choice_.note_reply(now - sent, now);
+    arrears.note_reply(now - sent > kLateReply && !choice_.is_prompt(now - sent), now);
+  }
   co_return std::move(reply);
 }
 

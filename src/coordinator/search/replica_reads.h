@@ -7,6 +7,7 @@
 #include "catalog/catalog.h"
 #include "catalog/routing/router.h"
 #include "coordinator/database.h"
+#include "coordinator/search/arrears.h"
 #include "shard/protocol/messages.h"
 
 namespace varde {
@@ -44,6 +45,7 @@ class ReplicaReads {
   Groups covered_;
   ReaderChoice choice_;
   std::map<HostId, Promptness> hosts_;
+  std::map<HostId, Arrears> arrears_;
 };
 
 }  // namespace varde

@@ -97,8 +97,7 @@ void PeerNetwork::flush() {
 }
 
 void PeerNetwork::delay_acknowledgements() {
-  static const bool kOff = getenv("NOACK") != nullptr;
-  if (kOff || loop_.turn_began() < links_tended_at_ + kTendingGap + kGapForALink * links_.size()) return;
+  if (loop_.turn_began() < links_tended_at_ + kTendingGap + kGapForALink * links_.size()) return;
   links_tended_at_ = loop_.turn_began();
   for (const auto& [key, link] : links_) link->delay_acknowledgements();
 }

@@ -50,7 +50,7 @@ class PeerNetwork final : public Network, Link::Owner {
   struct Peer {
     Link *main = nullptr, *express = nullptr;
     Instant redial_at;
-    std::vector<Bytes> local;  // For a lane of this node.
+    std::vector<Bytes> local;        // For a lane of this node.
     std::optional<Timer> departure;  // Of messages that wait for company.
     Instant departs_at;
     bool unflushed = false;

@@ -79,6 +79,23 @@ TEST(PeerNetwork, DeliversToTheNamedLaneWhichAnswersOnTheSameLink) {
   EXPECT_EQ(one.links(), 1);
 }
 
+TEST(PeerNetwork, APatientMessageLeavesWithTheNextOrAtItsTime) {
+  TestNode one(1), two(2);
+  one.know(two);
+  const std::vector<Bytes>& received = two.inboxes[0].messages;
+  one.network().send(kTwo, "first");
+  run_until({&one, &two}, [&] { return received.size() == 1; });
+  one.network().send_within(1h, kTwo, "patient");
+  run_until({&one, &two}, [end = Loop::now() + 20ms] { return Loop::now() > end; });
+  EXPECT_THAT(received, ElementsAre("first"));
+  one.network().send(kTwo, "next");
+  run_until({&one, &two}, [&] { return received.size() == 3; });
+  one.network().send_within(1h, kTwo, "patient");
+  one.network().send_within(1ms, kTwo, "less so");
+  run_until({&one, &two}, [&] { return received.size() == 5; });
+  EXPECT_THAT(received, ElementsAre("first", "patient", "next", "patient", "less so"));
+}
+
 TEST(PeerNetwork, CutsOffABarredNodeAndTellsItSo) {
   TestNode one(1), two(2);
   bool expelled = false;
