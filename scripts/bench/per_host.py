@@ -43,7 +43,8 @@ def count(cluster: Nation, rate: int, seconds: int, kinds: bool) -> None:
         print(peer_traffic.tally(cluster, CAPTURE_SECONDS).table(rate))
     print(
         f"{sent.total() / took / rate:.3f} packets ({every.total() / took / rate:.3f} with bare "
-        f"acknowledgements) and {1e6 * cpu / took / rate:.0f} microseconds for each operation; a node has {each}"
+        f"acknowledgements) and {1e6 * cpu / took / rate:.0f} microseconds for each operation; "
+        f"a node has {each}"
     )
 
 

@@ -93,7 +93,7 @@ class Tunnelled(Nation):
         for _ in range(60):
             time.sleep(1)
             with suppress(OSError):
-                self.wait_for(lambda status: sum(node["up"] for node in status["nodes"]) == self.nodes)
+                self.wait_for(lambda status: [node["up"] for node in status["nodes"]] == [True] * self.nodes)
                 return
         raise TimeoutError("the first node does not answer")
 
