@@ -9,8 +9,14 @@ constexpr Format kDetourFormat = 4;
 constexpr Duration kShunTime = 1s;
 // Each hedge lengthens the delay, and time shortens it. They balance at about three hedges a second.
 constexpr Duration kLeastHedgeDelay = 8ms, kLongestHedgeDelay = 2s, kHalfLife = 1s;
-constexpr Duration kQuickReply = 12ms, kLongestGathering = 12ms;
+constexpr Duration kCalmHedgeDelay =
+    4ms;  // It grows from here, since a few hedges may be one follower's fault.
+constexpr Duration kQuickReply = 12ms, kLongestGap = 16ms;
 constexpr size_t kMostReplicas = 3;  // With more, one witness makes no majority.
+
+Duration gap_for(Duration hedge_delay) {
+  return std::clamp((hedge_delay - kQuickReply) / 2, 0ns, kLongestGap);
+}
 
 }  // namespace
 
@@ -36,10 +42,14 @@ struct Detours::Overtaken {
 
 Detours::Detours(Rpc& rpc, const Testify& testify, const std::set<HostId>& suspects)
     : rpc_(rpc), suspects_(suspects) {
-  rpc.on<ToFollower>([this, &testify](HostId from, const ToFollower& message) {
+  using Departures = std::map<HostId, Instant>;  // The latest to each leader, which may be yet to come.
+  rpc.on<ToFollower>([this, &testify, departures = Departures()](HostId from,
+                                                                 const ToFollower& message) mutable {
     const ToLeader onward{from, rpc_.self(), message.frame, testify ? testify(message.shard) : std::nullopt};
-    const Duration gathering = std::clamp((hedge_delay() - kQuickReply) / 3, 0ns, kLongestGathering);
-    rpc_.env().network().send_within(gathering, message.leader, rpc_.frame_of(onward));
+    const Instant now = rpc_.env().turn_began();
+    Instant& departure = departures[message.leader];
+    if (departure < now) departure = std::max(now, departure + gap_for(hedge_delay()));
+    rpc_.env().network().send_within(departure - now, message.leader, rpc_.frame_of(onward));
   });
   rpc.on<ToLeader>([this](HostId from, const ToLeader& message) { deliver(from, message); });
   rpc.on<Overtaken>([this](HostId /*from*/, Overtaken news) {
@@ -49,7 +59,7 @@ Detours::Detours(Rpc& rpc, const Testify& testify, const std::set<HostId>& suspe
 
 Duration Detours::hedge_delay() const {
   const auto faded = last_hedge_delay_ * std::exp2((hedged_at_ - rpc_.env().turn_began()) * 1.0 / kHalfLife);
-  return std::clamp(std::chrono::duration_cast<Duration>(faded), kLeastHedgeDelay, kLongestHedgeDelay);
+  return std::clamp(std::chrono::duration_cast<Duration>(faded), kCalmHedgeDelay, kLongestHedgeDelay);
 }
 
 // All callers prefer the same few followers of a leader, so that those have more reads to gather.
@@ -78,7 +88,8 @@ void Detours::send(const ShardInfo& shard, Bytes frame, Timer& hedge) {
   if (follower == kNoHost) return rpc_.env().network().send(shard.leader, std::move(frame));
   rpc_.send(follower, ToFollower{shard.id, shard.leader, frame});
   const Duration delay = hedge_delay();
-  hedge.start(delay, [this, delay, follower, leader = shard.leader, frame = std::move(frame)] {
+  hedge.start(std::max(delay, kLeastHedgeDelay), [this, delay, follower, leader = shard.leader,
+                                                  frame = std::move(frame)] {
     last_hedge_delay_ = std::max(hedge_delay(), delay + delay / 4);  // The reads of one stall count as one.
     hedged_at_ = rpc_.env().turn_began();
     rpc_.send(leader, ToLeader{rpc_.self(), follower, frame});
