@@ -8,6 +8,8 @@ namespace {
 // A part that is alone holds nothing while it waits. Any other may be prepared elsewhere, so it hardly waits
 // for an older rival: that breaks deadlocks, and lets the oldest through.
 constexpr Duration kPatienceYounger = 3ms;
+// A rival that a landing's hold stops in one shard may be pending in another, until it hears of that.
+constexpr Duration kPatienceOfAHolder = 100ms;
 
 constexpr Duration kClockSlack = 250ms;
 constexpr Duration kLongestLook = 1ms;
@@ -138,8 +140,11 @@ std::optional<Concurrency::Obstacle> Concurrency::find_obstacle(const Pending& m
   const Pending* theirs = pending_.first_rival(
       mine, [&](const Pending& rival) { return must_follow(tools(evaluator), mine, rival); });
   if (theirs == nullptr) return std::nullopt;
-  return Obstacle{patience_of(mine, *theirs), describe(*theirs), /*hold=*/false, !theirs->trouble.empty(),
-                  way_past(*theirs)};
+  Duration patience = patience_of(mine, *theirs);
+  if (mine.part->landing && !theirs->part->landing &&
+      leases_.contains({mine.part->landing->space, /*merges=*/true}))
+    patience = std::max(patience, kPatienceOfAHolder);
+  return Obstacle{patience, describe(*theirs), /*hold=*/false, !theirs->trouble.empty(), way_past(*theirs)};
 }
 
 std::optional<RowKey> Concurrency::contended_row(const Part& part) const {
