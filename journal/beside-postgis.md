@@ -104,5 +104,5 @@ No trial with one thread had passed on the shared disk. So `b364ab59`, which onc
 | `b364ab59` | 14, 205, 44 | 35, 209, 65 | 8,242; 6,711; 7,703 | 59; 220; 235 | 0.5, 9.7, 0.4 |
 | `ae98ddcb` | 25, 34, 23 | 71, 135, 68 | 7,459; 6,924; 7,375 | 206; 4,273; 24,267 | 8.8, 6.1, 0.5 |
 
-All six missed, so 19,000 depends on the machine's day. The runs show neither a gain nor a loss of speed. **But fixes met far more conflicts,** and we have not traced that.
-The first suspect is that a much searched leader now answers beneath commits under way, which makes a fix's read older.
+All six missed, so 19,000 depends on the machine's day. The runs show neither a gain nor a loss of speed. **But fixes met far more conflicts,** which came from [slices of reads that grew](floods.md#the-growing-slices-made-fixes-conflict).
+Unlike `compare.py`, that command neither gives each node its own core nor fills the caches first.

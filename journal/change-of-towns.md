@@ -74,3 +74,20 @@ and **balancing has little left to give: ten times PostGIS needs a cheaper opera
 | The rest, in which no part has over 3% | 40 |
 
 A generator that polled would spare the servers those 11%. That would change the measurement and not the product, so it was not done.
+
+## A split fails a trial
+
+A p99 over 120 s forgives 1.2 bad seconds. On a quiet machine, the tuned build at 27,600 a second had a search p99 of 2 to 7 ms in 20 seconds of 25, but 91 and 156 in two, and ended with 42 shards where it had begun with 24.
+
+So I logged every callback of over 3 ms in a run of 110 s, and matched them with a profile. The three longest were one split for load: **31, 32 and 44 ms, on all three loops at once**, much of it reading along the cuts.
+That run's worst second for searches, at 147 ms, was one of checkpoints, as follow a split. Apart from slices of many searches, nothing else took over 8 ms.
+
+The rule above still let such splits through, since a shard with two busy towns is more than a host's share, and the mean lags when load begins. Where every host has a replica, pieces spread only commits.
+So there the commits alone must now take half a core. A first version compared them with the mean, and still made 34 and 38 shards in a cold start. With the fixed limit, four runs of four kept 24.
+
+Not done:
+
+- A split is as dear as before. Splits for size, and those of nodes with several threads, still stall.
+- Near saturation leaders move about twice a second among 24 shards. Its cost was not measured.
+- Letting fixes pass the admission queue gave a median second's fix p99 of 39 ms against 30 in one run, and 29 against 41 in another. The machine's noise decided both.
+- Folding a landed workspace takes up to 6% of the loops for a second or so, and reviews as much.

@@ -48,3 +48,29 @@ The gate cannot tell the day's fixes in that city from the flood. These nodes di
 That is far outside the gates. The simulated flood updates features where the real one inserts, and its answers are not checked.
 
 One waste remains. About 17,000 fix attempts in each real run met a conflict. Probably their reads grew old while their commits waited in the client behind inserts.
+
+## The growing slices made fixes conflict
+
+[Three runs of the mix](beside-postgis.md#has-the-gated-rate-fallen) met 206, 4,273 and 24,267 conflicts, where an older build met 59 to 235. Two guesses were wrong. Leaders that read beneath pending commits cannot be the cause,
+since a fix asks for `Varde-Read: leader`. Nor is it the seed alone: the one in a thousand whose busiest town is most crowded gave 230 on a warm cluster.
+
+The count includes the warm-up, and those runs began on cold caches, with a backlog. **In a backlog the reads' slices fed on themselves.** Sending their replies passed for other work, and so did each round of commits.
+A commit takes many turns, so it passed the 80 ms at which the client narrows its allowance for writes, while reads stayed prompt. Fixes then queued between their read and their commit, and not before their read, where waiting is harmless.
+Each conflict added another read.
+
+Three one-thread nodes just after loading 3 million features, 22,000 operations a second for 8 s, with no warm-up or long edits. Plain builds in turn, on a machine whose other cores were overloaded. The seeds were chosen for a small busiest town.
+
+| Conflicts, and fix p99 in seconds | Seed 546 | 47 | 386 |
+| --- | --- | --- | --- |
+| `b364ab59`, with fixed slices | 216, 1.4 | 185, 0.8 | 198, 1.0 |
+| `dd1cbe95`, with weights | 13,454, 7.9 | 3,106, 3.3 | 2,849, 2.3 |
+| 1.5 times the sending counts as the reads' own work | 11,500, 6.8 | 1,690, 1.8 | 849, 1.0 |
+| Twice the sending | 3,716, 4.7 | | |
+| Three times | 2,959, 4.5; 295, 0.9 | | |
+| 1.5 times, and slices of at most 3 ms | 1,787, 3.2 | | |
+| 1.5 times, and the client holds a fix's read while its commits queue | 1,818, 3.1; 4,808, 5.2 | | |
+| Reads' slices fixed at 1 ms again | 175, 1.2 | | |
+| **Twice the sending, and the first 4 ms of other work earn nothing** | 112, 0.9; 121, 0.4 | | |
+
+The last row also [splits less](change-of-towns.md#a-split-fails-a-trial). Rows four to eight were scratch patches of a line or two, and were not committed. Fixed slices would starve reads beside a flood again.
+In the simulated flood, seeds 11 to 13, search p99 went from 1,098, 203 and 170 ms to 401, 250 and 1,344, and the flood's commits from 2,607, 2,901 and 3,779 a second to 1,997, 2,506 and 3,746. Other changes came between those builds too.

@@ -79,6 +79,9 @@ The switch was flipped each second in one running cluster. Without, and with:
 
 It halves the waits. **With four threads no gain in the p99 was shown,** on a machine whose own stalls were larger. That prototype did so for every shard, popular or not.
 
+**That weakened a promise, and half of it was taken back.** A commit to several shards is acknowledged while its parts are still pending, so a leader missed ten of ten such commits in a test. It now passes only parts that are alone,
+whose outcome nobody can have heard, and never goes beneath an applied commit. What that costs in waits was not measured.
+
 ## Switches that were not kept
 
 In the same run at 48,000 a second, for about six seconds each:
