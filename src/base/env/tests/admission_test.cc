@@ -106,9 +106,9 @@ TEST_F(ReadAdmissionTest, LongTurnsOfOtherWorkStarveNoRead) {
 }
 
 TEST_F(ReadAdmissionTest, ABacklogOfReadsDoesNotLengthenItsOwnSlices) {
-  reply_work_ = kWork;
-  offer(0.6, 2s);
-  EXPECT_LT(longest_turn_, 4ms);
+  reply_work_ = 5 * kWork;
+  offer(2, 2s, /*clients=*/50);
+  EXPECT_LT(longest_turn_, 8ms);
 }
 
 TEST_F(ReadAdmissionTest, ARoundOfCommitsLeavesTurnsShort) {
