@@ -15,6 +15,9 @@ namespace {
 
 constexpr Duration kPause = 200ms;
 constexpr uint32_t kLargestPage = 512;
+constexpr size_t kFinders = 8;  // Unlike the present, the past can be compared in any order.
+// An operator overrules several nodes in a row. A pass this young begins again, rather than need a second.
+constexpr Duration kYoungPass = 3s;
 
 // A workspace's record may be older than its rows, and its commit would then leave out their shards.
 bool is_within(std::span<const GridBox> extent, Feature row) {
@@ -76,7 +79,16 @@ class Pass {
         }
       }
     }
-    for (const Stretch& stretch : left_) stretches_.emplace_back(stretch.layer, stretch.keys);
+    for (const Stretch& stretch : left_) {
+      if (stretch.layer.space != kLiveMap) stretches_.emplace_back(stretch.layer, stretch.keys);
+    }
+    std::set<Key> edges{0};
+    for (size_t i = 0; i < kFinders; ++i) edges.insert(shards[i * shards.size() / kFinders].begin);
+    edges.insert(kEndKey);
+    for (const auto& [name, collection] : context_.catalog.view().collections) {
+      for (auto edge = edges.begin(); *edge != kEndKey; ++edge)
+        stretches_.push_back({live_layer(collection.id), {*edge, *std::next(edge)}});
+    }
     begun_ = true;
     co_return Done{};
   }
@@ -267,6 +279,30 @@ Task<bool> complete(Env& env, Steps& steps, FunctionRef<bool()> is_due) {
   co_return steps.is_done();
 }
 
+Task<bool> add_tears(const Context& context, Committer& committer, std::vector<TearFinder::Stretch> stretches,
+                     FunctionRef<bool()> is_due, std::vector<Tear>& tears) {
+  Pass writer(context, committer);
+  TearFinder finder(context, std::move(stretches), std::bind_front(&Pass::rewrite, &writer));
+  if (!co_await complete(context.env, finder, is_due)) co_return false;
+  tears.insert(tears.end(), finder.tears().begin(), finder.tears().end());
+  coarsen(tears);
+  co_return true;
+}
+
+Task<std::optional<std::vector<Tear>>> find_tears(const Context& context, Committer& committer,
+                                                  const Pass& pass, FunctionRef<bool()> is_due) {
+  std::array<std::vector<TearFinder::Stretch>, kFinders> shares;
+  for (size_t i = 0; i < pass.stretches().size(); ++i) shares[i % kFinders].push_back(pass.stretches()[i]);
+  std::vector<Tear> tears;
+  std::vector<Task<bool>> finders;
+  finders.reserve(kFinders);
+  for (auto& share : shares)
+    finders.push_back(add_tears(context, committer, std::move(share), is_due, tears));
+  if (!std::ranges::all_of(co_await all(context.env, std::move(finders)), std::identity()))
+    co_return std::nullopt;
+  co_return tears;
+}
+
 }  // namespace
 
 Task<> mend_after_overrides(const Context& context, Committer& committer) {
@@ -274,19 +310,20 @@ Task<> mend_after_overrides(const Context& context, Committer& committer) {
     co_await sleep(context.env, kPause);
     const std::set<uint64_t> overrides = awaiting_a_pass(context.catalog);
     // A pass that has begun goes on if the catalogue gets another leader, since shards wait for it.
-    const auto is_due = [&] {
-      return !context.catalog.view().restoring() &&
-             std::ranges::any_of(awaiting_a_pass(context.catalog),
-                                 [&](uint64_t name) { return overrides.contains(name); });
+    const auto is_due = [&, began = context.env.now()] {
+      const std::set<uint64_t> now = awaiting_a_pass(context.catalog);
+      const auto covered =
+          std::ranges::count_if(now, [&](uint64_t name) { return overrides.contains(name); });
+      return !context.catalog.view().restoring() && covered > 0 &&
+             (covered == std::ssize(now) || context.env.now() > began + kYoungPass);
     };
     if (!context.catalog.leading() || !is_due()) continue;
     Pass pass(context, committer);
     if (!co_await complete(context.env, pass, is_due)) continue;
     std::optional<std::vector<Tear>> tears;
     if (context.catalog.format() >= kTearsFormat) {
-      TearFinder finder(context, pass.stretches(), std::bind_front(&Pass::rewrite, &pass));
-      if (!co_await complete(context.env, finder, is_due)) continue;
-      tears = finder.tears();
+      tears = co_await find_tears(context, committer, pass, is_due);
+      if (!tears) continue;
       if (!tears->empty())
         spdlog::warn("after an override, the past is torn in {} places, and cannot be read there",
                      tears->size());
