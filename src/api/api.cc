@@ -240,7 +240,7 @@ Reply dispatch(Call& call) {
     // Not a write, which may be the repeat of a commit that the backup has.
     const bool may_tell = method == "GET" && concerns_the_map(call, route);
     if (may_tell) CO_TRY(tell_of_restore(call));
-    if (!call.profile->is_plain()) CO_TRY(co_await call.profile->prepare(call, route));
+    if (!call.profile->is_plain()) CO_TRY(co_await as_a_first_step(call, call.profile->prepare(call, route)));
     const uint64_t revision = call.catalog.view().definitions.revision;
     const Instant deadline = call.deadline();
     Result<HttpResponse> response =

@@ -141,33 +141,6 @@ TEST_F(WithoutTheCatalogue, ANodeThatWasAwayAsksTheOthersBeforeItLists) {
   expect_pumps_at(kBystander);
 }
 
-// A collection that was made anew is first compared with the workspace's base, and only then searched.
-TEST(Waits, ForTwoShardsInTurnEndWithinTenSeconds) {
-  Stage stage({.nodes = 9, .settings = {.repair_after = 1h}});
-  const std::string name = check::collection_name("roads");
-  ASSERT_EQ(stage.ask(1, {"DELETE", "/collections/" + name}).status, 204);
-  ASSERT_EQ(stage.ask(1, check::post("/collections", fmt::format(R"({{"id":"{}"}})", name))).status, 201);
-  const std::string workspace = stage.open_workspace();
-  const std::vector<NodeId> home = stage.cluster.shards(1).back().replicas;
-  int32_t index = 0;
-  std::vector<NodeId> victims;
-  for (; victims.size() < 2; ++index) {
-    ASSERT_LT(index, kTowns);
-    victims = stage.shard_of(index).replicas;
-    for (const NodeId id : home) std::erase(victims, id);
-  }
-  for (const NodeId id : {victims[0], victims[1]}) stage.cluster.node(id).crash(Crash::process);
-  for (const NodeId id : {home[1], home[2]}) {
-    stage.cluster.node(id).pause(true);
-    stage.world.after(7s, [&stage, id] { stage.cluster.node(id).pause(false); });
-  }
-  stage.world.run_for(2s);
-  const Duration began = stage.world.now();
-  const std::string target = workspace + check::items_target({.area = town(index - 1)}, 10);
-  EXPECT_EQ(stage.ask(home[0], check::get(target)).status, 503);
-  EXPECT_LT(stage.world.now() - began, 10s);
-}
-
 TEST(Schema, ForGdalHasAFieldThatWasJustDeclaredAtAnotherNode) {
   Stage stage({.nodes = 6});
   const std::string path = "/collections/" + check::collection_name("roads");

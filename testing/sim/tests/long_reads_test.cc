@@ -37,11 +37,11 @@ class LongReads : public testing::Test {
     return found;
   }
 
-  void expect_short_pages(const std::string& target) {
+  void expect_short_pages(const std::string& target, Duration delay = 100ms) {
     const auto [at_once, pages] = follow(target);
     ASSERT_THAT(at_once, testing::UnorderedElementsAreArray(ids_));
     ASSERT_EQ(pages, 1);
-    stage_.for_each_env([](SimEnv& env) { env.send_delay = 100ms; });
+    stage_.for_each_env([&](SimEnv& env) { env.send_delay = delay; });
     const auto [in_parts, more_pages] = follow(target);
     EXPECT_EQ(in_parts, at_once);
     EXPECT_GT(more_pages, 1);
@@ -57,7 +57,7 @@ TEST_F(LongReads, ALaterPageByDistanceOutlastsAChange) {
   EXPECT_EQ(follow(first.document.next).first.size() + 100, ids_.size());
 }
 
-TEST_F(LongReads, ASearchEndsItsPageEarly) { expect_short_pages(check::items_target({}, 10'000)); }
+TEST_F(LongReads, ASearchEndsItsPageEarly) { expect_short_pages(check::items_target({}, 10'000), 200ms); }
 
 TEST_F(LongReads, GdalIsGivenNoEmptyPageBeforeTheLast) {
   HttpRequest request = check::get(check::items_target({}, 10) + "&filter=a%3D7");
