@@ -18,12 +18,41 @@
 
 ## Measured
 
-`docs/operating/sizing.md` has the runs. The machine was overloaded throughout, so the 5% limit on the mix's loss and the gates are not shown.
+`docs/operating/sizing.md` has today's runs. These first ones were on an overloaded machine.
 
 - Pacing, by itself, on 1 GB of cold heavy features. Without it a base ran at 66 MB/s a node with a search p99 of 34 ms, in one run. With it, 21 to 26 MB/s and 13 to 17 ms, in three.
 - An idle map of 2,167 shards on three nodes used 541 and 594 ms of CPU in 10 s, and 756 and 696 with a link every second: about 7 µs a shard and link, and no part. The hosts still visit each shard that they lead; a canvass could spare that.
 - In a restore of heavy features, 46% of the CPU goes to the threads that read and validate, which happens twice: before the cluster is touched, and on loading. For lean ones it is 25%, with 39% on the loop and 30% in flushes.
   So it reached 87 to 99 MB/s on one core in the better runs, and 51 for lean ones. Sending coded rows, as large commits do, is the next step.
+
+## A quicker restore
+
+The aim was 100 MB a second a node, and a time that falls with the nodes. Three one-core nodes, folders in memory, `dd1cbe95` and the new build in turn:
+
+| Seconds | Before | After |
+| --- | --- | --- |
+| Heavy, 779 MB | 7.5; 8.1; 8.0 | 6.6; 6.9; 6.0 |
+| Lean, 4 million features | 11.1; 11.8; 11.5 | 10.9; 8.8; 10.4 |
+
+| Change | Why | Gain by itself |
+| --- | --- | --- |
+| The check gives a voucher, and the load does not validate again | Validating was a quarter of a heavy restore each time. Trusting the command's word would have let forged rows in, and a node's own memory is no use, since another may load the part | The table, presumably: the next three hardly matter on three nodes |
+| The command waits until the empty shards have spread | It loaded at once, wherever they were. An import already waited | Not timed apart |
+| Parts of different shards are dealt first | A shard's parts are listed together, so few leaders had work at a time | Not timed apart |
+| No shard merges while a cluster is restored | Found by reading: in a long restore the empty shards would merge again before their turn. A test shows it. One collection's arrival still allows merges | Not timed, since no run was that long |
+| Looking up all of a page's ids before adding any (`731a9b30`) | The misses of the cache should overlap | None. Look-ups were 10% of the profile before and after. Taken out |
+
+Lean features stay at 40 to 61 MB a second on one core, since they take 135 bytes as stored: that is up to 450,000 a second. No function has over 4% of the profile. Coded rows in the log should give about 15%, by the profile, and were not built.
+Only shipping finished files would double it. Twelve nodes of one machine used up to a third more processor time than three, and we did not find out why.
+
+## Beside the mix
+
+In a profile of the mix at 9,000 a second, the archive's own functions had about 1% of the samples. The three pairs in `sizing.md` say 2, 11 and 2%.
+
+With data eight times the memory we looked for a rate at which the mix alone keeps the gates, and found none. Its search p99 was 13 to 102 ms at 1,700 a second, 15 to 19 at 800, and 13 to 15 at 300. So a single cold search of heavy features is too slow,
+and no queue is the cause. Links added about 4 ms to that in each of three pairs, which is not explained. A cold lean map was not tried.
+
+A base rests four times as long as it reads, so it may take a fifth of a loop, and its compression comes on top. Keeping it within 5% would make it five times as long: some seven hours for Nordkart, during which a new archive protects nothing.
 
 ## What went wrong
 

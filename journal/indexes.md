@@ -78,3 +78,14 @@ Asking five times as many shards in the second wave gained nothing for a rare va
 A page still took twice the processor time of a count: 1,295 ms at 8 million, against PostGIS's 703. It was read twice. Rows from other nodes came in the compact form, which cannot hold a stub,
 so a page that met a large river began again with plain rows. A filtered page without a box now asks for plain rows from the start, and costs what a count does: 446 and 459 ms of processor time at 4 million.
 Its rows are larger on the way, also to a client that asks for compact ones. That is a tie with PostGIS, and the aim was to beat it. 8 million was not run again.
+
+### Beating it
+
+| Step | Effect |
+| --- | --- |
+| The screen learns what each of a dictionary's codes means for a field, and no longer compares keys. It tests eight bytes of a value at once, also where a letter beyond ASCII follows. A row that it turns away is no longer charged as a whole filter, so stretches are longer. Not timed apart | A page by number among 2 million took 312 ms of processor time before, and 179 and 144 after |
+| It knows ranges of numbers | 566 before, and 164 and 166 after |
+| The benchmark waits for leaders to spread, and gives each node its own core | A count took 163 ms for 159 of processor time, and then 63 for 126. On a busy machine the kernel seems to have run the three nodes on one core, which may have been part of the tie |
+
+The manual has three runs at 1 and 8 million. A whole scan now takes 0.5 to 0.7 of PostGIS's time. A common prefix, which fills a page at once, is still slower in four runs of six: the first wave waits for three shards, also when the first has filled the page.
+Taking a wave's replies as they come would end that, and was not built.

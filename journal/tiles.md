@@ -29,7 +29,7 @@ Rounds go from the top down. With sheets that each renew themselves, lag would a
 Sampling features leaves holes where the map is sparse, and tiles of different density do not match. So every feature counts: as a simplified shape, or by marking cells of about a pixel.
 A shape that reaches far beyond its tile is cut with a margin, and its pieces are united above, or a lake would show the seams of the tiles below.
 
-Debian has neither vtzero nor wagyu. GEOS, which was there already, clips and repairs; Boost.Geometry simplifies; protozero encodes.
+Debian has neither vtzero nor wagyu. GEOS, which was there already, clips and repairs; protozero encodes. Boost.Geometry simplified at first.
 
 ## Measured
 
@@ -117,11 +117,28 @@ Two guesses were not borne out. Seven runs with restarts between them did not ge
 And the loop's yield to the log's thread might have handed its core to a compiler. But beside a busy process, not yielding for a while after a slow yield gave a p99 of 21 and 590 ms, against 20 and 19.
 That was tried with a preloaded library, and never in the source.
 
+## A second look
+
+| Ratio to `ST_AsMVT`, a million features, six connections, three samples | Zoom 14 | 16 | 18 |
+| --- | --: | --: | --: |
+| `dd1cbe95` | 0.18-0.23 | 0.22-0.30 | 0.46-0.65 |
+| Straight afterwards, with the changes below | 0.12-0.13 | 0.21-0.25 | 0.50-0.58 |
+
+- One figure's memory serves every feature of a tile, and the writer fills buffers that have room, with protozero's varints but without its nested builders. Short values are their own keys. The tiles stayed the same byte for byte, and zoom 14 went from 8.3 to 5.3 ms, in one run each.
+- A column that has had 128 new values in a row is no longer looked up, since stores into that table were 5% of the profile. Douglas and Peucker's method works in place, where Boost's had 9%. Neither was timed apart.
+- The slowest wide tiles were not overviews. Half of their profile was GEOS repairing polygons after rounding, presumably the main rivers, of up to 100,000 vertices. The worst of 417 took 72 ms. With long outlines simplified first it took 47 at 4 units,
+  and 55 and 29 at 8, all on busy cores.
+
+On a machine without compilers, the mix kept its latency gates in all twelve runs without and with overviews and an index, and the worst search p99 was 3.8 ms. So the tails above did not come again. Those runs had no disk.
+A profile at 9,000 a second on 3 million features gave overviews about 5% and the index 1.5%. A third of the former is joining sketches.
+One pair of 114 s at that rate on 8 million, on the busy machine, gave 6,051 operations a CPU-second without and 6,493 with, and a lag of 53 s.
+
 ## What is not solved
 
-- A detailed tile costs a little over a fifth of `ST_AsMVT` at zoom 14, and half at zoom 18, where the request itself is most of it. The aim was a fifth. At zoom 14 no function has over 8% of the profile.
-- The mix loses about 6% to overviews. The aim was 5%, with an index.
-- Wide tiles that are drawn on request take up to 48 ms beside the mix, and longer when the cores are short.
+- A detailed tile costs a quarter of `ST_AsMVT` at zoom 16, and half or more at zoom 18. The aim was a fifth. At zoom 18 drawing was a fifth of the profile even before these changes, and the rest is the request, its search and the hop to the leader.
+  Letting a follower answer a client that has a token, as for other searches, would spare the hop. It was not built.
+- The mix loses 9% to overviews and an index at 8 million features on three cores. The aim was 5%. A round sketches again every quarter that any fix has touched, and every sheet above. Passing only the changed cells and shapes upwards would make that follow the fixes instead.
+- Wide tiles took up to 94 ms beside the mix. The aim was 50. Weighing a tile by its longest outline too would give the slow ones a sheet, at the price of their freshness.
 - At 8 million features the pyramid took 26 s to draw, and the slowest tile 45 ms. That was before the changes above.
 - Nothing was measured on more than three nodes, or on the heavy map. Where canvases do not fit in memory, a changed quarter is drawn anew at several times the cost.
 - Quarters are drawn anew after an operator's override, whose losses are in no feed. No test does that.
