@@ -29,7 +29,7 @@ The price: if some other shard has no majority, an overruled one stays closed wi
 A mirror was the worst case, since it kept a lost commit for good, even one of a single shard. A resume token now counts the cluster's overrides, and an older one gets 410 as `since`.
 A harmless override thus costs each mirror a download. `varde sync` compares what both sides hold, and is not refused.
 
-The rest is in the fault model. Of an override, groups and the catalogue record only a name, and whether it is mended: no time, and not whether anything was lost. None of these was built.
+Of an override, groups and the catalogue recorded only a name, and whether it was mended: no time, and not whether anything was lost. None of these was built.
 
 | Option | Why not |
 | --- | --- |
@@ -37,6 +37,25 @@ The rest is in the fault model. Of an override, groups and the catalogue record 
 | Refuse them only if the pass rewrote a row | The count is in one leader's memory, and its successor finds the rows already mended. A count of zero proves nothing either: the pass compares present rows, so it misses a feature that was inserted and deleted in the lost time |
 | Compare the copies that an old read finds with their homes | It would catch a stray copy, but not a missing one, since the answer has no row to compare |
 | Record the last time that each overruled shard is sure of, and the end of the pass, and refuse the times between | The narrowest, and it spares older pins. But a survivor cannot tell whether the lost disks had more, so it also refuses after a harmless override. Workspaces with a base in that span would need a way on |
+
+A second model, which had written none of this, built a fifth. The evidence is in the shards' history, so it need not be recorded beforehand: once the present is mended, every disagreement is an
+ended version whose lifetime differs between its home and a copy. The pass compares those too, and the catalogue keeps each as a **tear**: a box, a home and a span. Only a read that touches one gets 410.
+That survives a change of leader, finds what came and went, and refuses nothing after a harmless override. Beyond 512, neighbours are joined, which refuses more than it must.
+An overruled shard opens with the edition that has the tears, so it needs no fence. Reviews and rebases read at homes and are not refused, which is a workspace's way on.
+
+| Found on the way | Cause | Fix |
+| --- | --- | --- |
+| **Loss.** Minutes after the mending, a live feature vanished | Lost commits had moved it to a neighbour and back. No present row differed, but a merge takes a version to end where the next that it knows begins | Such a row is written again. Merges wait until the past has been compared |
+| **Wrong answer.** After `accept-loss` and a rebase, a workspace listed a feature twice | The heir had a copy of the image but not of the edit, so the image agreed with itself | It gets its edit back. I first looked in the rebase and in the search |
+| Shards were closed for 22 s in `--destroy` seed 8003450 | The pass had doubled, and an override that came just after its start needed a second | The past is compared in eight parts at once, and a young pass begins again: 8 s. I did not measure the two apart |
+
+The price: the pass now walks all kept history, and shards stay closed for that long. That was not measured on a large map. A commit that is lost in every copy leaves no trace, and stays in the fault model.
+
+## A survivor that missed a split and a move
+
+It gave way to the parent's later copy, and with that deleted the last rows of the child, whose keys then had no owner. Offering those keys to `accept-loss` would have been less work, but gives up rows that a disk has.
+So the survivor first copies its replica under a new id, sharing its files. That is an ordinary leftover, which the rules for missed splits cut down or delete.
+It does not help if the parent has a majority elsewhere, and deletes or overwrites the leftover before any override. That case is an expected failure. Its fix would copy at every such deletion, on the usual path.
 
 ## Areas that no disk has
 

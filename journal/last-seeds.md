@@ -29,6 +29,21 @@ Not fixed:
 | `--zones` 7099916, 7107867 | A pin of the whole map took over 5 s after a zone was lost. In the second, every shard had a leader. Not traced |
 | 7002773; 7106379 at `96d6ed4f` | Histories got 503 for "the nodes' clocks keep changing" 12 s after the healing. Clocks had raced, and the simulator does not set them right, so probably no majority agreed |
 
+## Traced afterwards
+
+Each fix has a script that failed without it, unless the row says otherwise.
+
+| Seeds | Cause | Fix |
+| --- | --- | --- |
+| 7134892 | Not the voting: two of three disks were really gone. A new leader of the catalogue showed a node with an empty disk as up, with nothing waiting, so the simulator replaced the next, as an operator would | The roll call's count is used |
+| 7123276 | The voter heard that the new shard's parent was dissolved before it heard where that parent came from, and the chain of vouching ended at the tombstone | It passes through. 7050753 and 7090300 were not replayed |
+| 7107867 | The only other survivor needed snapshots. Four are fetched at once, in order, and each parent that waited for its child held a place for 1.5 s before it named that child | It names it at once, and stopped shards go first. Twelve such shards took 6.0 s, and now under 3. Only the two together have a script. 7099916 also waited 4 s for a snapshot |
+| None | A workspace's base, GDAL's notes, dates or a sign-in were awaited first, and the main step then had its full time: 13 s in all | They count towards it. The first two have scripts |
+| 7140533 | Probably the count that checks a search by distance for gaps, which puts off its own deadline | It cannot. By reading only |
+
+The slow transactions and reverts were not traced. In 1,272 seeds with a note of every answer over 8.7 s, no transaction took more than 8.9 s.
+A timer around every request would end the whole kind, but costs the usual path an allocation, and must know each request that may take longer. It was not built.
+
 ## The README's rows
 
 | Row | Outcome |
@@ -39,5 +54,8 @@ Not fixed:
 | A GIS client's list | A refusal would keep these clients from every layer while the catalogue is away, and telling every shard would stop new collections while any shard is. Both are promised to work |
 | Two copies of one export | The test shows that the second copy has the bytes of a second round in the first. A file's inode tells nothing, since `cp` keeps it and editors replace it |
 | Wrong clocks at a start apart, or in an upgrade | The only refusal is to take no commits without a majority of all nodes |
+
+A second model reviewed these again. It [refused the torn past](closed-after-an-override.md#reads-of-the-time-before-the-mending) and [narrowed the list](descriptions.md#a-gis-clients-list), and agreed about 0.3.0 and the two copies.
+It disagreed about a start apart: those nodes know that no majority has set their clocks, so they could report that span, and its dates could get 400 while commits go on. That is not built.
 
 What is left of them is in [fault-model.md](../docs/reference/fault-model.md).

@@ -146,6 +146,15 @@ class RecoveryOfThree : public Recovery {
     start_and_overrule({1, 2, 3});
     return workspace;
   }
+  // No request moves just one shard.
+  void move_alone(GroupId shard, const std::vector<HostId>& voters) {
+    for (const NodeId id : {2, 3}) {
+      node(id).for_each_group([&](const Group& group) {
+        if (group.id() == shard && group.leader() == host_id(id, 0))
+          std::ignore = const_cast<Group&>(group).reconfigure(voters);
+      });
+    }
+  }
   void await_merges() {
     const size_t shards = stage_.cluster.shards(4).size();
     world_.run_for(10min);
@@ -915,13 +924,7 @@ TEST_P(OverridesInAnyOrder, ServesAChildWhoseParentHasMovedOffTheSurvivor) {
   world_.run_for(2s);
   const GroupId child = stage_.cluster.shards(2).at(1).id;
   ASSERT_EQ(stage_.ask(2, {"DELETE", "/cluster/nodes/4/drain"}).status, 204);
-  // No request moves just one shard.
-  for (const NodeId id : {2, 3}) {
-    node(id).for_each_group([&](const Group& group) {
-      if (group.id() == parent && group.leader() == host_id(id, 0))
-        std::ignore = const_cast<Group&>(group).reconfigure({host_id(2, 0), host_id(3, 0), host_id(4, 0)});
-    });
-  }
+  move_alone(parent, {host_id(2, 0), host_id(3, 0), host_id(4, 0)});
   std::set<GroupId> moved;
   for (const Duration end = world_.now() + 1min; !moved.contains(parent); world_.run_for(100us)) {
     ASSERT_LT(world_.now(), end);
@@ -1218,6 +1221,31 @@ TEST_F(OpenOverrideOfThree, LeavesADiscardedWorkspaceOutOfTheWayOfBackups) {
   override_after_a_discard();
   const Answered begun = stage_.ask(1, {"POST", "/cluster/backups"});
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(begun.status / 100, 2) << "status " << begun.status, "status 409");
+}
+
+// The parent needs no override, and has the survivor delete its leftover before any is given.
+TEST_F(OpenOverrideOfThree, ServesAChildWhoseParentHasAMajorityElsewhere) {
+  stage_.cluster.add_node();
+  world_.run_for(5s);
+  drain(5);
+  node(1).crash(Crash::process);
+  world_.run_for(2s);
+  const GroupId parent = stage_.shard_of(0, 2).id;
+  ASSERT_EQ(stage_.ask(2, split_request({key_at({3, 3})})).status, 204);
+  world_.run_for(2s);
+  move_alone(parent, {host_id(stage_.shard_of(0, 2).leader, 0), host_id(4, 0), host_id(5, 0)});
+  const auto has_moved = [&] {
+    bool moved = false;
+    node(4).for_each_group([&](const Group& group) {
+      moved |= group.id() == parent && group.members().votes(host_id(4, 0)) && !group.members().changing();
+    });
+    return moved;
+  };
+  ASSERT_TRUE(world_.run_until(has_moved, 10s));
+  lose_disks({2, 3});
+  start_and_overrule({1, 2, 3, 4, 5});
+  const int status = stage_.search(1, {5, 5, 5, 5}).status;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status, 200), "503");
 }
 
 // A new leader must log an entry, on a majority.
