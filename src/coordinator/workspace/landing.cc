@@ -212,7 +212,8 @@ Task<Result<Outcome>> Lander::land(std::string retry_key, std::string message) {
   CO_TRY(check_may_edit(record.about, session_));
   allow_time_for(record);
   const Committer::Planner planner = [this](auto refusal) {
-    outrun_ = refusal == Vote::Kind::clashed || (refusal == Vote::Kind::mismatched && !to_merge_.empty());
+    const bool lost_a_row = refusal == Vote::Kind::mismatched || refusal == Vote::Kind::busy;
+    outrun_ = refusal == Vote::Kind::clashed || (lost_a_row && !to_merge_.empty());
     return plan_landing();
   };
   const auto commit = [&]() -> Task<Result<Timestamp>> {

@@ -150,6 +150,25 @@ TEST_F(Contention, ALandingThatMergesABusyFeatureDoesNotWaitOutItsQueue) {
   EXPECT_THAT(statuses_, testing::Each(Pair(testing::AnyOf(204, 429), _)));
 }
 
+TEST_F(Contention, NorDoesItsTimeDependOnLuck) {
+  Write theirs = update_of(river());
+  stage_.world.network = {5ms, 5ms};
+  for (int landing = 1; landing <= 12; ++landing) {
+    const std::string root = stage_.open_workspace();
+    const Write mine{Write::Op::update, theirs.ref, {.fields = {0, landing}}, /*parts=*/2};
+    ASSERT_EQ(stage_.ask(1, check::single_write(root, mine)).status, 204);
+    for (int client = 0; client < 30; ++client) {
+      theirs.item.fields[0] = 100 * landing + client;
+      start_client(client % kNodes + 1, check::single_write("", theirs), 5s);
+    }
+    stage_.world.run_for(3s);
+    const Duration began = stage_.world.now();
+    EXPECT_EQ(stage_.ask(1, check::post(root + "/commit")).status, 200);
+    EXPECT_LT(stage_.world.now() - began, 1s);
+    stage_.world.run_for(10s);
+  }
+}
+
 TEST_F(Contention, AQueueOutlastsTheLongestHold) {
   Write write = update_of(house_in(town(0)));
   const std::string root = stage_.open_workspace();
