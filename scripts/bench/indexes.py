@@ -23,7 +23,7 @@ from wide_requests import MAP, Desk, FinelyCut, cpu_during
 
 T = TypeVar("T")
 Sample = list[dict[str, Any]]  # Features.
-SCANS, NAMES = 5, 5
+SCANS, NAMES = 21, 21
 PLAIN = [{"fields": ["n"]}, {"fields": ["name"]}]
 UNIQUE = [{"fields": ["n"], "unique": True}, {"fields": ["name"]}]
 
@@ -152,7 +152,7 @@ def measure_mix(trial: Trial, rate: int) -> None:
 
 def measure_varde(cluster: Varde, given: argparse.Namespace) -> None:
     cluster.load()
-    cluster.wait_for(lambda status: True)
+    cluster.even_out()
     if given.mix:
         measure_mix(Trial(cluster, 1), given.mix)
     trial = Trial(cluster, given.repeats)
@@ -183,9 +183,12 @@ class LonePostgis(Postgis):
     def sql(self, *statements: str) -> str:
         return super().sql("SET synchronous_commit = local", *statements)
 
+    def start(self) -> None:
+        super().start()
+        self.sql("ALTER SYSTEM SET synchronous_commit = local", "SELECT pg_reload_conf()")
+
 
 def measure_postgis(server: Postgis, repeats: int) -> None:
-    server.sql("ALTER SYSTEM SET synchronous_commit = local", "SELECT pg_reload_conf()")
     server.sql("ALTER TABLE nordkart SET UNLOGGED")
     run(server.setup.as_client(*server.generator(), "--load", "--threads", 6))
     server.sql(

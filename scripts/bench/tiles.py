@@ -13,16 +13,20 @@ import random
 import statistics
 import threading
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
 from typing import Any, NamedTuple
 
 import psycopg2
+from indexes import LonePostgis
 from osgeo import gdal
-from servers import Postgis, Setup, Varde, postgis, varde
+from servers import Postgis, Setup, Varde, running, scratch_folder, varde
+from wide_requests import MAP
 
 Place = tuple[int, int, int]  # Zoom, row and column.
+CLIENTS = 6  # As many connections as a browser opens.
 
 # The best case for PostGIS: projected and parsed beforehand, in the order of its index.
 PREPARE = [
@@ -92,7 +96,6 @@ def count_features(tile: bytes) -> int:
 
 class Rival:
     def __init__(self, database: Postgis) -> None:
-        database.sql(*PREPARE)
         self.cursor: Any = psycopg2.connect(database.address).cursor()
         self.cursor.execute("SET max_parallel_workers_per_gather = 0; SET jit = off; SELECT pg_backend_pid()")
         self.pid: int = self.cursor.fetchone()[0]
@@ -110,39 +113,40 @@ class Rival:
 
 
 def cost(
-    places: list[Place], get: Callable[[Place], Fetched], used: Callable[[], float]
-) -> tuple[float, float]:
-    """Milliseconds of CPU and kilobytes, for each tile."""
+    places: list[Place], clients: Sequence[Callable[[Place], Fetched]], used: Callable[[], float]
+) -> float:
+    """Milliseconds of CPU for each tile. The clients share them."""
     before = used()
-    size = statistics.mean(len(get(place).body) for place in places)
-    return 1000 * (used() - before) / len(places), size / 1000
+    with ThreadPoolExecutor(len(clients)) as pool:
+        list(pool.map(list, (map(get, places[i :: len(clients)]) for i, get in enumerate(clients))))
+    return 1000 * (used() - before) / len(places)
 
 
-def compare_detail(cluster: Varde, rival: Rival, count: int) -> None:
-    print(
-        "CPU ms and KB of a tile\n"
-        "zoom  features             Varde PostGIS as stored          prepared        ratios"
-    )
-    tiles = Tiles(cluster)
+def compare_detail(cluster: Varde, rivals: list[Rival], count: int) -> None:
+    print("CPU ms of a tile\nzoom  features  clients  Varde  PostGIS  prepared  ratios")
+    clients = [Tiles(cluster) for _ in rivals]
     for zoom in (14, 16, 18) * 3:
-        places = [place_of(position, zoom) for position in rival.positions(count * (zoom - 13))]
+        places = [place_of(position, zoom) for position in rivals[0].positions(count * (zoom - 13))]
         counts = []
-        for place in places:  # This also warms both caches.
-            rival.get(place, AS_STORED)
-            counts.append(ours := count_features(tiles.get(place).body))
+        for place in places:
+            counts.append(ours := count_features(clients[0].get(place).body))
             # PostGIS drops what rounds to nothing, and its search goes by boxes.
-            if abs(ours - (theirs := count_features(rival.get(place).body))) > 2 + ours / 100:
+            if abs(ours - (theirs := count_features(rivals[0].get(place).body))) > 2 + ours / 100:
                 raise RuntimeError(f"tile {place} has {ours} features, and {theirs} in PostGIS")
-        runs = [
-            cost(places, tiles.get, lambda: cluster_seconds(cluster)),
-            *(
-                cost(places, partial(rival.get, query=query), lambda: cpu_seconds(rival.pid))
+        places *= 2 ** (zoom - 14)
+        for warms_up, many in ((True, len(rivals)), (False, len(rivals)), (False, 1)):
+            spent = cost(places, [one.get for one in clients[:many]], lambda: cluster_seconds(cluster))
+            others = [
+                cost(
+                    places,
+                    [partial(one.get, query=query) for one in rivals[:many]],
+                    lambda: sum(cpu_seconds(one.pid) for one in rivals),
+                )
                 for query in (AS_STORED, PREPARED)
-            ),
-        ]
-        figures = "".join(f"{spent:12.2f}{kilobytes:6.0f}" for spent, kilobytes in runs)
-        ratios = "".join(f"{runs[0][0] / spent:7.2f}" for spent, _ in runs[1:])
-        print(f"{zoom:4}{statistics.mean(counts):10.0f}{figures}{ratios}")
+            ]
+            figures = "".join(f"{one:8.2f}" for one in (spent, *others, *(spent / one for one in others)))
+            if not warms_up:
+                print(f"{zoom:4}{statistics.mean(counts):10.0f}{many:8}{figures}", flush=True)
 
 
 def time_wide(cluster: Varde, rival: Rival, count: int) -> None:
@@ -173,47 +177,34 @@ def watch(cluster: Varde, positions: list[list[float]], stop: threading.Event, s
     tiles = Tiles(cluster)
     while not stop.wait(0.5):
         seen.append(tiles.get(place_of(random.choice(positions), random.randrange(14))))
+        cluster.call("GET", f"{MAP}/items?filter=n%3D{random.randrange(1000)}")
 
 
-def beside_the_mix(cluster: Varde, rate: int, seconds: int, pairs: int) -> None:
-    """Overviews end only with their nodes, so each run has a restart before it."""
-    rows = []
-    for with_overviews in (False, True) * pairs:
-        cluster.stop()
-        cluster.start()
-        places = [
-            random.choice(
-                cluster.call(
-                    "GET", "/collections/nordkart/items?limit=10&bbox=" + ",".join(map(str, shard["bbox"]))
-                )["features"]
-                or [None]
-            )
-            for shard in cluster.status()["shards"]
-            if shard.get("bbox") and shard["features"]
-        ]
-        positions = [first_position(feature["geometry"]["coordinates"]) for feature in places if feature]
-        cluster.call(
-            "GET", "/collections/nordkart/count?filter=true"
-        )  # Both kinds of run begin with warm caches.
-        stop, seen = threading.Event(), list[Fetched]()
-        watcher = threading.Thread(target=watch, args=(cluster, positions, stop, seen))
-        if with_overviews:
-            Tiles(cluster).get((0, 0, 0))
-            watcher.start()
-        try:
-            [report] = cluster.bench("--rate", rate, "--seconds", seconds)
-        finally:
-            stop.set()
-        row = f"{with_overviews!s:9}{report['perCpuSecond']:16.0f}"
-        row += f"{report['search']['p99']:12.1f}{report['fix']['p99']:9.1f}"
-        if with_overviews:
-            watcher.join()
-            times = [one.milliseconds for one in seen]
-            row += (
-                f"{max(one.lag or 0 for one in seen):10.1f}{statistics.median(times):17.1f}{max(times):7.1f}"
-            )
-        rows.append(row)
-    print("overviews  per CPU-second  search p99  fix p99  most lag  tile ms: median   most", *rows, sep="\n")
+def beside_the_mix(cluster: Varde, load: list[object], in_use: bool) -> None:
+    shards = [shard for shard in cluster.status()["shards"] if shard.get("bbox") and shard["features"]]
+    boxes = (",".join(map(str, shard["bbox"])) for shard in shards)
+    pages = (cluster.call("GET", f"{MAP}/items?limit=10&bbox={box}")["features"] for box in boxes)
+    positions = [first_position(random.choice(page)["geometry"]["coordinates"]) for page in pages if page]
+    cluster.call("GET", f"{MAP}/count?filter=true")  # Both kinds of run begin with warm caches.
+    stop, seen = threading.Event(), list[Fetched]()
+    watcher = threading.Thread(target=watch, args=(cluster, positions, stop, seen))
+    if in_use:
+        cluster.call("PATCH", MAP, {"indexes": [{"fields": ["n"]}]})
+        Tiles(cluster).get((0, 0, 0))
+        while cluster.call("GET", MAP)["indexes"][0]["state"] != "ready":
+            time.sleep(0.1)
+        watcher.start()
+    try:
+        [report] = cluster.bench(*load)
+    finally:
+        stop.set()
+    row = f"* {'With' if in_use else 'Without'}: {report['perCpuSecond']:.0f} a CPU-second, "
+    row += f"p99 {report['search']['p99']:.1f} and {report['fix']['p99']:.1f} ms"
+    if in_use:
+        watcher.join()
+        row += f", lag {max(one.lag or 0 for one in seen):.0f} s"
+        row += f", slowest tile {max(one.milliseconds for one in seen):.0f} ms"
+    print(row, flush=True)
 
 
 def first_position(coordinates: Any) -> list[float]:
@@ -225,23 +216,30 @@ def main() -> None:
     Setup.add_arguments(parser, features="3M")
     parser.add_argument("--tiles", type=int, default=40, help="in each sample [%(default)s]")
     parser.add_argument(
-        "--mix", type=int, metavar="RATE", help="measure the cost to the mix at this rate instead"
+        "--mix", type=int, metavar="RATE", help="instead, what overviews and an index cost the mix"
     )
     parser.add_argument("--seconds", type=int, default=70, help="of each run of the mix [%(default)s]")
     parser.add_argument("--pairs", type=int, default=3, help="of runs, without and with [%(default)s]")
     given = parser.parse_args()
     setup = Setup.of(given)
+    if given.mix:
+        for _ in range(given.pairs):
+            load = ["--rate", given.mix, "--seconds", given.seconds, "--seed", random.getrandbits(32)]
+            for in_use in random.sample([False, True], 2):
+                with varde(setup) as cluster:  # Overviews end only with their nodes.
+                    cluster.load()
+                    cluster.even_out()
+                    beside_the_mix(cluster, load, in_use)
+        return
     with varde(setup) as cluster:
         cluster.load()
-        cluster.wait_for(lambda _: True)
-        if given.mix:
-            beside_the_mix(cluster, given.mix, given.seconds, given.pairs)
-            return
-        with postgis(setup.beside()) as database:
+        cluster.even_out()
+        with scratch_folder(setup) as folder, running(database := LonePostgis(setup.beside(), folder)):
             database.load()
-            rival = Rival(database)
-            compare_detail(cluster, rival, given.tiles)
-            time_wide(cluster, rival, given.tiles)
+            database.sql(*PREPARE)
+            rivals = [Rival(database) for _ in range(CLIENTS)]
+            compare_detail(cluster, rivals, given.tiles)
+            time_wide(cluster, rivals[0], given.tiles)
 
 
 if __name__ == "__main__":

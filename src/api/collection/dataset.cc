@@ -1,6 +1,7 @@
 #include "api/collection/dataset.h"
 
 #include "api/collection/session_editions.h"
+#include "api/http/first_steps.h"
 #include "api/read/resume_token.h"
 
 namespace varde::api {
@@ -177,7 +178,8 @@ Result<Dataset> find_dataset(const Call& call, std::string_view name) {
 }
 
 Task<Status> check_workspace_knows(Call& call, Succession succession) {
-  if (CO_TRY(co_await call.database.workspace(call.session, call.workspace)).base >= succession.since)
+  if (CO_TRY(co_await as_a_first_step(call, call.database.workspace(call.session, call.workspace))).base >=
+      succession.since)
     co_return Done{};
   co_return Error{
       Errc::deleted,
@@ -190,9 +192,11 @@ Task<Status> confirm_descriptions(Call& call) {
   if (refreshed) co_return Done{};
   if (!shards_can_vouch_for_descriptions(call))
     co_return co_await call.catalog.refresh(call.env.now() + kShardPatience);
+  const Instant deadline = call.env.now() + kShardPatience;
+  if (call.collection.empty()) CO_TRY(co_await call.catalog.compare_copies(deadline));
   const Result<const Collection*> named = cached(call, call.collection);
   const Status current = co_await call.database.check_definitions_current(
-      named ? std::optional((*named)->id) : std::nullopt, call.env.now() + kShardPatience);
+      named ? std::optional((*named)->id) : std::nullopt, deadline);
   if (current) co_return Done{};
   co_return fail(Errc::unavailable, "{}, and {}", refreshed.error().detail, current.error().detail);
 }
