@@ -30,6 +30,7 @@ class RouterTest : public testing::Test {
   struct Node {
     Node(RouterTest& test, NodeId id)
         : env(test.world_.host(host_id(id, 0))), rpc(env, env.id()), router(rpc) {
+      rpc.learn_format(kFormat);
       router.learn(test.truth_);
       if (id <= 3) router.set_local_knowledge([&test](Key /*key*/) { return std::vector{test.truth_}; });
       router.serve<Echo>([this, &test](const Echo& echo) { return answer(test, echo); });
@@ -175,7 +176,7 @@ TEST_F(RouterTest, AndRepeatsALostRequestToAHostThatAnswersOthers) {
 
 TEST_F(RouterTest, SlowFreshReadsAreNotAllSentTwice) {
   work_ = 30ms;
-  EXPECT_LT(messages_for_each_of<FreshEcho>(2000), 3.2);
+  EXPECT_NEAR(messages_for_each_of<FreshEcho>(2000), 3, 0.2);
 }
 
 TEST_F(RouterTest, AFreshReadSoonPassesAPausedFollower) {

@@ -153,7 +153,7 @@ TEST_F(Contention, ALandingThatMergesABusyFeatureDoesNotWaitOutItsQueue) {
 TEST_F(Contention, NorDoesItsTimeDependOnLuck) {
   Write theirs = update_of(river());
   stage_.world.network = {5ms, 5ms};
-  for (int landing = 1; landing <= 12; ++landing) {
+  for (uint64_t landing = 1; landing <= 12; ++landing) {
     const std::string root = stage_.open_workspace();
     const Write mine{Write::Op::update, theirs.ref, {.fields = {0, landing}}, /*parts=*/2};
     ASSERT_EQ(stage_.ask(1, check::single_write(root, mine)).status, 204);
