@@ -12,8 +12,9 @@ constexpr size_t kSweepsAtOnce = 64;
 
 Task<Result<Traits>> gather_traits(const Context& context, Question question, bool with_remnants,
                                    Instant deadline) {
-  Canvassed answer = co_await canvass(context, question);
-  while (answer.is_surveying && context.env.now() < deadline) answer = co_await canvass(context, question);
+  const auto ask_hosts = with_remnants ? canvass_anyway : canvass;
+  Canvassed answer = co_await ask_hosts(context, question);
+  while (answer.is_surveying && context.env.now() < deadline) answer = co_await ask_hosts(context, question);
   if (with_remnants)
     co_await add_remnants(context, question, co_await take_stranded(context, answer), answer, deadline);
   const auto replies =
@@ -59,7 +60,7 @@ Task<Result<std::vector<CollectionSummary>>> Summaries::of(std::vector<Collectio
 
 Task<Result<Traits>> survey_collection(const Context& context, Session& session, WorkspaceId workspace,
                                        CollectionId collection, bool with_remnants) {
-  Reader reader(context, context.deadline() + time_for_shards(context, kEverywhere));
+  Reader reader(context, context.deadline() - session.spent + time_for_shards(context, kEverywhere));
   Question question{.topic = Question::Topic::traits, .collections = {collection}};
   if (workspace == kLiveMap) {
     Result<Timestamp> fresh = Error{Errc::unavailable};

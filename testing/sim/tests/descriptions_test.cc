@@ -99,6 +99,75 @@ TEST_F(CutOff, CannotMissAChangeThatCameWithCallingOffACheck) {
   EXPECT_EQ(ask_outside({"PATCH", path, {}, R"({"enforce":false,"title":"renamed"})"}).status, 504);
 }
 
+// The catalogue's nodes die as soon as one of them has acknowledged a collection.
+class WithoutTheCatalogue : public testing::Test {
+ protected:
+  WithoutTheCatalogue() {
+    stage_.world.run_for(1min);
+    catalogue_ = stage_.cluster.run(stage_.cluster.survey(1, 10s)).value()->catalogue;
+  }
+  void make_pumps_and_lose_it() {
+    ASSERT_EQ(stage_.ask(*catalogue_.begin(), check::post("/collections", R"({"id":"pumps"})")).status, 201);
+    for (const NodeId id : catalogue_) stage_.cluster.node(id).crash(Crash::power);
+  }
+  void expect_pumps_at(NodeId id) {
+    const Answered listed = stage_.ask(id, check::get("/gdal/collections"));
+    EXPECT_EQ(listed.status, 200);
+    EXPECT_THAT(listed.body, testing::HasSubstr("pumps"));
+  }
+
+  static constexpr NodeId kBystander = 9;
+  Stage stage_{{.nodes = kBystander, .settings = {.repair_after = 1h}}};
+  std::set<NodeId> catalogue_;
+};
+
+TEST_F(WithoutTheCatalogue, AGisClientsListHasTheLastCollectionThatWasMade) {
+  make_pumps_and_lose_it();
+  expect_pumps_at(kBystander);
+}
+
+TEST_F(WithoutTheCatalogue, ANodeThatWasAwayAsksTheOthersBeforeItLists) {
+  stage_.cluster.node(kBystander).crash(Crash::process);
+  make_pumps_and_lose_it();
+  for (NodeId id = 1; id < kBystander - 1; ++id) {
+    if (stage_.cluster.node(id).up()) stage_.cluster.node(id).pause(true);
+  }
+  stage_.cluster.node(kBystander).start();
+  stage_.world.after(1200ms, [&] {
+    for (NodeId id = 1; id < kBystander - 1; ++id) {
+      if (stage_.cluster.node(id).up()) stage_.cluster.node(id).pause(false);
+    }
+  });
+  expect_pumps_at(kBystander);
+}
+
+// A collection that was made anew is first compared with the workspace's base, and only then searched.
+TEST(Waits, ForTwoShardsInTurnEndWithinTenSeconds) {
+  Stage stage({.nodes = 9, .settings = {.repair_after = 1h}});
+  const std::string name = check::collection_name("roads");
+  ASSERT_EQ(stage.ask(1, {"DELETE", "/collections/" + name}).status, 204);
+  ASSERT_EQ(stage.ask(1, check::post("/collections", fmt::format(R"({{"id":"{}"}})", name))).status, 201);
+  const std::string workspace = stage.open_workspace();
+  const std::vector<NodeId> home = stage.cluster.shards(1).back().replicas;
+  int32_t index = 0;
+  std::vector<NodeId> victims;
+  for (; victims.size() < 2; ++index) {
+    ASSERT_LT(index, kTowns);
+    victims = stage.shard_of(index).replicas;
+    for (const NodeId id : home) std::erase(victims, id);
+  }
+  for (const NodeId id : {victims[0], victims[1]}) stage.cluster.node(id).crash(Crash::process);
+  for (const NodeId id : {home[1], home[2]}) {
+    stage.cluster.node(id).pause(true);
+    stage.world.after(7s, [&stage, id] { stage.cluster.node(id).pause(false); });
+  }
+  stage.world.run_for(2s);
+  const Duration began = stage.world.now();
+  const std::string target = workspace + check::items_target({.area = town(index - 1)}, 10);
+  EXPECT_EQ(stage.ask(home[0], check::get(target)).status, 503);
+  EXPECT_LT(stage.world.now() - began, 10s);
+}
+
 TEST(Schema, ForGdalHasAFieldThatWasJustDeclaredAtAnotherNode) {
   Stage stage({.nodes = 6});
   const std::string path = "/collections/" + check::collection_name("roads");
