@@ -85,3 +85,45 @@ One node at 6,700 a second, rebuilt after 5 s and back after 25, with seeds 21, 
 | Cut off | 3 | 1 | 10 |
 
 Restarting eight nodes in turn cost 8, 6 and 11 such seconds. Seed 23 was nearer to its own gated rate: its fix p99 was 17 to 30 ms before the fault.
+
+## A schedule for a lost zone
+
+Under the whole day, [120 machines](the-day.md) copied 6 shards a second, which is 70 minutes for a zone. Nine repairs were allowed at once, so each held its place for 1.5 s. The planner looks only twice a second at 25,000 shards.
+
+**We had probably blamed the copies for the loss itself.** Two thirds of the machines carrying all the load go from 50% to as much as 75% busy with no repair. A move costs less than we thought:
+
+| 3,000 to 5,000 shards, a lost zone, light traffic; one run each | Processor time of a move, on all its hosts |
+| --- | --: |
+| 24 real processes, data in memory, shards of 900 features | 7 ms |
+| 18 simulated nodes, whose packets are priced as a tunnel's | About 25 ms |
+
+In the first, walks of a host's 600 to 900 replicas took 8% of the servers' time: 3.3% for the log's budget, 2.2% for teams, 1.7% for reports and 1.1% for waiting replicas. That was at eight moves a second for each host.
+The schedule needs 0.6, so **we left the walks as they are,** and a move is no cheaper than it was.
+
+A wide repair now keeps to a schedule of eight minutes for all shards, weighted by their bytes. The old limit still holds where it is quicker. The catalogue's leader counts what is due, and saves up at most 2 s of it.
+We did not build a queue of repairs at each host. It would react sooner to load, but needs a new message.
+
+| 120 simulated nodes at 38,000 a second, one seed | Copies a second | Median machine, % | Search p99 of each second, ms | Fix p99 |
+| --- | --: | --- | --- | --- |
+| The last 4 s of the grace | 11, for relief | 52 to 58 | 15 to 17 | 58 to 100 |
+| The first 18 s of rebuilding | 60 | 60 to 75 | 11 to 18 | 47 to 72 |
+
+At that rate its 26,271 shards take a little over seven minutes. We did not play that to the end. The planner's own test does, with moves of 1.5 s, and fails with the old pace.
+The simulator's machines are slower than the rented ones, and at 50,000 a second they collapse at the loss, with or without these changes.
+
+## Faults on real processes
+
+`node_failure.py --features 2M --repair-after 10s` on six nodes that shared four cores, with data in memory. **Compilers ran on the same cores,** at load averages of 30 to 80.
+They, and not the servers, set the gated rate: 5,250 a second in one search and 1,969 in another, where 12,000 complete. So this is a weak test of "70% of the gated rate". A zone's loss ran at half of it.
+No operation failed and no answer was wrong.
+
+| Seconds outside the gates: the loss and rebuilding; the return | Gated at 5,250 | The same again | Gated at 1,969 |
+| --- | --- | --- | --- |
+| A node is killed | 2; 1 | | 1; 0 |
+| ... frozen | **3**; 2 | **3**; 0 | 2; 0 |
+| ... cut off | | **5**; 2 | 2; 1 |
+| The worst of six restarts | 0 | | 1 |
+| A zone is killed | 2; 1 | 2; 1 | 2; 0 |
+
+A silent node always costs two seconds, since it is missed after 0.84. The others came 6 s or more later, and where we recorded it their search p99 was 9 to 24 ms. Three of the 96 calm seconds were outside too,
+so we cannot tell them from the compilers. That needs a quiet machine.

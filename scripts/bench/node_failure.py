@@ -98,10 +98,8 @@ def holds_through(cluster: Varde, fault: str, rate: int) -> bool:
     for (began, event), (ended, _) in pairwise(marks):
         seconds = [second for second in report["timeline"] if began <= second["time"] < ended]
         outside = {index: round(p99(seconds[index], "search")) for index in outside_gates(seconds)}
-        print(
-            f"== {fault}, {event}: {len(outside)} of {ended - began} s outside the gates; search p99 {outside}",
-            flush=True,
-        )
+        count = f"{len(outside)} of {ended - began} s outside the gates"
+        print(f"== {fault}, {event}: {count}; search p99 {outside}", flush=True)
         held &= len(outside) <= MOST_SECONDS_OUTSIDE
     return bool(held)
 
