@@ -109,7 +109,8 @@ We did not build a queue of repairs at each host. It would react sooner to load,
 | The first 18 s of rebuilding | 60 | 60 to 75 | 11 to 18 | 47 to 72 |
 
 At that rate its 26,271 shards take a little over seven minutes. We did not play that to the end. The planner's own test does, with moves of 1.5 s, and fails with the old pace.
-The simulator's machines are slower than the rented ones, and at 50,000 a second they collapse at the loss, with or without these changes.
+The simulator's machines are slower than the rented ones, and at 50,000 a second they collapse at the loss, with or without the first of these changes.
+1,000 idle simulated nodes with 8,000 shards rebuild a zone in 22 s, grace included, both before and after. We did not put them under load.
 
 ## Faults on real processes
 
