@@ -34,6 +34,18 @@ def answering(document):
         server.shutdown()
 
 
+@pytest.mark.parametrize(("zones", "warns"), [("aabc", True), ("abca", False), ("aabb", False)])
+def test_status_warns_of_shards_that_need_one_zone(cluster, zones, warns):
+    wait_until(lambda: cluster.status()["replicasDue"] == 3)
+    status = cluster.status()
+    status["nodes"] = [status["nodes"][0] | {"id": id, "zone": zone} for id, zone in enumerate(zones, 1)]
+    status["shards"] = [shard | {"replicas": [1, 2, 3]} for shard in status["shards"]]
+    with answering(status) as url:
+        shown = varde("status", "--url", url, check=False).stdout
+    assert "shards hold" in shown
+    assert ("in one zone" in shown) == warns
+
+
 def test_every_view_shows_each_nodes_version(cluster):
     wait_until(lambda: cluster.status()["format"] == FORMAT)
     assert [(node["version"], node["format"]) for node in cluster.status()["nodes"]] == [

@@ -278,6 +278,23 @@ std::vector<std::string> diagnose(const Json& cluster) {
   return problems;
 }
 
+// None with under three zones, where that cannot be helped.
+std::vector<uint64_t> shards_that_need_one_zone(const Json& cluster) {
+  std::map<std::string_view, std::set<uint64_t>> zones;
+  for (const Element node : cluster["nodes"]) zones[text_or_empty(node["zone"])].insert(node["id"]);
+  zones.erase("");
+  std::vector<uint64_t> shards;
+  if (zones.size() < 3 || uint64_t(cluster["replicasDue"]) < 3) return shards;
+  for (const Element shard : cluster["shards"]) {
+    const std::vector<uint64_t> replicas = ids_in(shard["replicas"]);
+    const auto has_most = [&](const auto& zone) {
+      return 2 * count_up(replicas, zone.second) > replicas.size();
+    };
+    if (std::ranges::any_of(zones, has_most)) shards.push_back(shard["id"]);
+  }
+  return shards;
+}
+
 // What has gone wrong, but keeps nothing from serving now.
 std::vector<std::string> warnings_in(const Json& cluster) {
   std::vector<std::string> warnings;
@@ -307,6 +324,11 @@ std::vector<std::string> warnings_in(const Json& cluster) {
                     "were rolled back "
                     "together, commits may be lost.",
                     exposed.size(), some_of(exposed)));
+  }
+  if (const std::vector<uint64_t> shards = shards_that_need_one_zone(cluster); !shards.empty()) {
+    warnings.push_back(
+        fmt::format("{} shards ({}) have most of their replicas in one zone, and would stop with it.",
+                    shards.size(), some_of(shards)));
   }
   return warnings;
 }
