@@ -18,12 +18,9 @@ using storage::Sight;
 namespace {
 
 constexpr size_t kRowsPerSlice = 256;
-// Such a file is not read behind flushes and copies, of which some host of a large cluster always has a
-// queue.
-constexpr uint64_t kSmallFile = 256 << 10;
 
 template <class Job>
-Task<> read_aside(Env& env, Work kind, Job job) {
+Task<> read_aside(Env& env, Job job) {
   auto guarded = [job = std::move(job)]() -> std::optional<Damaged> {
     try {
       job();
@@ -32,7 +29,7 @@ Task<> read_aside(Env& env, Work kind, Job job) {
     }
     return std::nullopt;
   };
-  const std::optional<Damaged> damage = co_await offload(env, kind, std::move(guarded));
+  const std::optional<Damaged> damage = co_await offload(env, Work::background, std::move(guarded));
   if (damage) throw Damaged(*damage);
 }
 
@@ -53,9 +50,7 @@ Task<> walk(Env& env, const Extract& extract, size_t& next, std::function<void(c
       if (count % kRowsPerSlice == 0) std::this_thread::yield();
     }
   };
-  const storage::Segment* segment = segment_of(extract.part);
-  const bool is_small = segment != nullptr && segment->summary().bytes * env.thinning() <= kSmallFile;
-  co_await read_aside(env, is_small ? Work::read : Work::background, std::move(job));
+  co_await read_aside(env, std::move(job));
 }
 
 // What is known of one layer of one run. It leaves out rows that were dead, and those stay dead.
@@ -83,7 +78,7 @@ Task<> load_if_stored(Env& env, const Extract& extract, Record& record) {
     if (!examples) throw Damaged("a data file has a malformed summary");
     loaded->examples = std::make_shared<Examples>(*std::move(examples));
   };
-  co_await read_aside(env, Work::read, std::move(job));
+  co_await read_aside(env, std::move(job));
   record = *loaded;
 }
 

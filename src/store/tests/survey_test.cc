@@ -112,19 +112,6 @@ TEST(Survey, FindsExactlyWhatAScanFinds) {
   }
 }
 
-TEST(Survey, OfASmallFileDoesNotWaitForBackgroundWork) {
-  TestHost host;
-  Store store(host.context());
-  const Bytes point = *make_feature(Geometry::point({0, 0}), R"({"name":1})");
-  store.insert(kMap, Feature(with_id(Feature(point), {Feature(point).birthplace(), 1}, "")), Timestamp{1});
-  ASSERT_TRUE(host.checkpoint(store));
-  const auto done = std::make_shared<int>(0);
-  for (int job = 0; job < 100; ++job) host.env.offload(Work::background, [] {}, [done] { ++*done; });
-  Surveyor surveyor(host.env);
-  EXPECT_EQ(host.world.run(host.env, surveyor.survey(store, {{kMap, kLatest}})).value()->fields.size(), 2);
-  EXPECT_LT(*done, 50);
-}
-
 // Reading a file through takes many reads.
 TEST(Survey, ReadsOnlyTheSummaryOfAFileThatHasOne) {
   for (const Format format : {3, 4}) {
