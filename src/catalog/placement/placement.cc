@@ -27,6 +27,8 @@ constexpr uint64_t kAmpleBytes = 512 << 20;
 // only a few of them then copy at a time (journal/repair.md).
 constexpr size_t kNodesToAWideLoss = 8;
 constexpr double kHostsToACopy = 3, kFewestCopies = 4;
+// But until they are done, one more failure stops a shard. So they keep up with a schedule.
+constexpr Duration kLongestRebuilding = 8min, kLongestArrears = 2s;
 
 // A second's allowance for up to so many hosts.
 constexpr Allowance kEachSecond{.handovers = 20, .copies = 6, .bytes = 30e6};
@@ -82,18 +84,20 @@ class Planner {
       for (Seat* seat : shard.standbys) seat->reclaiming |= seat->up && shard.leader->up;
       reclaiming_ |= std::ranges::any_of(shard.standbys, &Seat::reclaiming);
       account(shard, +1);
+      all_work_ += work_of_a_copy(group.bytes);
     }
     loss_is_wide_ = lost.size() > 1 && lost.size() * kNodesToAWideLoss > lost.size() + nodes.size();
-    has_clients_ = ring_.mean(&Seat::measured) > kNoticeable;
+    has_clients_ = ring_.mean_at_work(&Seat::measured) > kNoticeable;
     for (const Host& host : cluster.hosts) {
       Seat& seat = ring_.seat(host.id);
       seat.overhead = host.overhead;
       if (host.other_load) seat.load = seat.measured = std::max(0.0, seat.measured + *host.other_load);
     }
-    repair_share_ = share_of_wide_repair(ring_.mean(&Seat::measured) + ring_.mean(&Seat::overhead));
+    repair_share_ = share_of_wide_repair(ring_.mean_at_work(&Seat::measured) + ring_.mean(&Seat::overhead));
     cost_.emplace(ring_);
-    const double mean = ring_.mean(&Seat::load),
+    const double mean = ring_.mean_at_work(&Seat::load),
                  emptiest = ring_.least(&Seat::size) / ring_.mean(&Seat::size);
+    mean_load_ = mean;
     serving_ = mean > kServing;
     if (serving_ && emptiest > kUneven) relieve_above_ = std::min(mean + kWellAbove, kSaturatedHost);
     lopsided_ = emptiest < kLopsided && !cluster.hosts_are_returning;
@@ -105,11 +109,14 @@ class Planner {
   }
 
   Plan plan() && {
+    if (loss_is_wide_) relieve_distress();
     for (Shard* shard : most_endangered_first()) {
       const bool urgent = !std::ranges::all_of(shard->team, &Seat::up) || is_mostly_slow(shard->team);
-      if (!has_room_for_repairs()) break;
+      if (!has_room_for_repairs() && !rebuilding_is_due()) break;
       if (is_free(*shard) && shard->leader->can_send() && (urgent || shard->leader->can_be_disturbed()))
         weigh(*shard, &Planner::repair);
+      if (shard->moving && rebuilding_is_due())
+        allowance_.rebuilding -= work_of_a_copy(shard->group.bytes) / all_work_;
     }
     improving_ = true;
     for (Shard* shard : busiest_first()) {
@@ -149,7 +156,7 @@ class Planner {
   // A saturated host cannot show how much more is asked of it. The more room the others have, the more is
   // assumed, so that its shards scatter in one round rather than a few at a time.
   void allow_for_hidden_demand() {
-    const double mean = ring_.mean(&Seat::load);
+    const double mean = ring_.mean_at_work(&Seat::load);
     for (Shard& shard : shards_) {
       if (shard.leader->measured <= kSaturatedHost) continue;
       account(shard, -1);
@@ -168,7 +175,15 @@ class Planner {
     if (!may_need_repair(shard))
       return serving_ || (has_clients_ && !is_in_distress(*shard.leader)) ? Pace::serving : Pace::idle;
     if (!serving_ && !has_clients_ && seat.measured <= kServing) return Pace::idle;
-    return pace_of_repair(seat.measured + seat.overhead, margin_of(shard.team));
+    const Pace pace = pace_of_repair(seat.measured + seat.overhead, margin_of(shard.team));
+    // One at a time would leave a host waiting for the catalogue for most of each move.
+    return rebuilding_is_due() && !is_hot_spot(seat) ? std::min(pace, Pace::busy) : pace;
+  }
+
+  [[nodiscard]] bool rebuilding_is_due() const { return loss_is_wide_ && allowance_.rebuilding > 0; }
+
+  [[nodiscard]] bool is_hot_spot(const Seat& seat) const {
+    return seat.measured > std::max(kSaturatedHost, mean_load_ + kWellAbove);
   }
 
   [[nodiscard]] bool has_room_for_repairs() const {
@@ -466,11 +481,11 @@ class Planner {
     return order;
   }
 
-  std::vector<Shard*> busiest_first() {
+  std::vector<Shard*> busiest_first(double least_load = 0) {
     std::vector<Shard*> order;
     order.reserve(shards_.size());
     for (Shard& shard : shards_) {
-      if (may_improve(shard)) order.push_back(&shard);
+      if (shard.weight.load >= least_load && may_improve(shard)) order.push_back(&shard);
     }
     // Not in order of key, or an empty host would be filled with shards that adjoin.
     std::ranges::sort(order, std::greater(), [](const Shard* shard) {
@@ -480,6 +495,15 @@ class Planner {
   }
 
   static bool is_in_distress(const Seat& leader) { return leader.measured > kSaturatedHost || leader.slow; }
+
+  // The repairs of a wide loss would otherwise take a saturated host's whole budget for minutes.
+  void relieve_distress() {
+    improving_ = true;
+    for (Shard* shard : busiest_first(kNoticeable)) {
+      if (is_in_distress(*shard->leader) && may_improve(*shard)) weigh(*shard, &Planner::improve);
+    }
+    improving_ = false;
+  }
 
   // As the pieces of a town are when it has just been cut. They are of no use until they have spread.
   [[nodiscard]] bool is_huddled(const Shard& shard) const {
@@ -525,7 +549,8 @@ class Planner {
       if (in && in != out && ring_.misfit(*in, rest) <= worst) consider(shard, with(rest, in), best);
     }
     const auto consider_anew = [&](Team team) {
-      if (fill(shard, team) && !ring_.crowded(team) && !gives_up_a_zone(shard, team))
+      // A zone whose member is silent is no reason to keep a shard on a saturated host.
+      if (fill(shard, team) && !ring_.crowded(team) && !(all_up && gives_up_a_zone(shard, team)))
         consider(shard, team, best);
     };
     for (const auto [with, length] : borders_[shard.index]) {
@@ -540,7 +565,8 @@ class Planner {
   Allowance allowance_;
   bool has_clients_ = false, serving_ = false, improving_ = false, lopsided_ = false;
   bool reclaiming_ = false;  // Some seat is, and until that is over the hosts only look uneven.
-  double repair_share_ = 1;
+  double mean_load_ = 0, repair_share_ = 1;
+  double all_work_ = 0;  // Of copying every shard once.
   bool loss_is_wide_ = false;
   double copying_ = 0;  // The moves that copy. Empty shards count for less.
   double relieve_above_ = 0;
@@ -561,6 +587,8 @@ void Allowance::refill(Duration passed, size_t hosts) {
     const double rate = kEachSecond.*part * scale;
     this->*part = std::min(this->*part + rate * (passed * 1.0 / 1s), 2 * rate);
   }
+  rebuilding =
+      std::min(rebuilding + passed * 1.0 / kLongestRebuilding, kLongestArrears * 1.0 / kLongestRebuilding);
 }
 
 void Allowance::spend(int copies_made, double shard_bytes) {

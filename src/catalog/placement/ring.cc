@@ -80,6 +80,16 @@ double Ring::mean(Measure measure) const {
   return total / static_cast<double>(std::max<size_t>(ring_.size(), 1));
 }
 
+double Ring::mean_at_work(Measure measure) const {
+  double total = 0, hosts = 0;
+  for (const Seat* placed : ring_) {
+    if (!placed->up) continue;
+    total += placed->*measure;
+    ++hosts;
+  }
+  return total / std::max(hosts, 1.0);
+}
+
 double Ring::least(Measure measure) const {
   double least = mean(measure);
   for (const Seat* placed : ring_) least = placed->open ? std::min(least, placed->*measure) : least;
