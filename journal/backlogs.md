@@ -105,3 +105,28 @@ The impatient crowd got 39% of the peak on these nodes before, and 41% and 32% o
 - Windows and lines are for each host. A hundred hosts that all want one shard meet its bound of 4,096 and get 429; on one feature, they make a queue of 1,600. Neither was measured.
 - Parts whose other shard is frozen are not bounded, and each tries its recovery again and again.
 - A grant still walks all pending parts, though it lists 256 at most.
+
+## Where the rest of the processor goes
+
+We sampled the nodes under the crowd and under the best small one. Three nodes had a core each and their data in memory, on a machine full of compilers.
+
+**Cross-shard writes.** The two profiles are nearly the same. What a run of 20 s loses against the best 3 s is mostly lost by the small crowd too: the thread that merges takes 6 to 10% of the time, and a busy shard's
+old votes 4% to search and 1.5% to checkpoint. The search now starts from the end. That showed no gain: 9,358 and 9,453 a second before, and 8,302 and 9,126 after, in turn.
+
+**Hot features.** Twenty features are twenty chains of messages, so their rate is set by latency, and any other work on those cores slows them though the cores are a fifth idle.
+The impatient crowd made 6,250 connections a second, each for one request that was parsed, queued and answered to nobody.
+
+| Each row adds to the last | Timeouts a second | Share of the short peak | Of the lasting one |
+| --- | --: | --- | --- |
+| `dd1cbe95` | 5,800 to 6,300 | 45, 36, 43% | 46, 45, 40% |
+| A host learns when its waiters hang up, and refuses them just before. One system call less for a connection | 1,000 to 1,500 | 55, 52% | 47, 59% |
+| Such a refusal does not ask the leader for the record of an earlier try | 1,000 | 54, 70% | 71, 75% |
+| It is made in idle time | 1,200 to 2,600 | 78, 83, **43%** | 115, 75, 56% |
+
+The first run in each of the first two rows lasted 12 s, and the others 20. The peak moved between 3,786 and 8,897 with the machine's load, so no step is proven by itself. Only the run of 43% came between two of the first row, when the machine was busiest:
+2,752 a second between 2,052 and 1,620. Two in five of its waiters timed out before their refusal.
+
+Always refusing early was not built, since a patient crowd would then ask three times as often. One waiter in 64 is left to wait in full, which shows when the clients have become patient.
+Not accepting connections was not built either: a bystander cannot be told from the crowd before its request is read.
+
+The second row (`6e289120`) also ran on a quiet machine, five clusters at a time. [scale.md](../docs/reference/scale.md#overload) has those figures. **No load of writes but client ids reached 85% there.**

@@ -125,3 +125,38 @@ Three nodes with a core each, disks in memory, and priority over the compilers t
 - `write-most-vertices` took 672 and 730 MB, and `most-collections` 559 and 711, where 640 are allowed.
 
 We had believed that a review ends when its client has gone. The first test of that showed it running until the request's deadline. A listing's review now ends at once. Those of a commit or a rebase still run to their deadline.
+
+## Causes in the measurement, and in the nodes
+
+Two misses were the measurement's. Beside compilers, three nodes that shared three cores had a p99 of 1 s with no neighbour, and 2 ms with a core each and other scheduling weights. And the neighbour's own threads shared the generator's cores. The script now keeps them all apart.
+
+We again sampled only the long turns. These are all the runs of the finished changes, beside 9,000 operations a second, with data in memory, on a machine at a load of 20 to 85. Each case depends mainly on the change in its row, but they were not built apart.
+
+| Cause | Change | Case | Search and fix p99 in ms, at `dd1cbe95` | After |
+| --- | --- | --- | --- | --- |
+| Vectors of premises were doubled, and all parts encoded and freed in one turn | Reserved, charged for and freed in slices | `receipts-of-patterns` | 22, 45 | 4.5, 12; 8.3, 18 |
+| Five shards at once got a copy of 114,000 names | One at a time, and the decoder reserves | `longest-url` | 17, 40 | 8, 18 |
+| A thousand hang-ups were refused in a turn | In idle time, but only once the turn is 0.3 ms old, which the HTTP tests pass | `many-connections` | 14, 166 | 4.6, 13 |
+| A page of 30 MB was doubled as it grew | It grows once | `full-pages` | 21, 36 | 7.4, 23; 9.0, 24 |
+| Names were merged and written out in one step | Slices, and a merge that moves nodes | `schema-of-most-names` | 47, 76 | 15, 27; 16, 30 |
+| Each redefinition copied a tree of 4,000 revisions for every shard | A flat map | `most-collections` | 78, 1,262 | 39, 102 |
+| Commands filled the catalogue's journal as large variants, so hosts fell behind it and fetched whole images | They are kept encoded. See also [handshakes.md](handshakes.md#a-clients-own-handshakes) | `most-accounts` | 10,093, 10,093 | 9, 19; 2,097, 2,130; 39, 64 |
+| 2,300 parts started at once, and ticks of shards were not charged for | Calls are spaced, by 0.75 s in all at most, and ticks are sliced | `write-on-most-shards` | 7,864, 7,995 | 186, 397; 5,243, 5,440 |
+
+Freeing a large set of queries on another thread, and walking the catalogue once for its image, were not timed apart.
+
+- **2,300 busy shards were too many for these nodes with no neighbour:** p99 was 1.6 s at 9,000 a second, and 14 ms at 3,000 (10.5 with sliced ticks). A heartbeat still describes all of them in one turn.
+- The first spacing (`6e289120`) forgot the time that late timers had lost. On saturated nodes the votes then outlasted their 3 s at every try, the commit never ended, and 74,488 bystanders' operations failed. It now keeps to one schedule.
+  In the simulator a bystander's longest wait was 241, 65, 110, 68 and 83 ms without spacing, and 108, 52, 66, 85 and 62 with it.
+- Huge pages would not help large copies here. Copying 16 MB took 4 ms into used memory, 13 into new, and 23 to 43 into new huge pages.
+
+On that machine 15 of the 40 cases that finished were inside the gates at `dd1cbe95`. On a quiet one, 31 of 42 were at `6e289120`. **Those two counts cannot be compared.**
+Outside them were `write-on-most-shards`, `most-accounts`, `tablets-reconnect`, `read-long-texts`, `most-collections`, `write-most-json`, `commit-of-most-points`, `commit-of-most-bytes`, `pile-on-one-point` and `full-pages`. `schema-of-most-names` was at the gate, and counts as a miss.
+
+What remains:
+
+- A feature of 16 MB is copied about six times, at 4 to 13 ms each. Only shared buffers would end that.
+- A pile is passed over in one step, and a memtable's index of ids is rehashed in one.
+- `most-collections` keeps a quarter of each core busy in the background, probably rewriting descriptions, and takes 675 MB.
+- `receipts-of-longest-filters` spares the bystanders, but itself gets 429 for a minute.
+- `backup` finished in both runs, but its data is not cold.

@@ -26,3 +26,20 @@ A smaller trial put 1,000 tablets at a time in a group and on a core of their ow
 | Off the loop, twice | 10 to 11; 6 to 15 | 10 to 18; 5 to 14 |
 
 A balancer's check on a new TLS connection still waits with the crowd. Choosing a cheaper curve would shorten the queue, but that remains the system's policy.
+
+## A client's own handshakes
+
+We had blamed the catalogue for `most-accounts`, where bystanders waited 10 s. But its nodes were only half busy, and the same run **with no neighbour at all** had a p99 of 3.3 s. It differs from most cases in using TLS.
+Each request that found no idle connection began a handshake, which takes milliseconds of the client's own thread, so more requests found none. Every start and every stall set that off.
+
+The C++ client now begins one handshake in 100 ms with each node, for as long as that node's connections bring replies. After 200 ms without one there is no such limit. So a pool grows by only ten connections a second, which a distant client with many parallel requests will notice. That was not measured.
+
+| Search p99 in ms, at 9,000 a second | Before | With the pace |
+| --- | --- | --- |
+| No neighbour, 12 s | 3,277 | 36 |
+| `most-accounts`, with the [catalogue's journal](costly-requests.md#causes-in-the-measurement-and-in-the-nodes) already mended | 1,024; 14; and 1,049 on a quiet machine | 9; and 2,097 and 39 at a load of 80 |
+
+**So the start is not mended.** In the last two runs the long waits lay in the first 16 s and 3 s, after which most seconds were inside the gates. Probably a generator that is busy with handshakes reads no reply for 200 ms, which lifts the limit.
+That handshakes are the cause rests on the run without a neighbour and on the nodes' time for them. The generator itself was not sampled.
+
+`tablets-reconnect` finishes if it is given time: 111 s on a quiet machine, and over 200 on a busy one with two cores for the clients. Its bystanders' p99 was 39 and 74 ms, before the pace. It was not run again.
