@@ -56,6 +56,6 @@ A timer around every request would end the whole kind, but costs the usual path 
 | Wrong clocks at a start apart, or in an upgrade | The only refusal is to take no commits without a majority of all nodes |
 
 A second model reviewed these again. It [refused the torn past](closed-after-an-override.md#reads-of-the-time-before-the-mending) and [narrowed the list](descriptions.md#a-gis-clients-list), and agreed about 0.3.0 and the two copies.
-It disagreed about a start apart: those nodes know that no majority has set their clocks, so they could report that span, and its dates could get 400 while commits go on. That is not built.
+It disagreed about a start apart: those nodes know that no majority has set their clocks, so they could report that span, and its dates could get 400 while commits go on. That is [now built](majority-time.md#a-start-apart).
 
 What is left of them is in [fault-model.md](../docs/reference/fault-model.md).

@@ -40,6 +40,19 @@ The study expected these to go too. Answers must be right under any clocks, and 
 - The last leap, in place of a list of 128. A failover's 750 ms would otherwise shorten holds, and make every change without a key lapse, since those have 500 ms.
 - The shards' logged ceilings and their confirms, while a cluster has format 3.
 
+## A start apart
+
+Nodes that start with wrong clocks and reach no majority go on, and their commits were misdated without a word. The only refusal was thought to be that of the commits. But the dates can be refused instead.
+
+| Option | |
+| --- | --- |
+| Refuse dates before any leap that raises the lead | Slow clocks cause no leap. Not built |
+| Ask the shards for commits in the times that were leapt over | It misses those too, and clocks that are fast by less than the time apart. Not built |
+| Refuse after every start alone | Most are right, as after a power cut, and their dates are promised. Not built |
+| A host remembers the date that it guessed, and checks it once the catalogue's leader hears a majority that agrees | Chosen. If it was over a second out, the catalogue records the span |
+
+The span also covers the other shards' commits, which were dated rightly. The guess is only in memory: a later life has another monotonic clock, and could not check it.
+
 ## What cannot be told
 
 A reviewer (a model) showed what the deleted inference did better. It mended the dates of commits made under slow clocks once those were put right, and of commits after a leap that the catalogue was down for.

@@ -56,6 +56,7 @@ struct Heartbeat {
     ClusterLoad load;
     std::optional<ClockReading> clocks;
     HostId relay = kNoHost;  // For its Courier.
+    bool clocks_of_a_majority = false;
     static constexpr std::tuple kAdded{Added{2, &Reply::parent}, Added{4, &Reply::clocks}};
   };
 };

@@ -37,8 +37,9 @@ void print_version(element version, std::optional<element> earlier, bool first_e
   } else if (!feature.is_null()) {
     what = (earlier || first_ever ? "inserted " : "had ") + simdjson::minify(feature["properties"]);
   }
-  fmt::print("{}  {:.19}Z{}: {}\n", text_or_empty(version["commit"]), text_or_empty(version["time"]),
-             people_of(version), what);
+  const std::string date(text_or_empty(version["time"]));
+  fmt::print("{}  {}{}: {}\n", text_or_empty(version["commit"]),
+             date.empty() ? "undated" : fmt::format("{:.19}Z", date), people_of(version), what);
 }
 
 Status history(const Options& options) {

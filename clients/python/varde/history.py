@@ -26,7 +26,7 @@ class Version:
     """What one commit did to a feature."""
 
     commit: str
-    time: datetime
+    time: datetime | None  # None if wrong clocks have left its date unknown.
     feature: Feature | None  # None for a deletion.
     author: str | None
     approver: str | None
@@ -39,7 +39,7 @@ class Version:
         feature = Feature.written_by(json["commit"], json["feature"]) if json["feature"] else None
         return Version(
             json["commit"],
-            _parse_time(json["time"]),
+            _parse_time(json["time"]) if "time" in json else None,
             feature,
             json.get("author"),
             json.get("approver"),

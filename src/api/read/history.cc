@@ -16,6 +16,16 @@ constexpr uint32_t kDefaultLimit = 100;
 constexpr size_t kCandidatesListed = 100;
 
 // RFC 3339, rounded up, so that a search at that date shows the commit.
+JsonText date_if_known(const Call& call, Timestamp at) {
+  const LongHistory& history = call.catalog.view().history;
+  const Timestamp date = history.date_of(at);
+  // If the catalogue was among fast nodes, their dates lie beyond the span, and an era began as they
+  // returned.
+  const auto next = std::ranges::upper_bound(history.eras, at, {}, &Era::from);
+  const Timestamp latest = next == history.eras.end() ? date : std::min(date, next->from - next->lead);
+  return history.is_misdated(latest) ? JsonText() : JsonText(format_date(date));
+}
+
 std::string date_of(const Call& call, Timestamp at) {
   return format_date(call.catalog.view().history.date_of(at));
 }
@@ -25,7 +35,7 @@ Bytes describe(const Call& call, const PastVersion& version) {
   Bytes text =
       JsonText::object({{"commit", version.commit},
                         {"pick", version.pick ? JsonText(format_hex(*version.pick)) : JsonText()},
-                        {"time", date_of(call, version.commit)},
+                        {"time", date_if_known(call, version.commit)},
                         {"author", unless_empty(version.author)},
                         {"coAuthors", version.credits.co_authors.empty()
                                           ? JsonText()

@@ -74,12 +74,23 @@ bool ClusterClock::try_to_reach(Timestamp floor) {
     const Duration past = offset_of(last_) - terms_.least_lead - kLongLeap;
     agree_among(std::ranges::count_if(heard, [&](Duration offset) { return offset >= past; }));
     agree_on({slowest, fastest});
+    guess_ = {read_at_, last_ - std::min(terms_.lead, Duration(raw(last_)))};
   }
   // A floor that is further ahead comes from format 3, or from clocks that have been set back.
   const bool is_near = floor <= last_ + kFurthestCeiling;
   if (is_near && floor > last_ + std::max<Duration>(kLargestDebt - debt_, 0s)) return false;
   observe(floor);
   return true;
+}
+
+std::optional<std::pair<Timestamp, Timestamp>> ClusterClock::take_misdated() {
+  const std::optional<Duration> agreed = guess_ ? lead() : std::nullopt;
+  if (!agreed) return std::nullopt;
+  const auto [set_at, guessed] = *std::exchange(guess_, std::nullopt);
+  const Timestamp today = last_ - *agreed;
+  const Timestamp then = today - std::min<Duration>(read_at_ - set_at, Duration(raw(today)));
+  if (guessed <= then + kLongLeap && then <= guessed + kLongLeap) return std::nullopt;
+  return std::pair(std::min(guessed, then), today + kLongLeap);
 }
 
 void ClusterClock::follow(Timestamp seen) {
@@ -103,11 +114,12 @@ void ClusterClock::jump_to(Timestamp to) {
 void ClusterClock::review() {
   review_at_ = read_at_ + kReviewPeriod;
   std::erase_if(others_, [&](const auto& other) { return other.second.heard + kOldestReading < read_at_; });
-  if (others_.size() >= terms_.nodes / 2) agree_among(std::max(terms_.nodes, others_.size() + 1));
+  hears_a_majority_ =
+      others_.size() >= terms_.nodes / 2 && agree_among(std::max(terms_.nodes, others_.size() + 1));
   debt_ = agreed_ ? std::max<Duration>(offset_of(last_) - *agreed_ - terms_.lead, 0s) : 0s;
 }
 
-void ClusterClock::agree_among(size_t nodes) {
+bool ClusterClock::agree_among(size_t nodes) {
   const Duration own = offset_of(env_.wall_clock());
   boost::container::small_vector<Duration, 32> least{own}, most{own};
   for (const auto& [node, offset] : others_) {
@@ -120,7 +132,9 @@ void ClusterClock::agree_among(size_t nodes) {
   std::nth_element(most.begin(), not_passed, most.end());
   if (const Duration behind = *reached + terms_.least_lead - offset_of(last_); behind > 0s)
     jump_to(last_ + behind);
-  if (agreed_ || *not_passed <= *reached + kAgreement) agree_on({*reached, std::max(*reached, *not_passed)});
+  const bool agree = *not_passed <= *reached + kAgreement;
+  if (agreed_ || agree) agree_on({*reached, std::max(*reached, *not_passed)});
+  return agree;
 }
 
 // Where the clocks that were heard disagree, what was known before decides.

@@ -73,6 +73,12 @@ class ClusterClock {
   // majority after a start, or for an earlier leap to be repaid. Ask again soon if it returns false.
   bool try_to_reach(Timestamp floor);
 
+  // Whether lead() rests on the wall clocks of a majority, which this host has heard itself.
+  [[nodiscard]] bool hears_a_majority() const { return hears_a_majority_ && agreed_; }
+  // For when lead() is known to be a majority's. If this clock was set without one, and wrongly, it gives the
+  // first and last dates that no timestamp stands for. It does so once.
+  std::optional<std::pair<Timestamp, Timestamp>> take_misdated();
+
  private:
   // Bounds on a wall clock, less this host's monotonic one.
   struct Offset {
@@ -83,7 +89,7 @@ class ClusterClock {
   void follow(Timestamp seen);
   void jump_to(Timestamp to);
   void review();
-  void agree_among(size_t nodes);
+  bool agree_among(size_t nodes);  // False if the clocks leave it open.
   void agree_on(Offset offset);
   [[nodiscard]] Duration offset_of(Timestamp time) const;
   [[nodiscard]] Offset offset_of(Timestamp clock, Duration lead) const;
@@ -98,6 +104,8 @@ class ClusterClock {
   std::optional<Duration> agreed_;       // The majority's offset.
   bool was_set_ = false;                 // It has had one in this life.
   std::optional<Instant> set_alone_at_;  // Then the nodes that it has heard will have to do.
+  bool hears_a_majority_ = false;
+  std::optional<std::pair<Instant, Timestamp>> guess_;  // When it was set alone, and to which date.
   Leap leap_;
 };
 

@@ -257,6 +257,8 @@ Task<> CatalogClient::beat(bool urgent) {
   }
   trouble_.clear();
   if (reply->clocks) rpc_.clock().hear_majority(*reply->clocks);
+  if (const auto dates = reply->clocks_of_a_majority ? rpc_.clock().take_misdated() : std::nullopt)
+    scope_.spawn(insist_on(command::NoteMisdated{dates->first, dates->second}));
   period_ = reply->period;
   rest_ = reply->rest;
   cluster_load_ = reply->load;
@@ -272,6 +274,10 @@ Task<> CatalogClient::beat(bool urgent) {
     co_await fetch_from(std::get<HostAddress>(reply->update));
   }
   for (const HostId host : state().catalog_replicas) replicas_.note_company(host);
+}
+
+Task<> CatalogClient::insist_on(Command command) {
+  while (!co_await change(command, env_.now() + kHeartbeatTime)) co_await sleep(env_, kOverdueTime);
 }
 
 void CatalogClient::list_hosts() {

@@ -98,6 +98,7 @@ class CatalogClient final : public Catalog {
   Task<> keep_beating();
   Task<> beat(bool urgent);
   Task<> learn_elsewhere();
+  Task<> insist_on(Command command);
   Task<Result<Submit::Reply>> send_while_awaited(Submit request, UnkeyedChange change, Instant deadline);
   std::vector<GroupId> waiting();
   Task<Result<WhatWaits::Reply>> answer(WhatWaits request);

@@ -90,6 +90,7 @@ Result<Heartbeat::Reply> Controller::record(HostId from, Heartbeat& heartbeat) {
                          .rest = census_.longest_rest(),
                          .load = census_.load()};
   if (heartbeat.clocks) reply.clocks = rpc_.clock().reading();
+  reply.clocks_of_a_majority = reply.clocks && rpc_.clock().hears_a_majority();
   if (census_.hosts().size() > kMostDirectHosts && state_.view.format >= 2 && from != rpc_.self())
     reply.parent = census_.relay_for(from);
   if (state_.view.format >= 4) reply.relay = reply.parent;

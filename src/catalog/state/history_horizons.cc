@@ -69,7 +69,8 @@ void restore_history(CatalogState& state, const LongHistory& backed_up) {
                   .stamped_from = std::min(backed_up.stamped_from, view.restore->at),
                   .eras = backed_up.eras,
                   .origin = backed_up.origin,
-                  .tears = backed_up.tears};
+                  .tears = backed_up.tears,
+                  .misdated = backed_up.misdated};
   if (view.format >= kResiduesFormat)
     view.definitions.residues_from =
         std::min(view.definitions.residues_from.value_or(kForever), view.restore->at);

@@ -49,7 +49,25 @@ Timestamp LongHistory::date_of(Timestamp at) const {
   return std::min(date, next->from + kHeardWithin - next->lead);
 }
 
+bool LongHistory::is_misdated(Timestamp date) const {
+  const auto next = misdated.upper_bound(date);
+  return next != misdated.begin() && date <= std::prev(next)->second;
+}
+
+void LongHistory::note_misdated(Timestamp first, Timestamp last) {
+  std::erase_if(misdated, [&](const auto& span) {
+    if (span.second < first || last < span.first) return false;
+    first = std::min(first, span.first);
+    last = std::max(last, span.second);
+    return true;
+  });
+  misdated.emplace(first, last);
+  if (misdated.size() > kMostEras) misdated.erase(misdated.begin());
+}
+
 Result<Timestamp> LongHistory::time_of(Timestamp date, Timestamp now) const {
+  if (is_misdated(date))
+    return Error{Errc::invalid, "around that date, some nodes ran apart with wrong clocks: use a timestamp"};
   std::optional<Timestamp> seen, nearly;
   Duration run_since{};  // Without what was leapt over.
   for (size_t next = 0; next <= eras.size(); ++next) {

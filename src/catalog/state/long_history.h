@@ -49,6 +49,8 @@ struct LongHistory {
   uint64_t origin = 0;  // The cluster_digest() of the cluster that began the map, if that was another.
   std::set<uint64_t> compared;  // The overrides whose tears have been looked for.
   std::vector<Tear> tears;
+  // Spans of dates, first to last, in which some nodes went by wrong clocks apart from the others.
+  std::map<Timestamp, Timestamp> misdated;
   static constexpr std::tuple kAdded{Added{3, &LongHistory::overrides}, Added{4, &LongHistory::origin}};
 
   [[nodiscard]] std::set<uint64_t> unmended() const {
@@ -69,7 +71,9 @@ struct LongHistory {
   [[nodiscard]] Era last_era() const { return eras.empty() ? Era{} : eras.back(); }
   // Dates are readings of a majority's wall clocks.
   [[nodiscard]] Timestamp date_of(Timestamp at) const;
-  // Errc::invalid if the clocks have shown that date twice by `now`.
+  [[nodiscard]] bool is_misdated(Timestamp date) const;
+  void note_misdated(Timestamp first, Timestamp last);
+  // Errc::invalid if that is so, or the clocks have shown that date twice by `now`.
   [[nodiscard]] Result<Timestamp> time_of(Timestamp date, Timestamp now) const;
   // For the catalogue's leader: the era that its clock calls for. Earlier leaders have `watched` so far.
   [[nodiscard]] std::optional<Era> next_era(ClusterClock& clock, Timestamp watched) const;

@@ -49,6 +49,11 @@ Made run(CatalogState& state, const ConfirmMended& confirm) {
   return 0;
 }
 
+Made run(CatalogState& state, const NoteMisdated& note) {
+  state.view.history.note_misdated(note.first, note.last);
+  return 0;
+}
+
 Made run(CatalogState& state, const InsertEra& insert) {
   if (!state.view.history.insert(insert.missed)) return Error{Errc::stale};
   return 0;

@@ -135,6 +135,10 @@ struct ConfirmMended {
   std::optional<std::vector<Tear>> tears;  // If the past was compared too.
   static constexpr std::tuple kAdded{Added{kTearsFormat, &ConfirmMended::tears}};
 };
+// From format 4. As in LongHistory.
+struct NoteMisdated {
+  Timestamp first{}, last{};
+};
 // From format 3. Errc::stale if the definitions have changed after `remember.since`.
 struct RememberUnlessRevised {
   Remember remember;
@@ -148,7 +152,8 @@ using Command =
                  command::RenewPins, command::BeginRestore, command::FinishRestore,
                  command::RedefineCollection, command::DeleteCollection, command::ConfirmFence,
                  command::Remember, command::Resume, command::DropStoredRequests, command::InsertEra,
-                 command::ConfirmMended, command::RememberUnlessRevised, command::Safekeep, AccessChange>;
+                 command::ConfirmMended, command::RememberUnlessRevised, command::Safekeep, AccessChange,
+                 command::NoteMisdated>;
 
 // Names one submission, however often it is sent.
 struct Ticket {

@@ -310,11 +310,13 @@ TEST(Forks, ThatANodeMissedInManyGroupsGoOnSoonWhenAnotherDies) {
   for (int i = 0; i < 600; ++i) std::ignore = cluster.write(kFirst + i % kGroups, 2000);
   for (GroupId id = kFirst; id < kFirst + kGroups; ++id)
     std::ignore = cluster.replicas(1).find(id)->propose_fork(encode(cluster.command(0, id + kGroups)));
-  ASSERT_TRUE(cluster.world.run_until([&] { return cluster.machine(1, kFirst + 2 * kGroups - 1) != nullptr; }, 1s));
+  ASSERT_TRUE(
+      cluster.world.run_until([&] { return cluster.machine(1, kFirst + 2 * kGroups - 1) != nullptr; }, 1s));
   cluster.crash(1);
   cluster.world.heal();
   const Duration began = cluster.world.now();
-  for (GroupId id = kFirst; id < kFirst + 2 * kGroups; ++id) ASSERT_TRUE(cluster.write(id)) << cluster.describe(id);
+  for (GroupId id = kFirst; id < kFirst + 2 * kGroups; ++id)
+    ASSERT_TRUE(cluster.write(id)) << cluster.describe(id);
   EXPECT_LT((cluster.world.now() - began) / 1ms, 3000);
 }
 

@@ -180,34 +180,82 @@ TEST(Dates, AreTrueAfterALeapThatTheCatalogueWasDownFor) {
   EXPECT_THAT(found.document.features, SizeIs(1)) << found.body;
 }
 
-// To those nodes it looks as if they had been off for an hour.
-TEST(OpenDates, AreTrueWhereAShardsNodesStartApartWithFastClocks) {
-  MissedLeap leap;
-  Stage& stage = leap.stage;
-  const int32_t place = leap.place_apart();
-  ASSERT_LT(place, kTowns);
-  const std::vector<NodeId> team = leap.survey.shards[place].replicas;
-  for (const NodeId id : team) {
-    stage.cluster.node(id).crash(Crash::process);
-    set_wall_clock(stage.cluster.node(id), 1h);
-    for (NodeId other = 1; other <= stage.cluster.nodes(); ++other) {
-      if (std::ranges::count(team, other) > 0) continue;
-      stage.world.cut(id, other);
-      stage.world.cut(other, id);
+uint64_t seed_with_a_town_on_each_side() {
+  static uint64_t seed = 1;
+  while (!MissedLeap(ClusterOptions().release, seed).has_a_town_on_each_side()) VARDE_CHECK(++seed < 100);
+  return seed;
+}
+
+// Some nodes start with wrong clocks while they reach no others, and build a house.
+struct StartApart : MissedLeap {
+  StartApart(Duration error, bool with_the_catalogue, bool restarts = false)
+      : MissedLeap(ClusterOptions().release, seed_with_a_town_on_each_side()) {
+    const auto is_beside = [&](const ShardState& shard) {
+      return std::ranges::is_permutation(shard.replicas, survey.catalogue);
+    };
+    place = with_the_catalogue
+                ? static_cast<int32_t>(std::ranges::find_if(survey.shards, is_beside) - survey.shards.begin())
+                : place_apart();
+    team = {survey.shards.at(place).replicas.begin(), survey.shards.at(place).replicas.end()};
+    before = today();
+    stage.world.run_for(2s);
+    for (const NodeId id : team) {
+      stage.cluster.node(id).crash(Crash::process);
+      set_wall_clock(stage.cluster.node(id), error);
+      for (NodeId other = 1; other <= stage.cluster.nodes(); ++other) {
+        if (team.contains(other)) continue;
+        stage.world.cut(id, other);
+        stage.world.cut(other, id);
+      }
+    }
+    stage.world.run_for(20s);
+    for (const NodeId id : team) stage.cluster.node(id).start();
+    stage.world.run_for(7s);
+    without_the_house = today();
+    stage.world.run_for(3s);
+    house = stage.commit(*team.begin(), {house_in(town(place))}).document.ids.at(0);
+    stage.world.run_for(3s);
+    with_the_house = today();
+    stage.world.run_for(3s);
+    for (const NodeId id : team) {
+      if (restarts) stage.cluster.node(id).crash(Crash::process);
+      set_wall_clock(stage.cluster.node(id), 0s);
+    }
+    stage.world.heal();
+    for (const NodeId id : team) stage.cluster.node(id).start();
+    stage.world.run_for(30s);
+  }
+  Answered search(const std::string& when) { return stage.search(*team.begin(), town(place), when); }
+
+  int32_t place = 0;
+  std::set<NodeId> team;
+  std::string house, before, without_the_house, with_the_house;
+};
+
+TEST(Dates, AreRefusedOnlyWhereNodesStartedApartWithWrongClocks) {
+  for (const Duration error : {3600s, 10s, 0s, -10s}) {
+    for (const bool with_the_catalogue : {false, true}) {
+      SCOPED_TRACE(fmt::format("{} s, {}", error / 1s, with_the_catalogue));
+      StartApart apart(error, with_the_catalogue);
+      for (const std::string& date : {apart.without_the_house, apart.with_the_house})
+        EXPECT_EQ(apart.search(date).status, error == 0s ? 200 : 400);
+      const std::string roads = "/collections/" + check::collection_name("roads");
+      const Answered history = apart.stage.ask(1, check::get(roads + "/items/" + apart.house + "/history"));
+      ASSERT_EQ(history.status, 200);
+      EXPECT_EQ(history.body.find(R"("time":)") != std::string::npos, error == 0s);
+      EXPECT_EQ(apart.search(apart.before).status, 200);
+      const Answered since = apart.search(as_of(true_time(apart.stage) - 2s));
+      EXPECT_THAT(since.document.features, SizeIs(1)) << since.body;
     }
   }
-  for (const NodeId id : team) stage.cluster.node(id).start();
-  stage.world.run_for(10s);
-  ASSERT_EQ(stage.commit(team[0], {house_in(town(place))}).status, 200);
-  stage.world.run_for(3s);
-  const std::string date = leap.today();
-  stage.world.run_for(3s);
-  for (const NodeId id : team) set_wall_clock(stage.cluster.node(id), 0s);
-  stage.world.heal();
-  stage.world.run_for(20s);
-  const Answered found = stage.search(team[0], town(place), date);
+}
+
+// Their next lives cannot tell whether the clocks of the last were right.
+TEST(OpenDates, AreTrueWhereNodesRestartBeforeTheyMeetAMajority) {
+  StartApart apart(-10s, /*with_the_catalogue=*/false, /*restarts=*/true);
+  const Answered found = apart.search(apart.without_the_house);
   ASSERT_EQ(found.status, 200) << found.body;
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(found.document.features, SizeIs(1)), "");
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(found.document.features, SizeIs(0)), "");
 }
 
 TEST(Dates, AreRefusedAfterALeapThatTheCatalogueWasDownForDuringAnUpgrade) {
@@ -407,9 +455,7 @@ TEST(Dates, AreTrueRightAfterABurstOfLeaps) {
 }
 
 TEST(Dates, AreTrueAfterALeapOnOneSideOfAPartition) {
-  uint64_t seed = 1;
-  while (seed < 100 && !MissedLeap(ClusterOptions().release, seed).has_a_town_on_each_side()) ++seed;
-  MissedLeap leap(ClusterOptions().release, seed);
+  MissedLeap leap(ClusterOptions().release, seed_with_a_town_on_each_side());
   const int32_t place = leap.place_apart();
   ASSERT_LT(place, kTowns);
   World& world = leap.stage.world;

@@ -167,7 +167,7 @@ void search_beside_a_write_on_thousands_of_shards(uint64_t seed, Duration& longe
 
 TEST(OpenNeighbours, AreNotKeptWaitingByAWriteOnThousandsOfShards) {
   Duration longest{};
-  for (uint64_t seed = 1; seed <= 5 && longest < 100ms; ++seed)
+  for (uint64_t seed = 1; seed <= 20 && longest < 100ms; ++seed)
     ASSERT_NO_FATAL_FAILURE(search_beside_a_write_on_thousands_of_shards(seed, longest));
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(longest, 100ms), "");
 }
