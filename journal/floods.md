@@ -71,6 +71,9 @@ Three one-thread nodes just after loading 3 million features, 22,000 operations 
 | 1.5 times, and the client holds a fix's read while its commits queue | 1,818, 3.1; 4,808, 5.2 | | |
 | Reads' slices fixed at 1 ms again | 175, 1.2 | | |
 | **Twice the sending, and the first 4 ms of other work earn nothing** | 112, 0.9; 121, 0.4 | | |
+| Later, in turn: `b364ab59` | 238, 2.1 | 196, 1.2 | 178, 2.6 |
+| ... `dd1cbe95` | 18,015, 10.9 | 17,936, 9.8 | 15,675, 9.8 |
+| ... **as chosen** | 142, 0.9 | 157, 1.8 | 175, 1.6 |
 
-The last row also [splits less](change-of-towns.md#a-split-fails-a-trial). Rows four to eight were scratch patches of a line or two, and were not committed. Fixed slices would starve reads beside a flood again.
+The chosen build also [splits less](change-of-towns.md#a-split-fails-a-trial). Rows four to eight were scratch patches of a line or two, and were not committed. Fixed slices would starve reads beside a flood again.
 In the simulated flood, seeds 11 to 13, search p99 went from 1,098, 203 and 170 ms to 401, 250 and 1,344, and the flood's commits from 2,607, 2,901 and 3,779 a second to 1,997, 2,506 and 3,746. Other changes came between those builds too.
