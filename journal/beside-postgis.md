@@ -15,7 +15,7 @@ My search lowered the rate after each failure, so the last run was quiet but tri
 | PostGIS | 3,000 | 4.2, 10 | 2,043; 1,567; 1,452; 1,433; 1,279 |
 | `def6f6ce`, four threads | 39,500 | 3.4, 13 | |
 
-`compare.py` now says when the host took a trial's time. The second attempt (`7fa1e3f5`) had a quiet host in five runs of six, and is in the manual. All twelve trials of 120 s that ran beside the loading of maps failed,
+`compare.py` now says when the host took a trial's time. The second attempt (`7fa1e3f5`) had a quiet host in five runs of six, and is [below](#the-figures-of-7fa1e3f5). All twelve trials of 120 s that ran beside the loading of maps failed,
 and five of the other six passed. PostGIS's fixes took up to 9 s there while its searches took 4 ms, so I blame the disk, but I recorded no times of syncs. In Varde's failures the searches fell behind too, and the generator
 started operations seconds late. It has at most 8,192 under way, which 4 s of stalled fixes fill. Whether that is the whole cause is **not established**. Nor is the mix's 2,208 per CPU-second in one of those runs.
 
@@ -106,3 +106,43 @@ No trial with one thread had passed on the shared disk. So `b364ab59`, which onc
 
 All six missed, so 19,000 depends on the machine's day. The runs show neither a gain nor a loss of speed. **But fixes met far more conflicts,** which came from [slices of reads that grew](floods.md#the-growing-slices-made-fixes-conflict).
 Unlike `compare.py`, that command neither gives each node its own core nor fills the caches first.
+
+## One cluster at a time
+
+The manual's gated trials are of `1e6e5f99`, and its costs of `ee7c003e`, both tuned. The start of that work was not timed in turn with them, so **how much of the step from 5.6 to 6.8 is owed to tuning, to splitting less or to the machine is not known.**
+At 25,600, 13 seconds were outside the gates. At 27,500, 100 were, and the servers were saturated at 107 µs an operation. Ten times PostGIS needs about 70.
+
+An hour earlier, on another machine, `bff53581` did 45,700 and 42,500 a second in a fresh closed loop without long edits, at 61 and 67 µs, against PostGIS's 6,760. Offered 34,300 with long edits, it was saturated at 87 µs.
+That gap is not accounted for. Long edits, flushes and merges, fuller memtables and followers' searches all belong to it.
+There, four threads kept the gates at 51,200 for 25 s (6.1, 19). PostGIS on twelve cores missed the fix gate at 9,500, but in 6 s after 1 s of warm-up, which says little.
+
+The tuned build takes about nine minutes on 32 cores.
+
+## The figures of 7fa1e3f5
+
+| Per CPU-second, in four runs | Varde | PostGIS | Median ratio | Target |
+| --- | --- | --- | --: | --- |
+| Searches alone, binary | 15,803; 25,557; 22,252; 25,502 | 2,019; 2,035; 2,212; 2,422 | 10.3 | 15, missed |
+| Searches alone, GeoJSON | 5,167; 9,218; 9,587; 9,262 | 1,332; 1,415; 1,831; 1,647 | 5.4 | 7, missed |
+| The mix | 8,804; 12,539; 2,208; 12,005 | 1,357; 1,710; 2,384; 1,954 | 6.3 | 8, missed |
+| The mix, GeoJSON, any node, no token | 3,305; 5,133; 4,823; 5,133 | 1,042; 1,382; 1,706; 1,573 | 3.2 | 5, missed |
+| Fixes alone | 6,249; 5,035; 5,124; 5,424 | 896; 1,196; 1,449; 1,413 | 4.0 | 5, missed |
+
+| In the same runs | Varde | PostGIS | Median ratio | Target |
+| --- | --- | --- | --: | --- |
+| Bulk load to searchable, seconds | 10.0; 6.1; 6.8; 7.2 | 18.2; 14.8; 15.0; 16.6 | 2.3 | 4, missed |
+| Disk per replica just after it, MB | 785; 811; 778; 774 | 1,529 | 1.96 | 2, missed |
+
+Trials of 120 s, in operations a second, with search and fix p99 in ms. Up to five clusters ran at once, on separate cores and one disk.
+
+| Three nodes of | | Passed | Failed |
+| --- | --- | --- | --- |
+| One thread | Varde | None | 15,800 (2.9, 315); 17,500 (10,100, 23,300); 19,400 twice (2,950, 6,880 at best) |
+| | PostGIS | 2,900; 3,000 (5.0, 11) | 2,900 (9.9, 50); 3,200 (4.1, 9,310) |
+| ... with TLS and accounts | Varde | None | 14,600 twice (3,240, 8,000 at best) |
+| | PostGIS | 2,600; 2,800 (6.1, 13) | 2,600 (6.5, 34); 2,900 (4.5, 8,650) |
+| Four threads | Varde | 41,000 (2.2, 12) | 45,100 (10,100, 19,100) |
+| | PostGIS | None | 10,300 (2.8, 1,900); 11,400 (1,290, 6,820) |
+
+**These give no ratio,** where the targets are 10, 8 and 8. Every trial of either system failed while the runs above loaded their maps beside it, and commits often took seconds in both.
+That points to the shared disk, which was not measured. It does not explain the failure at 45,100. In four of Varde's failures, over 0.1% of operations failed too. Eight threads have only been simulated.
