@@ -59,3 +59,16 @@ Storing them there too was not tried, since every small flush would pay for it. 
 - The hold of a workspace that has read without a box still visits every shard.
 - The longest of 200 requests is mostly over 100 ms. We put that down to 5,700 replicas on a fifth of a core, and did not check.
 - A count of a large collection, a filter that matches nothing, and the feed of a busy map still visit each shard that has rows or changes.
+
+## A schema's reads on other threads lost
+
+A schema waits for every host, and a host reads its newest files on the two threads that also flush and copy. We suspect that queue for the office's 430 ms on 120 machines.
+`d42b9b70` read small files on the threads for requests. These are seconds for the first schema after a restart, with about 28,400 shards on 15 nodes, on six cores of a busy machine with data in memory, by turns:
+
+| Threads | Runs | Median | Range |
+| --- | --: | --: | --- |
+| **Background,** as before | 9 | 1.18 | 0.87 to 1.88 |
+| For reads | 6 | 1.43 | 1.24 to 1.90 |
+| For costly work | 4 | 1.68 | 1.34 to 2.33 |
+
+The gain for later schemas was never measured, so the change was taken out. Using those threads only for shards that have been surveyed before might have both.

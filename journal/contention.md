@@ -87,6 +87,9 @@ A fault that begins late in a contended commit can so be answered with 429 once.
 A landing that merged a busy feature wrote it, and so queued for it. Its turn came after seconds, and by then its review was out of date. It now takes no turn at such a feature. It loses to the queue once or twice, and then its own
 hold stops the queue while it lands. In the simulator, with 5 to 10 ms a message, one beside 30 writers of a river took 593 ms instead of 2,402, and one beside 80 writers of a house 123 instead of 2,339.
 
+That 593 ms was luck: at 40 other starting times it took 0.5 to 2.4 s, and 26 were over a second. A landing that was refused as `busy` did not count that toward its hold.
+And once it had one, it gave way to older writers that were stopped at the river's home but still pending at its copies. Mending only the first left 18 over a second, and only the second 11. With both, the slowest took 675 ms.
+
 ## What remains
 
 A feature takes one commit at a time, so a river's rate is about one in four round trips.

@@ -142,3 +142,52 @@ did about half their former work. The sum was 5 to 12% lower too, which the satu
 **Why three packets are the least for a read.** It must reach a replica and come back, and a majority must speak after it began. Without a clock that takes two of the three replicas, and the shortest way through both has three hops.
 Sharing helps only if reads wait for each other. A host has about 165 reads a second for each follower that it needs, so a round of two packets beats the one extra hop only with a wait of over 6 ms.
 The asked node could be the witness if every election had to hear from all other nodes, but then any second dead node would stop a failover.
+
+## Why half the day collapsed
+
+**A slow call sent more packets.** Each of these rules was written for one faulty host, and all of them fired once every host was slow.
+
+| From | It sent | Now |
+| --- | --- | --- |
+| 8 ms | The read again, directly. If that came first: a round of confirmation, a notice, and no way by that follower for a second | The delay grows until a host hedges about three times a second |
+| 100 ms | An inquiry to each of three replicas, and again every 100 ms or so | With over 16 nodes, none while the host answers calls of that age |
+| 500 ms | The request again | Likewise |
+
+Nor was anything refused, as we read the code. The queue is in the network, where no loop sees it, and a thread lets 4,096 reads be under way: 14 s of its load, past their deadline.
+Now a caller sends one new search at a time to a host whose replies stay over 400 ms late, and refuses the rest. Only a unit test shows that rule: the generator reported no retry in the three runs below.
+Narrowing the thread's window of reads was not built, since costly searches would then shut out quick ones.
+
+Two more changes take packets away. The slower replies are, the longer a follower leaves between its packets to a leader, up to 16 ms, and all callers choose the same follower.
+And Linux stops delaying acknowledgements on a link once one has waited in vain, so the link asks again after that. The [earlier trial](upkeep-by-the-host.md) asked after sending, which was too soon.
+
+`scripts/bench/tunnel.py --features 2M --microseconds 300 --seconds 10`, with a warm-up of 5 s: 21 nodes and the relay on six cores of a busy machine, with data in memory. Three runs each. No checked answer was wrong.
+
+| Plain operations a second for each node | | Before | After |
+| --: | --- | --- | --- |
+| 40 | Packets between nodes, bare acknowledgements included | 9.2, 9.6, 8.9 | 7.8, 8.4, 7.6 |
+| | Search p99, ms | 28, 29, 16 | 34, 17, 15 |
+| 70 | Packets | 12.6, 11.5, 7.8 | 6.8, 7.0, 6.8 |
+| | Search p99 | 7,406, 21,758, 33 | 37, 20, 36 |
+| 100 | Completed a second, of 2,100 | 769, 273, 772 | 2,063, 2,020, 2,082 |
+| | Failed | 3,373, 12,395, 6,047 | 0, 0, 0 |
+| | Search p99 | 27,001, 32,768, 29,622 | 2,195, 3,310, 1,769 |
+
+At first every detoured read waited, for up to 12 ms (`266539b1`). With the rule for inquiries and no refusals, one run of that had a p99 of 51, 1,999 and 14,418 ms. Now a read waits only behind another.
+
+Only the acknowledgements were timed alone, on 21 nodes without the relay, twice each. Bare ones for an operation went from 3.46 and 3.31 to 2.64 and 2.96 with plain clients at 50 a second each, and from 0.66 and 0.65 to 0.52 and 0.56 with routed ones at 100.
+
+On 120 simulated nodes (`varde-scale day --plain --rate 34000 --seconds 12 --shift-seconds 60 --thinning 400 --seed 4101 --messages`), which have no acknowledgements and get binary replies:
+
+| | Search p50, p99 (ms) | Busy | Inquiries and their answers, a second | Hedges that came first | Raft's messages |
+| --- | --- | --: | --: | --: | --: |
+| Before | 49, 2,048 | 88% | 18,121 | 3,164 | 44,265 |
+| Every detoured read waits | 15, 125 | 72% | 467 | 123 | 32,440 |
+| As built, with that day's other work | 13, 207 | 73% | 545 | 120 | 32,824 |
+
+That is one seed, and it favours the design that lost above. The first row's rates are spread over the time that its backlog took too. **Half the day still misses the gates, and a read still takes three hops.**
+The day with the hot city gained nothing there: 91 and 90% busy, with half as many inquiries.
+
+| Not built | Why |
+| --- | --- |
+| Datagrams for the three hops | They would end about two acknowledgements a read, but need a port, a cipher and a way back to TCP of their own |
+| Sending a plain client's commit to the leader whole | It saves the fetch: 0.23 messages an operation |

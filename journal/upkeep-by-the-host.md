@@ -38,6 +38,7 @@ A leader with over two followers pings twice a tick only while it is busy. On 18
 
 Only shards that were changed or asked are ticked, and the others every 8 s. With all these changes, an idle node of 60 with 300 replicas used 0.54% of a core, against 0.80% (`elastic.py idle`, one run each).
 The catalogue's leader used 2.2% against 1.8%. With 600 replicas, on 120 nodes, the mean was 0.76%. A thousand nodes were not run.
+In one later run of 100 nodes with 10,016 shards, the median node used 0.54%, the busiest 1.02% and the catalogue's leader 5.9%. On six busy cores, 250 nodes timed out while their 25,000 shards were being cut.
 
 ## Where the processor time goes
 
