@@ -184,8 +184,8 @@ On 120 simulated nodes (`varde-scale day --plain --rate 34000 --seconds 12 --shi
 | Every detoured read waits | 15, 125 | 72% | 467 | 123 | 32,440 |
 | As built, with that day's other work | 13, 207 | 73% | 545 | 120 | 32,824 |
 
-That is one seed, and it favours the design that lost above. The first row's rates are spread over the time that its backlog took too. **Half the day still misses the gates, and a read still takes three hops.**
-The day with the hot city gained nothing there: 91 and 90% busy, with half as many inquiries.
+That is one seed, and it favours the design that lost above. Seed 4102 printed no second in 25 minutes, before or after, and was stopped. The first row's rates are spread over the time that its backlog took too. **Half the day still misses the gates, and a read still takes three hops.**
+The day with the hot city gained nothing there: 91 and 90% busy, with half as many inquiries. [scale.md](../docs/reference/scale.md) has the run on 120 machines, which did not collapse.
 
 | Not built | Why |
 | --- | --- |
