@@ -44,6 +44,13 @@ Each fix has a script that failed without it, unless the row says otherwise.
 The slow transactions and reverts were not traced. In 1,272 seeds with a note of every answer over 8.7 s, no transaction took more than 8.9 s.
 A timer around every request would end the whole kind, but costs the usual path an allocation, and must know each request that may take longer. It was not built.
 
+Later seeds found two more things. Neither is fixed or has a script.
+
+| Seeds | What happens |
+| --- | --- |
+| 7173217 at `c3665388`; 8001609 on an earlier build | One turn took over the simulator's 25 ms. In the second it applied a merge |
+| `--archive` 7168292 at `f963bcd2` | A lone voter's disk went back together with its note. It went on alone, found that out, and stopped for good. That looks like the fault model's clone, which the simulator should not play |
+
 ## The README's rows
 
 | Row | Outcome |
