@@ -54,8 +54,12 @@ The price: the pass now walks all kept history, and shards stay closed for that 
 ## A survivor that missed a split and a move
 
 It gave way to the parent's later copy, and with that deleted the last rows of the child, whose keys then had no owner. Offering those keys to `accept-loss` would have been less work, but gives up rows that a disk has.
-So the survivor first copies its replica under a new id, sharing its files. That is an ordinary leftover, which the rules for missed splits cut down or delete.
-It does not help if the parent has a majority elsewhere, and deletes or overwrites the leftover before any override. That case is an expected failure. Its fix would copy at every such deletion, on the usual path.
+So in `56e0f887` the survivor first copied its replica under a new id, as a leftover for the rules for missed splits to cut down.
+
+**That lost confirmed commits, and was taken out.** A reviewer (a model) let the later survivor miss the split too. The copy and the parent then have the same keys and epoch, and by our reading both race to reclaim them.
+On real processes the older rows won in 6 of 12 runs, and in none of 12 without the copy. Nearly 6,000 seeds had not shown it.
+
+Copying only beside a higher epoch is the next thing to try, but two stale survivors could still race. Nor does it help if the parent has a majority elsewhere, and deletes the leftover before any override. Both cases are expected failures.
 
 ## Areas that no disk has
 

@@ -51,7 +51,7 @@ Nodes that start with wrong clocks and reach no majority go on, and their commit
 | Refuse after every start alone | Most are right, as after a power cut, and their dates are promised. Not built |
 | A host remembers the date that it guessed, and checks it once the catalogue's leader hears a majority that agrees | Chosen. If it was over a second out, the catalogue records the span |
 
-The span also covers the other shards' commits, which were dated rightly. The guess is only in memory: a later life has another monotonic clock, and could not check it.
+The span also covers the other shards' commits, which were dated rightly. The guess is only in memory: after a reboot there is another monotonic clock to check it by. A reviewer (a model) points out that a restart of the process alone could keep it, which is not built.
 
 ## What cannot be told
 

@@ -281,14 +281,6 @@ std::vector<GroupId> Hub::heirs_of(GroupId group) const {
   return heirs;
 }
 
-void Hub::add_copy(GroupId id, const Replica& original) {
-  Replica& copy = *replicas_.emplace(id, std::make_unique<Replica>(*this, id, original)).first->second;
-  copy.restore();
-  copy.rewrite_if_unchanged();
-  advance_soon(copy);
-  survey_soon();
-}
-
 void Hub::revive(GroupId group) {
   tombstones_.erase(group);
   blank_ballots_.erase(group);

@@ -31,7 +31,6 @@ class Hub {
   [[nodiscard]] const Membership* tombstone(GroupId group) const;
   // The group itself, unless it has a tombstone. Then the heirs of the children that this names.
   [[nodiscard]] std::vector<GroupId> heirs_of(GroupId group) const;
-  void add_copy(GroupId id, const Replica& original);  // See replication/restart/survivors.h.
   void revive(GroupId group);  // It has a state now. Its new BaseRecord says the same on disk.
   // A blank replica is not recovered, but its vote must be, and so is its soundness if it has sponsors.
   void keep_blank_ballot(const BallotRecord& record);

@@ -67,19 +67,6 @@ Replica::Replica(Hub& hub, Recovery::Stored& stored, BatchNumber oldest)
   }
 }
 
-Replica::Replica(Hub& hub, GroupId id, const Replica& original)
-    : hub_(hub),
-      id_(id),
-      core_(make_core(hub, original.core_.ballot(), original.core_.log())),
-      applied_(original.base_.at.index),
-      members_(original.base_.members),
-      doubted_at_(hub.env.now()),
-      overrides_(original.overrides_),
-      base_(original.base_),
-      is_new_here_(false) {
-  core_.lose_state();
-}
-
 Replica::~Replica() {
   machine_tasks_.reset();
   machine_.reset();

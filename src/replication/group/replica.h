@@ -29,7 +29,6 @@ class Replica final : public Group {
 
   Replica(Hub& hub, const BallotRecord& kept);  // Blank.
   Replica(Hub& hub, Recovery::Stored& stored, BatchNumber oldest);
-  Replica(Hub& hub, GroupId id, const Replica& original);  // Its log must reach back to its checkpoint.
   ~Replica() override;
 
   [[nodiscard]] GroupId id() const override { return id_; }
@@ -137,7 +136,6 @@ class Replica final : public Group {
   bool install(Base snapshot, raft::Term senders_term);
 
   // The hub's lists that it is on.
-  bool is_copied = false;  // See replication/restart/survivors.h.
   bool to_advance = false, to_flush = false, ticking = false, deferring = false, hedging = false;
 
  private:

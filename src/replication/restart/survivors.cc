@@ -3,32 +3,13 @@
 #include <spdlog/spdlog.h>
 
 #include "replication/group/hub.h"
-#include "replication/group/new_id.h"
 
 namespace varde::replica {
 namespace {
 
 constexpr Duration kAnswerTime = 1s;
 
-// A later copy is about to replace this host's, and has only the keys that the group has kept.
-Task<> keep_for_lost_children(Hub& hub, GroupId id, Instant deadline) {
-  const GroupId copy = new_group_id(hub.env.random());
-  for (Replica* replica = nullptr; (replica = hub.find(id)) != nullptr; co_await sleep(hub.env, 20ms)) {
-    const bool has_successors = hub.listed_after(copy, replica->claim(), 0).has_value();
-    if (replica->leader() != kNoHost || replica->is_copied || !has_successors) co_return;
-    if (replica->base().checkpoint && replica->core().log().holds(replica->base().at)) {
-      replica->is_copied = true;
-      hub.add_copy(copy, *replica);
-      spdlog::info("shard {} keeps what shard {} had before its split", copy, id);
-      co_return;
-    }
-    if (hub.env.now() >= deadline) co_return;
-    replica->request_checkpoint();
-  }
-}
-
-Task<Result<LaterCopies::Reply>> answer(Hub& hub, LaterCopies request) {
-  const Instant deadline = hub.env.now() + kAnswerTime / 2;
+Task<Result<LaterCopies::Reply>> answer(const Hub& hub, LaterCopies request) {
   LaterCopies::Reply later;
   for (const auto& [id, copy] : request.copies) {
     const Replica* replica = hub.find(id);
@@ -37,8 +18,6 @@ Task<Result<LaterCopies::Reply>> answer(Hub& hub, LaterCopies request) {
     if (log.members().votes(hub.self) && log.members().version > copy.members_version &&
         log.last() > copy.last)
       later.insert(id);
-    if (log.members().version < copy.members_version && log.last() < copy.last)
-      co_await keep_for_lost_children(hub, id, deadline);
   }
   co_return later;
 }
@@ -62,7 +41,6 @@ Task<> defer_to_later_survivors(Hub& hub) {
   for (const HostId host : hub.options.directory->acquaintances())
     calls.push_back(hub.rpc.call(host, request, kAnswerTime));
   const auto replies = co_await all(hub.env, std::move(calls));
-  const Instant deadline = hub.env.now() + kAnswerTime;
   for (const auto& [id, copy] : request.copies) {
     Replica* replica = hub.find(id);
     if (replica == nullptr || replica->leader() != kNoHost) continue;
@@ -71,7 +49,6 @@ Task<> defer_to_later_survivors(Hub& hub) {
     if (outranked) spdlog::info("shard {} is to go on from another node's later copy", id);
     replica->set_outranked(outranked);
     replica->reconsider();
-    if (outranked) co_await keep_for_lost_children(hub, id, deadline);
   }
 }
 

@@ -1,9 +1,5 @@
 // An override goes on from the latest copy that is left. An election finds that among the voters that a
 // survivor knows of, and this finds it among the others.
-//
-// A survivor that gives way may have missed a split too, and then has the last rows of a child that no disk
-// has. So it first copies its replica as a new group, which shard/reshape/supersession.h cuts down or
-// deletes.
 #pragma once
 
 #include "base/env/async.h"

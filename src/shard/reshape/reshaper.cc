@@ -5,7 +5,6 @@
 #include <bit>
 
 #include "catalog/placement/grain.h"
-#include "replication/group/new_id.h"
 
 namespace varde {
 namespace {
@@ -271,7 +270,7 @@ Task<> Reshaper::split(std::vector<Key> cuts, bool hot) {
 }
 
 command::Split Reshaper::split_command(Key at) {
-  const GroupId child = new_group_id(env_.random());
+  const GroupId child = (env_.random().next() >> 11) | (GroupId{1} << 52);
   return {at, child, catalog_.view().settings.copy_bytes};
 }
 
