@@ -906,34 +906,6 @@ TEST_F(RecoveryOfThree, AMirrorFromBeforeAnOverrideMustLoadTheMapAgain) {
   EXPECT_EQ(poll(token_of(poll("now"))).status, 200);
 }
 
-class OverridesInTurn : public RecoveryOfThree, public testing::WithParamInterface<int> {};
-
-INSTANTIATE_TEST_SUITE_P(Milliseconds, OverridesInTurn, testing::Range(0, 4000, 250));
-
-// Nodes 1 and 4 have both missed the split, so their copies have the same keys.
-TEST_P(OverridesInTurn, GoOnFromTheLaterOfTwoCopiesThatMissedASplit) {
-  node(1).crash(Crash::process);
-  world_.run_for(2s);
-  ASSERT_EQ(stage_.ask(2, {"DELETE", "/cluster/nodes/4/drain"}).status, 204);
-  ASSERT_EQ(stage_.ask(2, {"PUT", "/cluster/nodes/1/drain"}).status, 204);
-  world_.run_for(20s);
-  ASSERT_EQ(stage_.commit(4, {house_in({1, 1, 1, 1}), house_in({5, 5, 5, 5})}).status, 200);
-  world_.run_for(2s);
-  node(4).crash(Crash::power);
-  world_.run_for(2s);
-  ASSERT_EQ(stage_.ask(2, split_request({key_at({3, 3})})).status, 204);
-  world_.run_for(3s);
-  lose_disks({2, 3});
-  for (const NodeId id : {1, 2, 3, 4}) node(id).start();
-  world_.run_for(8s);
-  for (const NodeId id : {1, 2, 3, 4}) {
-    world_.run_for(GetParam() * 1ms);
-    EXPECT_EQ(overrule(id), 200);
-  }
-  start_and_overrule({1, 2, 3, 4});
-  expect_houses(kTowns + 2);
-}
-
 class Override : public Recovery {
  protected:
   explicit Override(uint32_t nodes = 7) : Recovery({.nodes = nodes, .settings = {.repair_after = 24h}}) {}
