@@ -135,3 +135,11 @@ The bad seconds were the 9 after the cut, 7 at the next change of towns, 2 after
   Now the gap also needs `Vitals::lag`, as first planned, and ends at ten commits. The lag of the 21 machines was 3.9 ms in the middle, and over 2.2 in 95% of samples. Three samples on loopback had 0.4 to 0.8.
 - **The new field in the heartbeat stalled upgrades from 0.3.0.** We sent it before the cluster had reached format 4. The simulator's machines had no overhead, so its check of early fields saw nothing. An independent tester (a model) found it within the hour.
 - **A run of plain clients and a floor were void.** We started the generators again at once, and ten of eleven read the terms of the run before from its first generator, which was still leaving. Terms now go by a ticket.
+
+## A zone on schedule, and plain clients
+
+Since that visit, slow calls send no more packets, and searches in arrears are shed. Routed clients learn new leaders together, a lost zone is rebuilt to a schedule of 8 minutes, and the slices for reads have changed.
+Each was tried on one machine, where a packet is nearly free or has a made-up price. The misses were on 120, and 21 separate machines did not show them.
+
+**On 120 machines, is a zone rebuilt in about 8 minutes under the whole day, at what p99 and with what failures? Does half the day from plain clients still collapse? How long does each of the same seven faults cost?**
+The day runs first, as the base. The floor runs from the same generators as the rows.
