@@ -1,5 +1,6 @@
 #include "coordinator/commit/committer.h"
 
+#include "base/env/meter.h"
 #include "base/thread_stats.h"
 #include "coordinator/commit/ballot.h"
 
@@ -20,6 +21,19 @@ Error too_many_writers() { return {Errc::overloaded, "too many commits are waiti
 RequestTrace& trace_of(const Session* session) {
   constinit thread_local RequestTrace unread;
   return session ? session->trace : unread;
+}
+
+Duration cost_to_free(std::span<const std::shared_ptr<const Part>> parts) {
+  size_t premises = 0;
+  for (const auto& part : parts) premises += part->premises.size();
+  return Duration(50ns) * premises;
+}
+
+Task<> free_in_slices(Env& env, Parts parts) {
+  for (Meter meter(env); !parts.empty(); parts.pop_back()) {
+    co_await meter.pace();
+    charge(cost_to_free({&parts.back(), 1}));
+  }
 }
 
 // Whether the leaders all say yes before `until`.
@@ -88,6 +102,8 @@ Task<Result<Timestamp>> Committer::keep_trying(Planner planner, Standing standin
       going = outcome.error();
     } else if (outcome->kind == Vote::Kind::committed) {
       if (standing.ticket) standing.ticket->note_commit();
+      if (is_too_long(context_.env, cost_to_free({parts.data(), parts.size()})))
+        announcements_.spawn(free_in_slices(context_.env, std::move(parts)));
       leave(standing.places);
       co_return outcome->window.earliest;
     } else {
@@ -205,7 +221,11 @@ Task<Status> Committer::await_turn(Standing& standing, RowKey row) {
   leave(standing.places);
   const Roll::Entry sidelined(context_.env.sidelined(), context_.env.now());
   const TurnRequest place{row.id.home, row, standing.first_tried};
-  CO_TRY(co_await wait_in_line(standing, place));
+  if (const Status passed = co_await wait_in_line(standing, place); !passed) {
+    standing.ticket.reset();
+    co_await give_way(context_.env);  // Refusals are in no hurry, and each step of those that have a turn is.
+    co_return passed;
+  }
   standing.places.push_back(place);
   std::vector newest{standing.places.back()};
   bool first = CO_TRY(co_await keep_asking(context_, std::move(newest), *standing.last_turn, deadline));
@@ -219,11 +239,21 @@ Task<Status> Committer::wait_in_line(Standing& standing, TurnRequest place) {
   if (!standing.ticket || standing.ticket->row() != place.row)
     standing.ticket = std::make_unique<RowLines::Ticket>(lines_, place.row, place.first_tried);
   RowLines::Ticket& ticket = *standing.ticket;
-  while (!ticket.has_passed() && context_.env.now() < *standing.last_turn) {
-    co_await ticket.wait(std::min(*standing.last_turn, context_.env.now() + kLookAtClient));
-    if (standing.session && standing.session->gone && standing.session->gone()) co_return client_has_gone();
-  }
   if (ticket.has_passed()) co_return Done{};
+  Env& env = context_.env;
+  const Instant began = env.now();
+  const bool has_client = standing.session && standing.session->gone;
+  const std::optional<Duration> patience = has_client ? patience_.draw(env.random()) : std::nullopt;
+  while (env.now() < *standing.last_turn) {
+    co_await ticket.wait(std::min(*standing.last_turn, env.now() + patience.value_or(kLookAtClient)));
+    if (has_client && standing.session->gone()) {
+      if (!ticket.has_passed()) patience_.note_gone(env.now() - began);
+      co_return client_has_gone();
+    }
+    if (ticket.has_passed()) co_return Done{};
+    if (patience && ticket.is_passed_over()) co_return too_many_writers();
+  }
+  patience_.note_stayed();
   // The home says whether a fault is to blame.
   if (!ticket.line_moves())
     CO_TRY(harmless(co_await context_.router.call(standing.places.emplace_back(place), standing.deadline)));
