@@ -44,6 +44,13 @@ Each fix has a script that failed without it, unless the row says otherwise.
 The slow transactions and reverts were not traced. In 1,272 seeds with a note of every answer over 8.7 s, no transaction took more than 8.9 s.
 A timer around every request would end the whole kind, but costs the usual path an allocation, and must know each request that may take longer. It was not built.
 
+Later seeds found two more things. Neither is fixed or has a script.
+
+| Seeds | What happens |
+| --- | --- |
+| 7173217 at `c3665388`; 8001609 on an earlier build | One turn took over the simulator's 25 ms. In the second it applied a merge |
+| `--archive` 7168292 at `f963bcd2` | A lone voter's disk went back together with its note. It went on alone, found that out, and stopped for good. That looks like the fault model's clone, which the simulator should not play |
+
 ## The README's rows
 
 | Row | Outcome |
@@ -56,6 +63,6 @@ A timer around every request would end the whole kind, but costs the usual path 
 | Wrong clocks at a start apart, or in an upgrade | The only refusal is to take no commits without a majority of all nodes |
 
 A second model reviewed these again. It [refused the torn past](closed-after-an-override.md#reads-of-the-time-before-the-mending) and [narrowed the list](descriptions.md#a-gis-clients-list), and agreed about 0.3.0 and the two copies.
-It disagreed about a start apart: those nodes know that no majority has set their clocks, so they could report that span, and its dates could get 400 while commits go on. That is not built.
+It disagreed about a start apart: those nodes know that no majority has set their clocks, so they could report that span, and its dates could get 400 while commits go on. That is [now built](majority-time.md#a-start-apart).
 
 What is left of them is in [fault-model.md](../docs/reference/fault-model.md).
