@@ -105,7 +105,7 @@ The capture of packets came back empty, so the last question is open. The kernel
 
 **With that gap, and repair paced by the whole machine's time, which of the four rows hold on 120 machines? Where one collapses, what share of its load holds?** Each is run for two or three minutes first, and the day for 30 only if it is near the gates.
 
-The first rows ran `05fb516a`, with the fix of searches that outlive a split. [scale.md](../docs/reference/scale.md) has them all. Its rows with † ran `caa648e2`, which has the mended gap and the [growing slice for reads](floods.md).
+The first rows ran `05fb516a`, with the fix of searches that outlive a split. The lost zone, the plain clients and the second run of the failures ran `caa648e2`, which has the mended gap and the [growing slice for reads](floods.md).
 The visit cost 183 core-hours. About 17 of them were idle, between runs that we had not queued. We did not try 1,000 machines, since a row collapsed on 120.
 
 | 120 machines | The first visit | This one |
@@ -143,3 +143,57 @@ Each was tried on one machine, where a packet is nearly free or has a made-up pr
 
 **On 120 machines, is a zone rebuilt in about 8 minutes under the whole day, at what p99 and with what failures? Does half the day from plain clients still collapse? How long does each of the same seven faults cost?**
 The day runs first, as the base. The floor runs from the same generators as the rows.
+
+**The zone takes 9 minutes, with a far worse tail. Plain clients no longer collapse. The faults' cost is still open.** The build was `e0805ba6`, and the visit cost 84 core-hours.
+The steps ran in the table's order without a restart. [scale.md](../docs/reference/scale.md) now has these rows in place of the last visit's.
+
+| Search and fix p99 (ms); median machine busy | The last visit | This one |
+| --- | --- | --- |
+| The floor | 18, 32; 29% | 39, 72; 29% |
+| The day, 125 s | 30, 74; 54%; 344 microseconds an operation | 42, 94; 56%; 359 |
+| The three failures, 140 s | 115, 227; 73%, and 91, 207; 77% | 186, 438; 78% |
+| ... locks free; requests of the history unanswered or unavailable | 2.7 s; 2% | 3.4 s; 4.5% |
+| A quarter of the day from plain clients, 30 s | 51, 108; 48% | Not run |
+| Half the day from plain clients | 30 s: 19,661, 18,350; 90%; 827 failed | 60 s: 147, 270; 68%; none failed |
+| A lost zone | 150 s: 248, 504; 65%; none failed | 660 s: 1,327, 2,949; 83%; 4 failed |
+| ... while rebuilding: copies a second; the others busy; the median second | 6; 71%; 41, 111 | 54; 85%; 162, 328 |
+
+**These single runs cannot tell a slower build from noisier machines.** The floor's p99 doubled. We also kept all 14 generators, where the last visit's rows dropped the worst. One lost 51% of its time in the zone's run.
+Plain clients improved in spite of that. Every other row got slower.
+
+### The zone
+
+| Seconds after the cut | 69 | 129 | 249 | 369 | 489 | 519 | 534 | 549 |
+| --- | --: | --: | --: | --: | --: | --: | --: | --: |
+| Replicas missing, of 24,607 (`varde_replicas_missing`, read every 15 s) | 23,635 | 21,824 | 16,482 | 9,309 | 1,451 | 95 | 27 | 0 |
+
+The cut cost 8 s beyond twice the gates, with a search p99 of up to 2.5 s. The return cost 9 s, with up to 1.4. By twice the last visit's gates, 602 of the 639 seconds from 3 s after the cut would be bad.
+
+**The tail is the change of towns again, and it now lasts.** Nine changes fell within the rebuilding. The first cost 40 s with a search p99 of up to 12 s, where it had cost 7 s. The sixth cost 100 s with up to 25 s, through the seventh. None of the others passed 2.3 s.
+Each time a few machines had hundreds of requests in progress, while the median search of the cluster took 14 to 18 ms. In the longer spell the same two were among the fullest for over a minute, so relief did not reach them in time.
+
+Our guess is that at 85 to 89% busy no peer has room to take their load. We did not confirm it. Nor do we know the schedule's part: in the 38 s after the rebuilding the 80 machines were still 81% busy, with a median second of 90 and 200 ms.
+We would next try to hold back the copies of a host in arrears, against a run with the old pace on the same machines.
+
+### The faults
+
+| Second | Fault | Seconds in a row beyond twice the gates | Worst search, fix p99 in them (ms) |
+| --: | --- | --- | --- |
+| 0 | None | 16 | 3,670, 3,408 |
+| 50 | Power cut | 7 | 311, 598 |
+| 65 | Pause | 5 | 315, 532 |
+| 80 | Partition | 2 | 174, 373 |
+| 95 | Power cut | 12, with a change of towns | 778, 1,180 |
+| 110 | Pause | 2 | 174, 459 |
+| 125 | Partition | None at first, then the run's last 11 | 236, 745 |
+
+No fault came near the last visit's 2.6 s. But 39 of the 49 seconds before the first were beyond twice the gates too, so these are poor measures of recovery.
+The bad start is new: the last visit's final run began at about 60 ms. Up to 18 machines were saturated in its worst seconds, and we did not find out why.
+
+### What went wrong
+
+- **The small run before borrowing collapsed.** Nine nodes on twelve shared cores, with data in memory, passed the day at 4,000 a second (2.2 and 4.1 ms). Under the three failures search p99 was 22 s, with nothing wrong or failed.
+  That began as a full CI took the same cores, but also 2 s after we froze a node. Side by side on those cores, this build and `dd1cbe95` then both collapsed before the freeze: 60 and 61 s, with 85,305 and 78,942 operations failed.
+  We put it down to the CI and borrowed. So the small failures step never passed, and that comparison could not have shown a regression.
+- **The faults came 32 s late,** because we scheduled them in a call of their own after the step had begun. The seventh fell on the last second, so only six were measured.
+- **The machines lacked the program's libraries.** Finding that out and copying them cost about 8 core-hours. `make dist` is the documented way.
