@@ -36,7 +36,7 @@ def test_the_later_copy_wins_although_both_have_missed_a_split(make_cluster):
     for id in (2, 3):
         node(id).wipe()
     for id in (1, 4, 2, 3):
-        varde("cluster", "start", "--dir", cluster.folder, "--node", id, check=False)
+        varde("cluster", "start", "--dir", cluster.dir, "--node", id, check=False)
     time.sleep(8)
     for gap in (3, 0, 0):
         for one in cluster.nodes:
