@@ -6,9 +6,9 @@ JOBS ?= $(shell awk -v cores="$$(nproc)" '/MemTotal/ { gb = int($$2 / 1e6) + 1; 
 TEST_JOBS ?= $(shell echo $$(( ($(JOBS) + 3) / 4 )))
 export JOBS
 # These need the programs of earlier releases.
-UPGRADE_TESTS = $(patsubst %,tests/upgrade/test_%.py,upgrade old_keys older_release)
+UPGRADE_TESTS = $(patsubst %,tests/upgrade/test_%.py,upgrade old_keys older_release) $(wildcard tests/upgrade/test_released_*.py)
 
-.PHONY: build tuned demo fuzz formats mutations test test-upgrade test-qgis test-guests lint sanitize dist deb clean compare
+.PHONY: build tuned demo fuzz formats mutations releases test test-upgrade test-qgis test-guests lint sanitize dist deb clean compare
 .NOTPARALLEL:
 
 build: build/build.ninja
@@ -34,12 +34,14 @@ test: build
 	/usr/bin/python3 -m pytest -n $(TEST_JOBS) --dist loadfile --ignore tests/failures/test_faults.py $(UPGRADE_TESTS:%=--ignore %)
 	/usr/bin/python3 -m pytest -n $(TEST_JOBS) tests/failures/test_faults.py
 
-# Builds the last two releases from the repository's history, and upgrades clusters of them under load.
-test-upgrade: build
+# Builds earlier releases from the repository's history.
+releases:
+	@for version in 0.4.0 0.3.0 0.2.0; do scripts/build-release $$version || exit; done
+
+# Upgrades clusters of those under load.
+test-upgrade: build releases
 	@scripts/install-packages test
-	@scripts/build-release
-	@scripts/build-release 0.2.0
-	/usr/bin/python3 -m pytest $(UPGRADE_TESTS)
+	/usr/bin/python3 -m pytest -n $(TEST_JOBS) $(UPGRADE_TESTS)
 
 # Debian 12's QGIS cannot edit, so this takes conda-forge's: about 3 GB.
 test-qgis: export QGIS_PREFIX_PATH ?= $(CURDIR)/.cache/qgis

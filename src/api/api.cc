@@ -135,11 +135,11 @@ bool concerns_the_map(const Call& call, const Route& route) {
   return call.workspace != kLiveMap || !for_operators || route.handler == begin_backup;
 }
 
-// Null if the map is open to clients. So whatever serves them can count on the previous format.
+// Null if the map is open to clients. So whatever serves them can count on kOldestServedFormat.
 const char* why_closed(const Catalog& catalog) {
   const CatalogView& view = catalog.view();
-  if (view.format + 1 < catalog.release().format)
-    return "this version of Varde cannot serve beside nodes that are over one format older. It serves once "
+  if (view.format < kOldestServedFormat && view.format + 1 < catalog.release().format)
+    return "this version of Varde cannot serve beside nodes that are older than 0.3.0. It serves once "
            "every node runs and has been upgraded: see `varde status`";
   if (view.restoring()) return "a backup is being restored; if `varde restore` has stopped, run it again";
   if (view.settings.awaits_restore)

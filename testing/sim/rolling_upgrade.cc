@@ -101,9 +101,10 @@ Task<> RollingUpgrade::upgrade_in_turn(Duration duration, bool planned) {
 
 Task<std::optional<Versions>> RollingUpgrade::inspect() {
   std::optional<Versions> versions = co_await ask_versions(cluster_, 1 + random_.below(cluster_.nodes()));
+  const Release& from = cluster_.options().release;
   for (const NodeId id : behind_) {
-    if (cluster_.node(id).installed() != kOldRelease) continue;  // For the sake of an override.
-    if (versions && versions->cluster > kOldRelease.format && versions->nodes.contains(id))
+    if (cluster_.node(id).installed() != from) continue;  // For the sake of an override.
+    if (versions && versions->cluster > from.format && versions->nodes.contains(id))
       violations_.push_back({"upgrade", fmt::format("the format rose before node {} was upgraded", id)});
   }
   co_return versions;

@@ -1,5 +1,5 @@
-// Upgrades the nodes in turn from the previous format to this one, whatever else is happening to them.
-// A node of the previous format is this program playing an older one: it reports that format, drops messages
+// Upgrades the nodes in turn from an earlier format to this one, whatever else is happening to them.
+// A node of that format is this program playing an older one: it reports that format, drops messages
 // of a later one, and stops at a log entry of a later one.
 #pragma once
 
@@ -7,7 +7,8 @@
 
 namespace varde::sim {
 
-inline const Release kOldRelease{"old", kFormat - 1}, kNewRelease{"new", kFormat};
+inline const Release kOldRelease{"old", kOldestServedFormat}, kLastRelease{"last", kFormat - 1};
+inline const Release kNewRelease{"new", kFormat};
 inline const Release kFirstRelease{"first", kFirstFormat}, kSecondRelease{"second", 2};
 
 // What /cluster says about versions.
@@ -26,8 +27,8 @@ bool upgrade_as_told(Cluster& cluster, const Result<HttpResponse>& reply);
 
 class RollingUpgrade {
  public:
-  // The cluster's first nodes run kOldRelease. Most upgrades end within `duration`; some leave a node behind.
-  // Nodes are killed, unless their stops are `planned`.
+  // The cluster's first nodes run an earlier release. Most upgrades end within `duration`; some leave a node
+  // behind. Nodes are killed, unless their stops are `planned`.
   RollingUpgrade(Cluster& cluster, uint64_t seed, Duration duration, bool planned = false);
   ~RollingUpgrade() { cluster_.world().watch = std::move(other_watch_); }
 

@@ -115,7 +115,10 @@ Scenario Scenario::draw(uint64_t seed) {
     scenario.workload.think_time = std::max<Duration>(scenario.workload.think_time, scenario.duration / 40);
     scenario.cluster.settings.shard_features = one_of(random, {2000U, 100'000U});
   }
-  if (random.chance(0.25)) scenario.cluster.release = kOldRelease;
+  if (random.chance(0.25))
+    scenario.cluster.release = kOldRelease;
+  else if (Random(hash64("release", seed)).chance(0.2))
+    scenario.cluster.release = kLastRelease;
   if (scenario.workload.ballast + scenario.workload.crowd > 0) {
     if (random.chance(0.3)) scenario.cluster.largest_commit = 200;
   } else if (random.chance(0.2)) {
@@ -159,7 +162,7 @@ bool Scenario::survives_destruction() const {
 
 std::string Scenario::describe() const {
   std::vector<std::string_view> names;
-  if (cluster.release == kOldRelease) names.emplace_back("upgrade");
+  if (cluster.release.format < kFormat) names.emplace_back("upgrade");
   if (cluster.largest_commit < kLargestCommit) names.emplace_back("staging");
   if (workload.history > 0s) names.emplace_back("history");
   if (zone_outages > 0) names.emplace_back("zone-outages");
@@ -183,7 +186,7 @@ Verdict play(const Scenario& scenario) {
   if (scenario.seed % 4 == 0 && scenario.workload.ballast + scenario.workload.crowd == 0) world.slice = 2us;
   Cluster cluster(world, scenario.cluster);
   check::WorkloadOptions options = scenario.workload;
-  const bool upgrades = scenario.cluster.release == kOldRelease;
+  const bool upgrades = scenario.cluster.release.format < kFormat;
   // Planned stops fail no request, as long as the other nodes have every majority.
   options.calm = scenario.plan.faults.empty() && scenario.zone_outages == 0 &&
                  (!upgrades || scenario.cluster.nodes >= 3);

@@ -1,11 +1,11 @@
-"""The last release's records of keyed writes answer repeats, through an upgrade or a restore."""
+"""0.3.0's records of keyed writes answer repeats, through an upgrade or a restore."""
 
-import cluster as harness
 from api.test_repeats import Keyed
 from cluster import varde, wait_until
 from service import Service, insert, point
 
-from upgrade.test_upgrade import PATIENCE, RELEASE, is_well
+from upgrade.releases import V030
+from upgrade.test_upgrade import PATIENCE, is_well
 from upgrade.test_versions import FORMAT
 
 
@@ -24,7 +24,7 @@ def awkward_writes(live):
         write(404, insert(missing, well)),
         write(404, insert(f"new-{log}", well)),
         write(422, insert(renewed, well) | {"op": "upsert"}),
-        write(None, insert(log, well | {"note": "only the last release takes this"})),
+        write(None, insert(log, well | {"note": "only 0.3.0 takes this"})),
     ]
     superseded = write(200, insert(renewed, well))
     superseded.request = "POST", "/transactions", 410
@@ -45,11 +45,11 @@ def awkward_writes(live):
     return check
 
 
-def test_each_release_answers_the_others_repeats(make_cluster, monkeypatch, tmp_path):
+def test_each_release_answers_the_others_repeats(make_cluster, tmp_path):
     with monkeypatch.context() as released:
         released.setattr(harness, "VARDE", RELEASE)
         cluster = make_cluster(nodes=3)
-        wait_until(lambda: cluster.status()["format"] == FORMAT - 1)
+        wait_until(lambda: cluster.status()["format"] == V030.format)
         checks = [awkward_writes(Service(cluster.url))]
         varde("backup", "--url", cluster.url, tmp_path / "backup")
     restored = make_cluster(nodes=1)
@@ -68,7 +68,7 @@ def test_each_release_answers_the_others_repeats(make_cluster, monkeypatch, tmp_
                 check(node)
 
 
-def test_ids_that_a_node_without_the_grid_made_are_named_again(make_cluster, monkeypatch, tmp_path):
+def test_ids_that_a_node_without_the_grid_made_are_named_again(make_cluster, tmp_path):
     (tmp_path / "proj.db").symlink_to("/usr/share/proj/proj.db")
     with monkeypatch.context() as released:
         released.setattr(harness, "VARDE", RELEASE)

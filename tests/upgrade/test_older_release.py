@@ -1,24 +1,21 @@
 """A cluster of 0.2.0, which is too old to serve beside this version. `make test-upgrade` builds that."""
 
 import itertools
-import os
 import threading
 from collections.abc import Callable
 from typing import Any
 
-import cluster as harness
 import pytest
-from cluster import ROOT, Cluster, Node, varde, wait_until
+from cluster import Cluster, Node, varde, wait_until
 from service import Service, insert, point, update
 
+from upgrade.releases import V020
 from upgrade.test_upgrade import PATIENCE, committed, in_the_background, is_well
 from upgrade.test_versions import FORMAT
 
-OLDER = os.environ.get("VARDE_OLDER_RELEASE", ROOT / ".cache/release-0.2.0/build/bin/varde")
-
 
 @pytest.fixture
-def older(make_cluster: Callable[..., Cluster], monkeypatch: pytest.MonkeyPatch) -> Cluster:
+def older(make_cluster: Callable[..., Cluster]) -> Cluster:
     with monkeypatch.context() as released:
         released.setattr(harness, "VARDE", OLDER)
         cluster = make_cluster(nodes=3, shard_features=60)

@@ -2,24 +2,22 @@
 
 import itertools
 import json
-import os
 import random
 import threading
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager, suppress
+from contextlib import contextmanager, nullcontext, suppress
 
-import cluster as harness
 import pytest
 import requests
-from cluster import ROOT, varde, wait_until
+from cluster import varde, wait_until
 from failures.test_overrides import TEARABLE, searches_agree_with_reads, tear_and_overrule
 from faults import WINDOW, checked
 from service import Service, insert, point
 from staff import Staff
 
+from upgrade.releases import V030, from_each_release
 from upgrade.test_versions import FORMAT
 
-RELEASE = os.environ.get("VARDE_RELEASE", ROOT / ".cache/release/build/bin/varde")
 PATIENCE = 180
 
 
@@ -104,13 +102,14 @@ def split_and_merge(node, place):
     wait_until(lambda: len(cuts()) <= 2, PATIENCE)
 
 
-def test_the_main_job_runs_through_a_rolling_upgrade(make_cluster, monkeypatch, tmp_path):
+@from_each_release
+def test_the_main_job_runs_through_a_rolling_upgrade(make_cluster, release, tmp_path):
     with monkeypatch.context() as released:
         released.setattr(harness, "VARDE", RELEASE)
         cluster = make_cluster(nodes=3, shard_features=1000, recent_window=WINDOW)
         varde("generate", "--url", cluster.url, "--features=20k")
     first, second, third = founders = cluster.nodes
-    assert wait_until(lambda: cluster.status()["format"] == FORMAT - 1)
+    assert wait_until(lambda: cluster.status()["format"] == release.format)
 
     def upgrade(node):
         node.stop()
@@ -130,7 +129,7 @@ def test_the_main_job_runs_through_a_rolling_upgrade(make_cluster, monkeypatch, 
         upgrade(second)
         split_and_merge(third, 2)
         upgrade(third)
-        assert cluster.status()["format"] == FORMAT - 1
+        assert cluster.status()["format"] == release.format
         varde("admin", "drain", "--url", first.url, 4)
         upgrade(cluster.node(4))
         wait_until(lambda: cluster.status()["format"] == FORMAT, PATIENCE)
@@ -138,11 +137,10 @@ def test_the_main_job_runs_through_a_rolling_upgrade(make_cluster, monkeypatch, 
 
 
 @pytest.mark.parametrize("upgraded", [(1,), (2, 3), (1, 2, 3)])
-def test_an_override_during_the_upgrade_leaves_one_map(make_cluster, monkeypatch, upgraded):
+@from_each_release
+def test_an_override_during_the_upgrade_leaves_one_map(make_cluster, release, upgraded):
     def start(node):
-        with monkeypatch.context() as released:
-            if node.id not in upgraded:
-                released.setattr(harness, "VARDE", RELEASE)
+        with nullcontext() if node.id in upgraded else release.installed():
             node.start()
 
     with monkeypatch.context() as released:
@@ -153,12 +151,13 @@ def test_an_override_during_the_upgrade_leaves_one_map(make_cluster, monkeypatch
     wait_until(lambda: all(5 not in shard["replicas"] for shard in cluster.status()["shards"]))
     # A survivor that runs 0.3.0 may give a split the epoch of a lost one.
     tear_and_overrule(cluster, start, amid_splits=1 in upgraded)
-    assert cluster.status()["format"] == FORMAT - 1
+    assert cluster.status()["format"] == release.format
     for node in cluster.nodes:
         assert searches_agree_with_reads(node.url)
 
 
-def test_a_rebase_hides_no_deletion_from_a_workspace_of_the_last_release(make_cluster, monkeypatch):
+@from_each_release
+def test_a_rebase_hides_no_deletion_from_a_workspace_of_the_last_release(make_cluster, release):
     with monkeypatch.context() as released:
         released.setattr(harness, "VARDE", RELEASE)
         cluster = make_cluster(nodes=3)
@@ -171,7 +170,7 @@ def test_a_rebase_hides_no_deletion_from_a_workspace_of_the_last_release(make_cl
         if number < len(cluster.nodes):
             cluster.nodes[number].stop()
             cluster.nodes[number].start()
-        wanted = FORMAT if number >= len(cluster.nodes) - 1 else FORMAT - 1
+        wanted = FORMAT if number >= len(cluster.nodes) - 1 else release.format
         wait_until(lambda: all(map(is_well, cluster.nodes)), PATIENCE)
         wait_until(lambda wanted=wanted: cluster.status()["format"] == wanted)
         live.call("DELETE", f"/collections/{name}", 204)
@@ -180,9 +179,7 @@ def test_a_rebase_hides_no_deletion_from_a_workspace_of_the_last_release(make_cl
         edit.post("/commit", status=410)
 
 
-def test_accounts_keep_their_rights_and_get_no_limits_that_an_old_node_would_ignore(
-    make_cluster, monkeypatch
-):
+def test_accounts_keep_their_rights_and_get_no_limits_that_an_old_node_would_ignore(make_cluster):
     with monkeypatch.context() as released:
         released.setattr(harness, "VARDE", RELEASE)
         staff = Staff(make_cluster(nodes=3, tls=True))
