@@ -173,8 +173,10 @@ def test_a_rebase_hides_no_deletion_from_a_workspace_of_the_last_release(make_cl
         wanted = FORMAT if number >= len(cluster.nodes) - 1 else release.format
         wait_until(lambda: all(map(is_well, cluster.nodes)), PATIENCE)
         wait_until(lambda wanted=wanted: cluster.status()["format"] == wanted)
-        live.call("DELETE", f"/collections/{name}", 204)
-        elsewhere = Service(edit.url.replace(live.url, cluster.nodes[1 + number % 2].url))
+        # Before format 4, only a node of the old release deletes.
+        deleter, rebaser = (0, 1 + number % 2) if wanted >= 4 else (2, 1)
+        Service(cluster.nodes[deleter].url).call("DELETE", f"/collections/{name}", 204)
+        elsewhere = Service(edit.url.replace(live.url, cluster.nodes[rebaser].url))
         elsewhere.post("/rebase", {"upTo": edit.get("/conflicts")["upTo"]})
         edit.post("/commit", status=410)
 

@@ -74,9 +74,20 @@ Status remove(const Options& options) {
 
 constexpr const char* kDeleted = "/cluster/deleted-collections";
 
+// With the originals of those that have been undeleted.
+std::vector<simdjson::dom::element> kept_in(const Json& all) {
+  std::vector<simdjson::dom::element> kept;
+  for (const char* member : {"collections", "originals"}) {
+    if (simdjson::dom::array list; all[member].get(list) == simdjson::SUCCESS) {
+      for (const simdjson::dom::element one : list) kept.push_back(one);
+    }
+  }
+  return kept;
+}
+
 Status list_deleted(const Options& options) {
   const Json all = TRY(options.remote.call("GET", kDeleted));
-  for (const simdjson::dom::element one : all["collections"]) {
+  for (const simdjson::dom::element one : kept_in(all)) {
     fmt::print("{}  number {}, {} {}, kept for {:.1f} more hours\n", text_or_empty(one["id"]),
                uint64_t(one["number"]), text_or_empty(one["state"]),
                one["deletedTime"].is_string() ? text_or_empty(one["deletedTime"]) : "now",
@@ -89,7 +100,7 @@ Status list_deleted(const Options& options) {
 Result<std::vector<std::string>> find_deleted(const Options& options, bool with_copies) {
   std::vector<std::string> paths;
   const Json all = TRY(options.remote.call("GET", kDeleted));
-  for (const simdjson::dom::element one : all["collections"]) {
+  for (const simdjson::dom::element one : kept_in(all)) {
     const uint64_t number = one["number"];
     if (text_or_empty(one["id"]) == options.name && options.number.value_or(number) == number &&
         (with_copies || text_or_empty(one["state"]) == "deleted"))

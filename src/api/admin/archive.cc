@@ -1,8 +1,6 @@
-// The routes behind `varde archive`, the restores from one, and `varde collection undelete`.
+// The routes behind `varde archive`, and the restores from one.
 #include "api/admin/archive.h"
 
-#include "api/admin/manifest.h"
-#include "api/collection/fixed_conversions.h"
 #include "api/http/json_object.h"
 #include "api/names.h"
 #include "api/read/binary.h"
@@ -92,19 +90,13 @@ JsonText describe(const Call& call, const ArchiveState& archive) {
 
 Error no_archive() { return {Errc::not_found, "the cluster is not being archived"}; }
 
+}  // namespace
+
 Result<uint64_t> named_restore(const Call& call) {
   const std::optional<uint64_t> id = parse_hex(call.id);
   if (id.value_or(0) == 0) return fail(Errc::invalid, "'{}' is not the id of a restore", call.id);
   return *id;
 }
-
-Result<CollectionId> named_number(const Call& call) {
-  const auto id = parse_number<CollectionId>(call.id);
-  if (!id) return fail(Errc::not_found, "'{}' is not the number of a deleted collection", call.id);
-  return *id;
-}
-
-}  // namespace
 
 std::optional<Duration> lag_of_archive(const Call& call) {
   return call.catalog.view().archive ? lag_of(call, *call.catalog.view().archive) : std::nullopt;
@@ -156,65 +148,6 @@ Reply note_restore(Call& call) {
   const catalog::command::NoteRestore note{CO_TRY(named_restore(call)),
                                            CO_TRY(binary::read<RestoreMark>(call.request.body))};
   CO_TRY(co_await call.catalog.safekeep({note}, call.deadline()));
-  co_return no_content();
-}
-
-Reply begin_arrival(Call& call) {
-  const uint64_t id = CO_TRY(named_restore(call));
-  Manifest manifest = CO_TRY(binary::read<Manifest>(call.request.body));
-  if (manifest.collections.size() != 1)
-    co_return Error{Errc::invalid, "the manifest must have one collection"};
-  const Collection& collection = manifest.collections.front();
-  CO_TRY(check_collection_name(collection.name));
-  CO_TRY(check_collection(collection));
-  CO_TRY(co_await fix_conversions(call.env, call.catalog, manifest.collections));
-  const Timestamp whole_from =
-      manifest.history.horizons.try_emplace(collection.id, manifest.at).first->second;
-  CO_TRY(co_await call.database.backups().archives().begin_arrival(
-      {.collection = collection, .at = manifest.at, .restore = id}, whole_from, call.deadline()));
-  co_return no_content();
-}
-
-Reply finish_arrival(Call& call) {
-  const uint64_t id = CO_TRY(named_restore(call));
-  CO_TRY(co_await call.database.backups().archives().finish_arrival(id, call.deadline()));
-  co_return no_content();
-}
-
-Reply list_deleted_collections(Call& call) {
-  CO_TRY(co_await call.catalog.refresh(call.deadline()));
-  const CatalogView& view = call.catalog.view();
-  const auto describe_one = [&](const Shelved& shelved) {
-    if (shelved.left <= 0s) return JsonText();
-    const bool has_a_date = !shelved.is_arriving() && shelved.at != kNever;
-    return JsonText::object(
-        {{"number", shelved.collection.id},
-         {"id", shelved.collection.name},
-         {"state", shelved.is_arriving() ? "arriving" : "deleted"},
-         {"deletedTime", has_a_date ? format_date(view.history.date_of(shelved.at)) : JsonText()},
-         {"secondsLeft", seconds(shelved.left)}});
-  };
-  co_return respond(
-      200, JsonText::object(
-               {{"collections", JsonText::array_of(std::views::values(view.shelved), describe_one)}}));
-}
-
-Reply undelete_collection(Call& call) {
-  JsonParser parser;
-  const JsonObject body = CO_TRY(JsonObject::parse(parser, call.request.body, {"as"}));
-  const std::string name(CO_TRY(body.require<std::string_view>("as")));
-  CO_TRY(check_collection_name(name));
-  const CollectionId id = CO_TRY(named_number(call));
-  const bool is_back =
-      CO_TRY(co_await call.database.backups().archives().undelete(id, name, call.deadline()));
-  call.database.catch_up(call.session);
-  const JsonText reply = JsonText::object({{"id", name}});
-  co_return is_back ? created(call.collection_url(name), reply) : respond(202, reply);
-}
-
-Reply purge_collection(Call& call) {
-  const catalog::command::Purge purge{CO_TRY(named_number(call))};
-  CO_TRY(co_await call.catalog.safekeep({purge}, call.deadline()));
   co_return no_content();
 }
 

@@ -3,6 +3,7 @@
 #include "api/collection/session_editions.h"
 #include "api/http/first_steps.h"
 #include "api/read/resume_token.h"
+#include "base/rules.h"
 
 namespace varde::api {
 namespace {
@@ -22,8 +23,16 @@ bool may_be_newer_than_workspace(const Call& call, const Dataset& dataset) {
   return dataset.succession && call.workspace != kLiveMap;
 }
 
+// A session's read may be given a time in the past, under a follower's grant. A collection that has arrived
+// was filled beneath such grants, and only those from its arrival on vouch for all of it.
+void read_from_its_beginning(Call& call, const Dataset& dataset) {
+  if (dataset.succession && call.session.token && enforced("reads-above-arrival"))
+    call.session.token = std::max(*call.session.token, dataset.succession->since);
+}
+
 Task<Result<Dataset>> confirm_dataset(Call& call) {
   const Dataset dataset = CO_TRY(co_await look_up(call, [&] { return find_dataset(call, call.collection); }));
+  read_from_its_beginning(call, dataset);
   if (may_be_newer_than_workspace(call, dataset))
     CO_TRY(co_await check_workspace_knows(call, *dataset.succession));
   co_return dataset;
@@ -203,8 +212,9 @@ Task<Status> confirm_descriptions(Call& call) {
 
 Soon<Result<Dataset>> dataset_of(Call& call) {
   Result<Dataset> dataset = find_dataset(call, call.collection);
-  if (dataset && !may_be_newer_than_workspace(call, *dataset)) return dataset;
-  return confirm_dataset(call);
+  if (!dataset || may_be_newer_than_workspace(call, *dataset)) return confirm_dataset(call);
+  read_from_its_beginning(call, *dataset);
+  return dataset;
 }
 
 }  // namespace varde::api

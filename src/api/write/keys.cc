@@ -2,6 +2,7 @@
 
 #include <simdjson.h>
 
+#include "api/admin/archive.h"
 #include "api/collection/rules.h"
 #include "api/write/conflicts.h"
 #include "base/hash.h"
@@ -27,14 +28,14 @@ bool is_about_a_pin(const Route& route) {
 
 // These look at Call::earlier. The reply of the others is their note.
 bool answers_its_repeats(const Route& route) {
-  return is_one_of(route,
-                   {create_collection, patch_collection, delete_collection, create_snapshot, issue_token});
+  return is_one_of(route, {create_collection, patch_collection, delete_collection, undelete_collection,
+                           create_snapshot, issue_token});
 }
 
 bool changes_the_catalogue(const Route& route) {
   return answers_its_repeats(route) || is_about_a_pin(route) ||
          is_one_of(route, {revoke_account, set_group, remove_group, set_issuer, remove_issuer, patch_settings,
-                           drain_node, remove_node});
+                           drain_node, remove_node, purge_collection});
 }
 
 bool changes_a_workspace(const Route& route) {

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "catalog/state/arrivals.h"
 #include "catalog/state/conversions.h"
 #include "catalog/state/history_horizons.h"
 
@@ -101,7 +102,9 @@ Result<uint64_t> run(CatalogState& state, const command::CreateCollection& creat
   made.id = state.last_collection + 1;
   TRY(enter(state, made));
   follow_history_of(state, made, kNever);
-  return state.last_collection = made.id;
+  state.last_collection = made.id;
+  settle_arrivals(state);
+  return made.id;
 }
 
 Result<uint64_t> run(CatalogState& state, const command::DescribeCollection& describe) {

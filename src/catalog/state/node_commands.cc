@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "catalog/state/arrivals.h"
 #include "catalog/state/history_horizons.h"
 
 namespace varde::catalog {
@@ -116,6 +117,7 @@ Result<uint64_t> run(CatalogState& state, const command::Observe& observe) {
   }
   state.view.forming = state.view.forming && !is_replicated(state);
   for (const uint64_t name : observe.overrides) state.view.history.overrides.emplace(name, false);
+  if (!observe.overrides.empty()) settle_arrivals(state);
   return 0;
 }
 

@@ -1,5 +1,6 @@
 #include "catalog/state/resumption.h"
 
+#include "catalog/state/arrivals.h"
 #include "catalog/state/image.h"
 
 namespace varde::catalog {
@@ -56,6 +57,7 @@ Result<uint64_t> run(CatalogState& state, const command::Resume& resume) {
   state.last_node = std::min(state.last_node + kNodeLeap, kMaxNodeId);
   // A cluster that has never had a collection must stay fit for a restore.
   if (state.last_collection != 0) leap_collections(state);
+  settle_arrivals(state);
   return 0;
 }
 

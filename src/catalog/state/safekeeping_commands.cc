@@ -1,15 +1,13 @@
 #include "catalog/state/safekeeping_commands.h"
 
 #include "base/rules.h"
+#include "catalog/state/arrivals.h"
 #include "catalog/state/collections.h"
-#include "catalog/state/history_horizons.h"
 
 namespace varde::catalog {
 namespace {
 
 using namespace command;
-
-constexpr Duration kArrivalTime = 24h;
 
 // Every later pin is above the present horizon, or repeats one of the present pins.
 void pin_for(CatalogState& state, ArchiveProgress::Base base) {
@@ -83,48 +81,10 @@ Status take(CatalogState& state, const NoteRestore& note) {
   return Done{};
 }
 
-Status take(CatalogState& state, const BeginArrival& begin) {
-  CatalogView& view = state.view;
-  TRY(check_name_is_free(view, begin.copy.collection.name));
-  if (begin.copy.original != 0) {
-    const auto original = view.shelved.find(begin.copy.original);
-    if (original == view.shelved.end() || original->second.left <= 0s)
-      return Error{Errc::not_found, "the deleted collection is no longer kept"};
-    original->second.left = std::max(original->second.left, kArrivalTime);
-  }
-  const Shelved* known = view.arrival_by(begin.copy.restore);
-  const CollectionId id = known != nullptr ? known->collection.id : ++state.last_collection;
-  Shelved& copy = view.shelved.try_emplace(id, begin.copy).first->second;
-  std::tie(copy.collection.id, copy.collection.request, copy.left) =
-      std::tuple(id, copy.restore, kArrivalTime);
-  view.history.horizons.try_emplace(id, std::min(begin.whole_from, view.horizon));
-  return Done{};
-}
-
-// A copy never outlives its original.
-Status take(CatalogState& state, const Purge& purge) {
-  for (auto& [id, shelved] : state.view.shelved) {
-    if (id == purge.id || (shelved.original == purge.id && purge.id != 0)) shelved.left = 0s;
-  }
-  return Done{};
-}
-
-Status take(CatalogState& state, const FinishArrival& finish) {
-  CatalogView& view = state.view;
-  const Shelved* found = view.arrival_by(finish.restore);
-  if (found == nullptr) {
-    if (std::ranges::count(std::views::values(view.collections), finish.restore, &Collection::request) > 0)
-      return Done{};
-    return Error{Errc::not_found, "the copy was purged, or took more than a day"};
-  }
-  auto [collection, left, at, revision, restore, original] = *found;
-  collection.succession = {collection.id, finish.now};  // No earlier snapshot has it.
-  TRY(enter(state, collection));
-  view.shelved.erase(collection.id);
-  follow_history_of(state, collection, view.history.horizons.extract(collection.id).mapped());
-  if (view.archive) view.archive->arrived.insert(collection.id);
-  return take(state, Purge{original});
-}
+Status take(CatalogState& state, const BeginArrival& begin) { return begin_arrival(state, begin); }
+Status take(CatalogState& state, const FinishArrival& finish) { return finish_arrival(state, finish); }
+Status take(CatalogState& state, const AbandonArrival& abandon) { return abandon_arrival(state, abandon); }
+Status take(CatalogState& state, const Purge& which) { return purge(state, which.id); }
 
 }  // namespace
 
@@ -146,6 +106,7 @@ Timestamp advance_safekeeping(CatalogState& state, Duration elapsed) {
   const bool holds = view.archive && view.archive->progress.until != kNever && enforced("archive-hold");
   const Timestamp archived = holds ? view.archive->progress.until : kForever;
 
+  settle_arrivals(state);
   std::erase_if(view.shelved, [&](const auto& one) {
     const Shelved& shelved = one.second;
     const bool is_wanted = !shelved.is_arriving() && holds && (shelved.at == kNever || shelved.at > archived);

@@ -25,7 +25,8 @@ struct NoteRestore {
   uint64_t backup = 0;
   RestoreMark mark;
 };
-// Shelves an empty collection under a new id, or gives more time to the one that has this `restore`.
+// Shelves an empty collection under a new id, or gives more time to the one that was begun with this
+// `restore`. See arrivals.h.
 struct BeginArrival {
   Shelved copy;
   Timestamp whole_from{};  // It will have every version that ended after this.
@@ -38,9 +39,14 @@ struct FinishArrival {
 struct Purge {
   CollectionId id = 0;  // Of a shelved collection.
 };
+// Needs kArrivalsFormat. Errc::stale if the try has finished or ended.
+struct AbandonArrival {
+  uint64_t restore = 0;
+  Error why;
+};
 struct Safekeep {
   std::variant<StartArchive, HurryArchive, StopArchive, NoteArchive, NoteRestore, BeginArrival, FinishArrival,
-               Purge>
+               Purge, AbandonArrival>
       step;
 };
 }  // namespace command

@@ -1,6 +1,7 @@
 // What the routes can ask of the archive, and of restores from one.
 #pragma once
 
+#include "coordinator/archive/arrivals.h"
 #include "coordinator/archive/restore_plan.h"
 #include "coordinator/archive/scribe.h"
 
@@ -17,18 +18,13 @@ class Archives {
 
   Task<Result<archive::PartReport>> take_part(uint64_t restore, archive::PartOrder order);
 
-  // For one collection, in a cluster that is in use. Its versions come between the two, as for any restore.
-  Task<Status> begin_arrival(Shelved copy, Timestamp whole_from, Instant deadline);
-  Task<Status> finish_arrival(uint64_t restore, Instant deadline);
-  // Has the hosts copy a deleted collection. False if they are still at it: ask again.
-  Task<Result<bool>> undelete(CollectionId id, std::string name, Instant deadline);
+  Arrivals& arrivals() { return arrivals_; }
 
  private:
-  Task<> keep_undeleting();
-
   const Context& context_;
   archive::Outside outside_;
   archive::Scribe scribe_;
+  Arrivals arrivals_{context_, scribe_};
   Scope chores_;
 };
 

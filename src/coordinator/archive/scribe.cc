@@ -2,6 +2,7 @@
 
 #include "base/env/fan_out.h"
 #include "catalog/admin.h"
+#include "catalog/state/arrivals.h"
 #include "coordinator/backup/backups.h"
 
 namespace varde::archive {
@@ -64,12 +65,17 @@ Task<Result<Haul>> Scribe::write(WritePart request) {
 
 Task<Result<Haul>> Scribe::copy(uint64_t restore, std::vector<Cursor> cursors) {
   const RestoreRequest blank = CO_TRY(co_await way_into(context_, restore));
-  const ArchiveRequest original{
-      .at = blank.at, .since = kNever, .only = context_.catalog.view().arrival_by(restore)->original};
+  const Shelved* target = context_.catalog.view().arrival_by(restore);
+  if (target == nullptr) co_return catalog::try_has_ended();
+  const ArchiveRequest original{.at = blank.at, .since = kNever, .only = target->original};
   Gathered gathered = CO_TRY(co_await gather_some(context_, original, std::move(cursors), kCopiedAtOnce));
   const Bytes page = gathered.versions.page();
-  CO_TRY(co_await spread(context_, decode_trusted<std::vector<LayerVersion>>(page), blank));
-  co_return Haul{.left = std::move(gathered.haul.left)};
+  auto versions = decode_trusted<std::vector<LayerVersion>>(page);
+  // A home has only a stub if an override has lost the feature itself.
+  std::erase_if(versions, [](const LayerVersion& one) { return Feature(one.feature).is_stub(); });
+  const auto features = static_cast<uint64_t>(std::ranges::count_if(versions, is_live_feature));
+  CO_TRY(co_await spread(context_, std::move(versions), blank));
+  co_return Haul{.left = std::move(gathered.haul.left), .features = features};
 }
 
 // By this host's map. If that is wrong, the rows only travel further.
@@ -111,6 +117,7 @@ Task<Status> Scribe::keep_busy(HostId host, WritePart request, Sketch& sketch) {
       break;
     }
     add_to(sketch.link, *haul);
+    sketch.features += haul->features;
     request.cursors = std::move(haul->left);
   }
   std::ranges::copy(request.cursors, std::back_inserter(sketch.left));

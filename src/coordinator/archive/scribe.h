@@ -12,6 +12,7 @@ struct Sketch {
   Link link;
   std::map<CollectionId, CollectionId> skipped;  // Runs of collections that it leaves out.
   std::vector<Cursor> left;
+  uint64_t features = 0;  // Live ones, so far.
 };
 
 // Where versions go: to an archive, or into the copy of a deleted collection that has this Shelved::restore.

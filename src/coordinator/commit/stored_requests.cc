@@ -22,6 +22,9 @@ std::set<uint64_t> pending_proposals(const CatalogView& view) {
   for (const auto& [name, collection] : view.collections) {
     if (collection.proposal && collection.proposal->pending()) pending.insert(collection.proposal->id);
   }
+  for (const auto& [id, shelved] : view.shelved) {
+    if (shelved.is_arriving()) pending.insert(shelved.collection.request);
+  }
   return pending;
 }
 

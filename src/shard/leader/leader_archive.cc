@@ -1,4 +1,6 @@
 // Backup and restore.
+#include "base/rules.h"
+#include "catalog/state/arrivals.h"
 #include "shard/leader/leader.h"
 #include "shard/state/history.h"
 
@@ -66,9 +68,12 @@ Task<Result<ArchiveRequest::Reply>> Leader::serve(const ArchiveRequest& request)
 
 Task<Result<RestoreRequest::Reply>> Leader::serve(const RestoreRequest& request) {
   // Every page has come, so this is a late try. Its versions may have been deleted and cleaned away since.
-  if (request.arriving != 0 ? ledger().fence.changed_since(request.arriving, 0)
-                            : ledger().restoring == Restoring::ended)
+  if (request.arriving == 0 && ledger().restoring == Restoring::ended)
     co_return RestoreRequest::Reply{ledger().keys.end};
+  // Likewise, or else its copy has been dropped.
+  if (request.arriving != 0 && fence_.definitions().changed_since(request.arriving, 0) &&
+      enforced("late-pages"))
+    co_return catalog::try_has_ended();
   const uint64_t epoch = ledger().epoch;
   concurrency_.lock_all(request.at);
   const bool is_last = request.versions == encode(std::vector<LayerVersion>());

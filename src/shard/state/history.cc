@@ -23,6 +23,18 @@ LongRetention long_retention_for(const CatalogView& view, const Store& store) {
   return longer;
 }
 
+std::set<CollectionId> open_to_pages(const Definitions& known, const ShardState& state) {
+  const Ledger& ledger = state.ledger();
+  std::set<CollectionId> open;
+  if (ledger.restored_edition == 0 || ledger.fence.revision >= known.revision) return open;
+  for (const auto& [layer, info] : state.store().layers()) {
+    if (layer.is_of_a_collection() && known.changed_since(layer.collection, 0) &&
+        !ledger.fence.changed_since(layer.collection, 0))
+      open.insert(layer.collection);
+  }
+  return open;
+}
+
 Retention retention_for(const CatalogView& view, PinList& pins, const ShardState& state) {
   if (view.edition < state.ledger().restored_edition || view.restoring() ||
       state.ledger().restoring == Restoring::under_way)
@@ -38,6 +50,13 @@ Retention retention_for(const CatalogView& view, PinList& pins, const ShardState
                                   });
   Retention retention{
       view.edition, view.horizon, view.retries_horizon, {}, long_retention_for(view, state.store())};
+  // A page that comes again would revive a version that has ended and been cleaned away.
+  std::set<CollectionId> copies = open_to_pages(view.definitions, state);
+  for (const auto& [id, shelved] : view.shelved) {
+    if (shelved.is_arriving()) copies.insert(id);
+  }
+  if (!enforced("copies-keep-ends")) copies.clear();
+  for (const CollectionId id : copies) retention.longer.oldest = retention.longer.horizons[id] = kNever;
   if (!enforced("pins")) return retention;
   retention.pins = pins.of(view);
   if (!all_degrees) {

@@ -34,4 +34,8 @@ bool behind_clean_up(const CatalogView& view, const ShardState& state, Timestamp
 // No retry record that began after this has been dropped here. kForever if that cannot be told, or sent.
 Timestamp retries_horizon_of(const CatalogView& view, Format format, const Store& store);
 
+// The collections here that may have arrived by `known`, while this replica's log may yet bring pages of
+// them. None follows a logged fence that has the collection.
+std::set<CollectionId> open_to_pages(const Definitions& known, const ShardState& state);
+
 }  // namespace varde

@@ -119,9 +119,11 @@ class ChainSource final : public RestoreSource {
     return summary_of(manifest(), counts);
   }
 
-  Status load(const RestoreTarget& target, Progress& progress) override {
-    TRY(take_all(&target, &progress));
-    return Done{};
+  Result<uint64_t> load(const RestoreTarget& target, Progress& progress) override {
+    const Counts counts = TRY(take_all(&target, &progress));
+    int64_t features = 0;
+    for (const auto& [collection, count] : counts) features += collection != 0 ? count : 0;
+    return static_cast<uint64_t>(features);
   }
 
   bool is_outdated() override {

@@ -1,4 +1,6 @@
 // Restoring a backup from before format 4.
+#include <atomic>
+
 #include "bulk/backup/backup_audit.h"
 #include "bulk/backup/line.h"
 #include "bulk/backup/source.h"
@@ -18,10 +20,11 @@ class OldSource final : public RestoreSource {
     return audit_backup(folder_, index_);
   }
 
-  Status load(const RestoreTarget& target, Progress& progress) override {
+  Result<uint64_t> load(const RestoreTarget& target, Progress& progress) override {
     std::set<CollectionId> wanted;
     for (const Collection& collection : chosen_.collections) wanted.insert(collection.id);
-    return run_in_threads(index_.parts.size(), [&](unsigned part) {
+    std::atomic<uint64_t> features = 0;
+    TRY(run_in_threads(index_.parts.size(), [&](unsigned part) {
       BlockingLine line(target.cluster);
       return for_each_page(folder_, index_, part, [&](BytesView page) -> Status {
         auto versions = TRY(framed_versions(page));
@@ -29,10 +32,13 @@ class OldSource final : public RestoreSource {
           return one.layer.is_of_a_collection() && !wanted.contains(one.layer.collection);
         });
         TRY(send_versions(line, target, versions));
-        progress.add(std::ranges::count_if(versions, is_live_feature));
+        const auto live = std::ranges::count_if(versions, is_live_feature);
+        progress.add(live);
+        features += live;
         return Done{};
       });
-    });
+    }));
+    return features.load();
   }
 
  private:

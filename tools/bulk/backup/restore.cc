@@ -40,21 +40,6 @@ Result<Duration> retry_window_of(BlockingLine& line) {
   return std::chrono::duration_cast<Duration>(seconds * 1s);
 }
 
-Result<std::unique_ptr<RestoreSource>> open_source(const BackupOptions& options,
-                                                   const archive::Resumption& under_way) {
-  const bool is_old =
-      !options.place.is_bucket() && std::filesystem::is_regular_file(options.place.location + "/index");
-  return is_old ? open_old_backup(options) : open_chain(options, under_way);
-}
-
-Status load(RestoreSource& source, const RestoreTarget& target, FunctionRef<Status()> finish) {
-  Progress progress("restored");
-  TRY(source.load(target, progress));
-  TRY(finish());
-  progress.finish();
-  return Done{};
-}
-
 Status restore_cluster(const BackupOptions& options, RestoreSource& source, const RestoreTarget& target,
                        BlockingLine& first) {
   const Manifest& manifest = source.manifest();
@@ -70,23 +55,23 @@ Status restore_cluster(const BackupOptions& options, RestoreSource& source, cons
                                         .format = manifest.format})));
   BlockingLine line(target.cluster);
   TRY(line.cut_and_spread(source.cuts()));  // Shards that turn out too small merge again.
-  return load(source, target, [&] { return finish_restore(line, target.path, manifest); });
-}
-
-Status restore_collection(const BackupOptions& options, RestoreSource& source, const RestoreTarget& target) {
-  const Manifest& whole = source.manifest();
-  Manifest one{
-      .at = whole.at, .collections = whole.collections, .history = {.horizons = whole.history.horizons}};
-  one.collections.front().name = options.name;
-  BlockingLine line(target.cluster);
-  TRY(line.call("PUT", target.path + "/arrival", binary::write(one)));
-  return load(source, target, [&]() -> Status {
-    TRY(line.call("POST", target.path + "/arrival"));
-    return Done{};
-  });
+  Progress progress("restored");
+  TRY(source.load(target, progress));
+  TRY(finish_restore(line, target.path, manifest));
+  progress.finish();
+  return Done{};
 }
 
 }  // namespace
+
+std::string restore_path(uint64_t id) { return fmt::format("/cluster/restores/{:016x}", id); }
+
+Result<std::unique_ptr<RestoreSource>> open_source(const BackupOptions& options,
+                                                   const archive::Resumption& under_way) {
+  const bool is_old =
+      !options.place.is_bucket() && std::filesystem::is_regular_file(options.place.location + "/index");
+  return is_old ? open_old_backup(options) : open_chain(options, under_way);
+}
 
 Status narrow_to(Manifest& manifest, const std::string& collection) {
   if (collection.empty()) return Done{};
@@ -131,10 +116,7 @@ Status restore_backup(const BackupOptions& options) {
   RestoreTarget target{for_bulk_work(with_every_node(options.cluster, map)),
                        map.nodes.size() * (options.collection.empty() ? kPartsForAnIdleNode : 1)};
   const auto restore = [&](RestoreSource& source) -> Status {
-    const uint64_t id = source.manifest().id;
-    target.path = fmt::format(
-        "/cluster/restores/{:016x}",
-        options.collection.empty() ? id : hash64(encode(std::pair(options.collection, options.name)), id));
+    target.path = restore_path(source.manifest().id);
     fmt::print("{}", TRY(source.check(&target)));
     std::ignore = std::fflush(stdout);
     return options.collection.empty() ? restore_cluster(options, source, target, first)

@@ -23,7 +23,8 @@ class RestoreSource {
   // Reads and checks all that is left to load, and sums it up for the operator. Helpers do the work if they
   // can.
   virtual Result<std::string> check(const RestoreTarget* helpers) = 0;
-  virtual Status load(const RestoreTarget& target, Progress& progress) = 0;
+  // Gives the number of live features that it has added.
+  virtual Result<uint64_t> load(const RestoreTarget& target, Progress& progress) = 0;
   // Whether the archive has merged or removed links since this was opened.
   virtual bool is_outdated() { return false; }
 };
@@ -32,6 +33,12 @@ class RestoreSource {
 Result<std::unique_ptr<RestoreSource>> open_chain(const BackupOptions& options,
                                                   const archive::Resumption& under_way);
 Result<std::unique_ptr<RestoreSource>> open_old_backup(const BackupOptions& options);
+Result<std::unique_ptr<RestoreSource>> open_source(const BackupOptions& options,
+                                                   const archive::Resumption& under_way);  // Either.
+
+std::string restore_path(uint64_t id);
+// Each run has a copy of its own, and ends those of earlier runs for the same name.
+Status restore_collection(const BackupOptions& options, RestoreSource& source, RestoreTarget target);
 
 // Leaves only that collection, unless its name is empty.
 Status narrow_to(Manifest& manifest, const std::string& collection);

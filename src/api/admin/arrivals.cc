@@ -1,0 +1,120 @@
+// The routes behind `varde restore --collection`, and `varde collection deleted`, `undelete` and `purge`.
+#include "catalog/state/arrivals.h"
+
+#include "api/admin/archive.h"
+#include "api/admin/manifest.h"
+#include "api/collection/fixed_conversions.h"
+#include "api/http/json_object.h"
+#include "api/names.h"
+#include "api/read/binary.h"
+#include "api/read/dates.h"
+#include "coordinator/backup/backups.h"
+
+namespace varde::api {
+namespace {
+
+constexpr Duration kUndeletionPatience = 5s;
+
+Arrivals& arrivals_of(Call& call) { return call.database.backups().archives().arrivals(); }
+
+Result<CollectionId> named_number(const Call& call) {
+  const auto id = parse_number<CollectionId>(call.id);
+  if (!id) return fail(Errc::not_found, "'{}' is not the number of a deleted collection", call.id);
+  return *id;
+}
+
+// The backup's numbers may be another cluster's, so its lines are known by their names.
+void find_lines(const CatalogView& view, std::span<const Collection> backed_up, Rules& rules) {
+  const std::set<CollectionId> named = std::exchange(rules.not_crossed_by, {});
+  for (const Collection& lines : backed_up) {
+    const auto ours = view.collections.find(lines.name);
+    if (named.contains(lines.id) && ours != view.collections.end())
+      rules.not_crossed_by.insert(ours->second.id);
+  }
+}
+
+// So that they list it without the catalogue.
+Task<> tell_the_hosts(Call& call) { std::ignore = co_await call.catalog.compare_copies(call.deadline()); }
+
+JsonText describe(const CatalogView& view, const Shelved& shelved) {
+  const bool has_a_date = !shelved.is_arriving() && shelved.at != kNever;
+  return JsonText::object(
+      {{"number", shelved.collection.id},
+       {"id", shelved.collection.name},
+       {"state", shelved.is_arriving()            ? "arriving"
+                 : catalog::heir_of(shelved) != 0 ? "undeleted"
+                                                  : "deleted"},
+       {"deletedTime", has_a_date ? format_date(view.history.date_of(shelved.at)) : JsonText()},
+       {"secondsLeft", seconds(shelved.left)}});
+}
+
+}  // namespace
+
+// The manifest has the collection, and then those that its rules are to name.
+Reply begin_arrival(Call& call) {
+  const uint64_t run = CO_TRY(named_restore(call));
+  Manifest manifest = CO_TRY(binary::read<Manifest>(call.request.body));
+  if (manifest.collections.empty()) co_return Error{Errc::invalid, "the manifest must have a collection"};
+  const std::vector lines(manifest.collections.begin() + 1, manifest.collections.end());
+  manifest.collections.resize(1);
+  Collection& collection = manifest.collections.front();
+  CO_TRY(check_collection_name(collection.name));
+  CO_TRY(check_collection(collection));
+  CO_TRY(co_await fix_conversions(call.env, call.catalog, manifest.collections));
+  CO_TRY(harmless(co_await call.catalog.refresh(call.deadline())));
+  if (collection.rules) find_lines(call.catalog.view(), lines, *collection.rules);
+  if (collection.proposal) find_lines(call.catalog.view(), lines, collection.proposal->rules);
+  const Timestamp whole_from =
+      manifest.history.horizons.try_emplace(collection.id, manifest.at).first->second;
+  const uint64_t number = CO_TRY(co_await arrivals_of(call).begin_restore(
+      {.collection = collection, .at = manifest.at, .restore = run}, whole_from, call.deadline()));
+  co_return respond(200, binary::kMediaType, binary::write(number));
+}
+
+Reply finish_arrival(Call& call) {
+  const uint64_t number = CO_TRY(named_restore(call));
+  const auto features = CO_TRY(binary::read<uint64_t>(call.request.body));
+  CO_TRY(co_await arrivals_of(call).finish(number, features));
+  co_await tell_the_hosts(call);
+  co_return no_content();
+}
+
+Reply list_deleted_collections(Call& call) {
+  CO_TRY(co_await call.catalog.refresh(call.deadline()));
+  const CatalogView& view = call.catalog.view();
+  const auto list = [&](bool with_heirs) {
+    return JsonText::array_of(std::views::values(view.shelved), [&](const Shelved& one) {
+      return one.left > 0s && (catalog::heir_of(one) != 0) == with_heirs ? describe(view, one) : JsonText();
+    });
+  };
+  co_return respond(200, JsonText::object({{"collections", list(false)}, {"originals", list(true)}}));
+}
+
+Reply undelete_collection(Call& call) {
+  JsonParser parser;
+  const JsonObject body = CO_TRY(JsonObject::parse(parser, call.request.body, {"as"}));
+  const std::string name(CO_TRY(body.require<std::string_view>("as")));
+  CO_TRY(check_collection_name(name));
+  const CollectionId id = CO_TRY(named_number(call));
+  const Instant deadline = call.deadline(), until = std::min(deadline, call.env.now() + kUndeletionPatience);
+  Errand errand = call.errand(deadline);
+  if (errand.request) errand.request->proposal = Arrivals::undeletion(id, name);
+  bool is_back = true;
+  if (call.earlier) {
+    is_back = CO_TRY(co_await arrivals_of(call).await_undeletion(id, name, call.earlier, until));
+  } else if (CO_TRY(co_await arrivals_of(call).begin_undeleting(id, name, errand))) {
+    is_back = CO_TRY(co_await arrivals_of(call).await_undeletion(id, name, errand.request, until));
+  }
+  if (is_back) co_await tell_the_hosts(call);
+  call.database.catch_up(call.session);
+  const JsonText reply = JsonText::object({{"id", name}});
+  co_return is_back ? created(call.collection_url(name), reply) : respond(202, reply);
+}
+
+Reply purge_collection(Call& call) {
+  const catalog::command::Purge purge{CO_TRY(named_number(call))};
+  CO_TRY(co_await call.catalog.safekeep({purge}, call.errand(call.deadline())));
+  co_return no_content();
+}
+
+}  // namespace varde::api
