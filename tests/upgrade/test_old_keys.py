@@ -1,5 +1,6 @@
 """0.3.0's records of keyed writes answer repeats, through an upgrade or a restore."""
 
+import pytest
 from api.test_repeats import Keyed
 from cluster import varde, wait_until
 from service import Service, insert, point
@@ -46,8 +47,7 @@ def awkward_writes(live):
 
 
 def test_each_release_answers_the_others_repeats(make_cluster, tmp_path):
-    with monkeypatch.context() as released:
-        released.setattr(harness, "VARDE", RELEASE)
+    with V030.installed():
         cluster = make_cluster(nodes=3)
         wait_until(lambda: cluster.status()["format"] == V030.format)
         checks = [awkward_writes(Service(cluster.url))]
@@ -70,8 +70,7 @@ def test_each_release_answers_the_others_repeats(make_cluster, tmp_path):
 
 def test_ids_that_a_node_without_the_grid_made_are_named_again(make_cluster, tmp_path):
     (tmp_path / "proj.db").symlink_to("/usr/share/proj/proj.db")
-    with monkeypatch.context() as released:
-        released.setattr(harness, "VARDE", RELEASE)
+    with V030.installed(), pytest.MonkeyPatch.context() as released:
         released.setenv("PROJ_DATA", str(tmp_path))
         cluster = make_cluster(nodes=1)
         live = Service(cluster.url)

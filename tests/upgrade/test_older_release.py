@@ -16,8 +16,7 @@ from upgrade.test_versions import FORMAT
 
 @pytest.fixture
 def older(make_cluster: Callable[..., Cluster]) -> Cluster:
-    with monkeypatch.context() as released:
-        released.setattr(harness, "VARDE", OLDER)
+    with V020.installed():
         cluster = make_cluster(nodes=3, shard_features=60)
     wait_until(lambda: cluster.status()["format"] == 2)
     return cluster

@@ -104,8 +104,7 @@ def split_and_merge(node, place):
 
 @from_each_release
 def test_the_main_job_runs_through_a_rolling_upgrade(make_cluster, release, tmp_path):
-    with monkeypatch.context() as released:
-        released.setattr(harness, "VARDE", RELEASE)
+    with release.installed():
         cluster = make_cluster(nodes=3, shard_features=1000, recent_window=WINDOW)
         varde("generate", "--url", cluster.url, "--features=20k")
     first, second, third = founders = cluster.nodes
@@ -122,8 +121,7 @@ def test_the_main_job_runs_through_a_rolling_upgrade(make_cluster, release, tmp_
         upgrade(first)
         split_and_merge(first, 1)
         # Shards move to a node of the old version, and later away from it.
-        with monkeypatch.context() as released:
-            released.setattr(harness, "VARDE", RELEASE)
+        with release.installed():
             cluster.up(nodes=4)
         wait_until(lambda: cluster.status()["nodes"][-1]["replicas"] >= 5, PATIENCE)
         upgrade(second)
@@ -143,8 +141,7 @@ def test_an_override_during_the_upgrade_leaves_one_map(make_cluster, release, up
         with nullcontext() if node.id in upgraded else release.installed():
             node.start()
 
-    with monkeypatch.context() as released:
-        released.setattr(harness, "VARDE", RELEASE)
+    with release.installed():
         cluster = make_cluster(**TEARABLE | {"nodes": 5})
     # It votes nowhere, so no override asks for its upgrade.
     Service(cluster.url).call("PUT", "/cluster/nodes/5/drain", 204)
@@ -158,8 +155,7 @@ def test_an_override_during_the_upgrade_leaves_one_map(make_cluster, release, up
 
 @from_each_release
 def test_a_rebase_hides_no_deletion_from_a_workspace_of_the_last_release(make_cluster, release):
-    with monkeypatch.context() as released:
-        released.setattr(harness, "VARDE", RELEASE)
+    with release.installed():
         cluster = make_cluster(nodes=3)
     live = Service(cluster.url)
     edits = {}
@@ -182,8 +178,7 @@ def test_a_rebase_hides_no_deletion_from_a_workspace_of_the_last_release(make_cl
 
 
 def test_accounts_keep_their_rights_and_get_no_limits_that_an_old_node_would_ignore(make_cluster):
-    with monkeypatch.context() as released:
-        released.setattr(harness, "VARDE", RELEASE)
+    with V030.installed():
         staff = Staff(make_cluster(nodes=3, tls=True))
     root, roads = staff.root, staff.root.collection()
     old_pin = staff.kari.post("/snapshots", {}, 201)["id"]
