@@ -15,6 +15,11 @@ namespace command = catalog::command;
 
 constexpr Duration kPoll = 50ms;
 
+struct Copying {
+  archive::Sketch sketch{.left = {archive::Cursor{}}};
+  uint64_t features = 0;
+};
+
 bool is_back(const CatalogView& view, CollectionId id, const std::string& name) {
   const auto found = view.collections.find(name);
   return found != view.collections.end() && found->second.request == Arrivals::undeletion(id, name) &&
@@ -140,27 +145,27 @@ Task<Result<bool>> Arrivals::await_undeletion(CollectionId id, std::string name,
 // The catalogue's next leader starts again, which stores nothing twice.
 Task<> Arrivals::keep_undeleting() {
   const Catalog& catalog = context_.catalog;
-  for (std::map<CollectionId, archive::Sketch> copies;;) {
+  for (std::map<CollectionId, Copying> copies;;) {
     co_await sleep(context_.env, catalog.leading() ? 250ms : 2s);
-    std::map<CollectionId, archive::Sketch> earlier = std::exchange(copies, {});
+    std::map<CollectionId, Copying> earlier = std::exchange(copies, {});
     if (!catalog.leading() || catalog.format() < catalog::kArrivalsFormat ||
         !catalog.view().history.unmended().empty())
       continue;
     for (const auto& [id, shelved] : catalog.view().shelved) {
       if (!shelved.is_arriving() || shelved.original == 0) continue;
-      copies[id] =
-          earlier.contains(id) ? std::move(earlier[id]) : archive::Sketch{.left = {archive::Cursor{}}};
+      copies[id] = earlier.contains(id) ? std::move(earlier[id]) : Copying{};
     }
-    for (auto& [id, sketch] : copies) {
+    for (auto& [id, copying] : copies) {
+      auto& [sketch, features] = copying;
       const auto is_due = [&] {
         const auto found = catalog.view().shelved.find(id);
         return catalog.leading() && found != catalog.view().shelved.end() && found->second.is_arriving();
       };
       if (!is_due()) continue;
       const uint64_t number = catalog.view().shelved.at(id).restore;
-      while (!sketch.left.empty() && is_due() && co_await scribe_.advance(sketch, number)) {
+      while (!sketch.left.empty() && is_due() && co_await scribe_.advance(sketch, number, &features)) {
       }
-      if (sketch.left.empty() && is_due()) std::ignore = co_await finish(number, sketch.features);
+      if (sketch.left.empty() && is_due()) std::ignore = co_await finish(number, features);
     }
   }
 }

@@ -106,7 +106,7 @@ Task<std::map<HostId, std::vector<Cursor>>> Scribe::deal(std::vector<Cursor> cur
   co_return hands;
 }
 
-Task<Status> Scribe::keep_busy(HostId host, WritePart request, Sketch& sketch) {
+Task<Status> Scribe::keep_busy(HostId host, WritePart request, Sketch& sketch, uint64_t* features) {
   Status outcome = Done{};
   const Instant enough = context_.env.now() + kRoundTime;
   for (bool first = true; !request.cursors.empty() && context_.env.now() < enough; first = false) {
@@ -117,20 +117,20 @@ Task<Status> Scribe::keep_busy(HostId host, WritePart request, Sketch& sketch) {
       break;
     }
     add_to(sketch.link, *haul);
-    sketch.features += haul->features;
+    if (features != nullptr) *features += haul->features;
     request.cursors = std::move(haul->left);
   }
   std::ranges::copy(request.cursors, std::back_inserter(sketch.left));
   co_return outcome;
 }
 
-Task<Status> Scribe::advance(Sketch& sketch, Sink sink) {
+Task<Status> Scribe::advance(Sketch& sketch, Sink sink, uint64_t* features) {
   auto hands = co_await deal(std::exchange(sketch.left, {}));
   const std::vector<Status> outcomes = co_await fan_out(context_.env, hands.size(), [&](size_t /*index*/) {
     auto hand = hands.extract(hands.begin());
     return keep_busy(hand.key(),
                      {sink, sketch.link.span, sketch.link.whole, sketch.skipped, std::move(hand.mapped())},
-                     sketch);
+                     sketch, features);
   });
   const auto failed = [](const Status& outcome) { return !outcome; };
   if (!outcomes.empty() && std::ranges::all_of(outcomes, failed)) co_return outcomes.front();

@@ -12,7 +12,6 @@ struct Sketch {
   Link link;
   std::map<CollectionId, CollectionId> skipped;  // Runs of collections that it leaves out.
   std::vector<Cursor> left;
-  uint64_t features = 0;  // Live ones, so far.
 };
 
 // Where versions go: to an archive, or into the copy of a deleted collection that has this Shelved::restore.
@@ -38,13 +37,14 @@ class Scribe {
   Scribe(const Context& context, Outside& outside);
 
   // Has the hosts work on what is left for some seconds. It fails if none of them got anywhere.
-  Task<Status> advance(Sketch& sketch, Sink sink);
+  // The live features that they get through are added to `features`.
+  Task<Status> advance(Sketch& sketch, Sink sink, uint64_t* features = nullptr);
 
  private:
   Task<Result<Haul>> write(WritePart request);
   Task<Result<Haul>> copy(uint64_t restore, std::vector<Cursor> cursors);
   Task<std::map<HostId, std::vector<Cursor>>> deal(std::vector<Cursor> cursors);
-  Task<Status> keep_busy(HostId host, WritePart request, Sketch& sketch);
+  Task<Status> keep_busy(HostId host, WritePart request, Sketch& sketch, uint64_t* features);
 
   const Context& context_;
   Outside& outside_;
