@@ -53,6 +53,15 @@ Marks rest_of(const ChangeRun& run, const ChangeMark& from) {
   return {std::ranges::lower_bound(run.marks, from, {}, &Marks::value_type::first), run.marks.end()};
 }
 
+// Reads the feed's areas over that span for the sake of what a read ensures: their history is kept, and no
+// commit can come at or below its end any more.
+Task<Status> vouch_for(const Context& context, const Feed& feed, std::vector<GridBox> areas, Timestamp since,
+                       Timestamp until, Instant deadline) {
+  ChangesRequest request{0, feed.queries, since, until, feed.net, {}, 1, feed.alike};
+  CO_TRY(co_await sweep_changes(context, std::move(areas), std::move(request), deadline));
+  co_return Done{};
+}
+
 // A run that has the cursor's page and a mark after it, or else the feed's end. Trees are not in order of
 // time, so a shard passes over all later changes to find the first. A backlog is therefore read far ahead.
 Task<Result<Recent<ChangeRun>::Kept>> find_marks(const Context& context, const Feed& feed,
@@ -211,7 +220,8 @@ Task<Result<FeedPage>> read_feed(const Context& context, Session& session, Feed 
   const Instant deadline = reader.deadline();
   context.clock.observe(session.token.value_or(kNever));
   if (feed.from_now) {
-    const Timestamp now = CO_TRY(co_await reader.fresh_time(std::move(areas)));
+    const Timestamp now = CO_TRY(co_await reader.fresh_time(areas));
+    CO_TRY(co_await reader.while_wanted(vouch_for(context, feed, areas, now, now, deadline)));
     advance(session, now);
     co_return FeedPage{.up_to = now};
   }
@@ -228,6 +238,14 @@ Task<Result<FeedPage>> read_feed(const Context& context, Session& session, Feed 
     return fetch_changes(reader, reads, first, cursor.until, room, bytes);
   };
   FeedPage page{.changes = CO_TRY(co_await room.fill(deadline, fill)), .up_to = cursor.until};
+  // A version that its home lacks was outside the feed only if the areas still have their history. The marks
+  // are older than the look-ups, and may be much older.
+  if (const auto lacking = std::ranges::find(page.changes, FeedEntry::Kind::removed, &FeedEntry::kind);
+      lacking != page.changes.end()) {
+    const Timestamp since = feed.net ? cursor.until : lacking->commit,
+                    until = feed.net ? cursor.until : page.changes.back().commit;
+    CO_TRY(co_await reader.while_wanted(vouch_for(context, feed, areas, since, until, deadline)));
+  }
   if (!feed.net) CO_TRY(co_await add_authors(context, page, areas, !session.user.empty(), deadline));
   advance(session, cursor.until);
   if (page.changes.size() == marks.size()) co_return std::move(page);

@@ -269,7 +269,10 @@ Task<Result<FetchRequest::Reply>> Leader::serve(const FetchRequest& request) {
 
 Task<Result<StampRequest::Reply>> Leader::serve(const StampRequest& request) {
   if (request.settle) {
+    clock_.observe(*request.settle);
     concurrency_.lock_all(*request.settle);
+    // Only beneath the ceiling does the lock bind the next leader.
+    CO_TRY(co_await admit(request.key, *request.settle, Blocks::nothing(), kNothingToFold));
     co_return StampRequest::Reply{*request.settle, ledger().keys.end};
   }
   const Blocks near(request.area);
