@@ -68,6 +68,7 @@ void add(CommitTrace& sum, CommitTrace part) {
   sum.credits.co_authors.merge(part.credits.co_authors);
   if (!part.author.empty() && part.author != sum.author) sum.credits.co_authors.insert(part.author);
   sum.workspace |= part.workspace;
+  if (part.first) sum.first = std::min(*part.first, sum.first.value_or(kForever));
 }
 
 // By a view that is newer than the reads, and so than any by which a shard had cleaned up.
@@ -143,7 +144,7 @@ class Reverter {
 
   // Gives the candidates if the client must choose.
   Task<Result<std::map<uint64_t, CommitTrace>>> choose(std::optional<uint64_t> pick) {
-    if (batch_ != 0) CO_TRY(co_await await_format(context_, kArchiveFormat, deadline_));
+    if (batch_ != 0) CO_TRY(co_await await_format(context_, kWholeBatchesFormat, deadline_));
     CO_TRY(co_await await_snapshot(context_, at_));
     if (batch_ != 0) {
       pick = batch_;
@@ -170,6 +171,13 @@ class Reverter {
                   may_hide_another(view, commits.begin()->second, at_)))
       co_return std::move(commits);
     std::tie(commit_, trace_) = *commits.begin();
+    if (trace_.first && *trace_.first <= at_) {
+      co_return fail(
+          Errc::unprocessable,
+          "that batch already has a commit at {:016x}, so its name may have been used before. A batch "
+          "is reverted as a whole, with a timestamp from before its first commit",
+          raw(*trace_.first));
+    }
     homes_ = std::move(traces.homes);
     if (context_.catalog.format() >= kArchiveFormat) holding_.spawn(hold_the_horizon(context_));
     co_return std::map<uint64_t, CommitTrace>();

@@ -42,6 +42,8 @@ Task<Result<VersionsRequest::Reply>> Leader::serve(const VersionsRequest& reques
 }
 
 Task<Result<CommitRequest::Reply>> Leader::serve(const CommitRequest& request) {
+  if (request.batch != 0 && catalog_.format() < kWholeBatchesFormat)
+    co_return Error{Errc::moved, "a batch cannot be reverted until every node has been upgraded"};
   const uint64_t epoch = ledger().epoch;
   clock_.observe(request.at);
   concurrency_.lock_all(request.at);

@@ -8,6 +8,8 @@
 
 namespace varde {
 
+inline constexpr Format kWholeBatchesFormat = 5;  // Earlier leaders tell only a part of what a batch did.
+
 // What one commit did to a feature.
 struct PastVersion {
   Timestamp commit{};
@@ -46,14 +48,18 @@ struct CommitTrace {
   CollectionId collection = 0;
   FeatureId id;
   Bytes client_id;
-  Credits credits;  // Its co-authors may include `author`.
-  static constexpr std::tuple kAdded{Added{4, &CommitTrace::credits}};
+  Credits credits;                 // Its co-authors may include `author`.
+  std::optional<Timestamp> first;  // Of a batch's commits.
+  static constexpr std::tuple kAdded{Added{4, &CommitTrace::credits}, Added{5, &CommitTrace::first}};
 };
 
 struct PastChange {
   CollectionId collection = 0;
   FeatureId id;
   std::optional<Bytes> before, after;
+  // Others changed it between a batch's writes. `after` is then what the batch alone would have made of it.
+  bool interrupted = false;
+  static constexpr std::tuple kAdded{Added{5, &PastChange::interrupted}};
 };
 
 // The changes with one timestamp to features whose homes are in [key, end). The shard gives what it still

@@ -1,5 +1,6 @@
 #include "shard/read/commit_scan.h"
 
+#include "map/feature/merge.h"
 #include "shard/protocol/overlay.h"
 #include "shard/protocol/stamps.h"
 
@@ -32,23 +33,29 @@ CommitScan::CommitScan(const Store& store, const CommitRequest& request, KeyRang
 
 bool CommitScan::find_times(const Store& store, Evaluator& evaluator) {
   std::set<Timestamp> times;
+  std::set<CollectionId> collections;
   const auto read_notes = [&] {
     store.scan(kLandingsLayer, kEverywhere, {.begun_by = at_}, {}, [&](const Version& note) {
-      if (note.feature.id().tag == batch_) times.insert(note.begin);
+      if (note.feature.id().tag != batch_) return true;
+      times.insert(note.begin);
+      // The notes outlast the stamps of a collection with a shorter history.
+      const auto stamp = decode_trusted<Stamp>(note.feature.payload());
+      collections.insert(stamp.collections.begin(), stamp.collections.end());
       return true;
     });
   };
   if (batch_ == 0) {
     times_ = std::set{at_};
   } else if (evaluator.attempt(store, read_notes)) {
+    if (!only_ && !times.empty())
+      reply.commits[batch_] = {.collections = std::move(collections), .first = *times.begin()};
     times_ = std::move(times);
   }
   return times_.has_value();
 }
 
-std::optional<CommitScan::Changed> CommitScan::changed_by_the_batch(const Store& store,
-                                                                    CollectionId collection,
-                                                                    FeatureId id) const {
+CommitScan::Runs CommitScan::runs_of_the_batch(const Store& store, CollectionId collection,
+                                               FeatureId id) const {
   std::set<Timestamp> times;
   store.versions_of(live_layer(collection), id,
                     {.begun_by = *times_->rbegin(), .ended_after = *times_->begin() - 1ns},
@@ -56,12 +63,35 @@ std::optional<CommitScan::Changed> CommitScan::changed_by_the_batch(const Store&
                       times.insert({version.begin, version.end});
                       return true;
                     });
-  std::erase_if(times, [&](Timestamp at) {
-    return !times_->contains(at) || at <= arrivals_.at(collection) ||
-           commit_of(stamp_of(store, collection, id, at), collection, id) != batch_;
-  });
-  if (times.empty()) return std::nullopt;
-  return Changed{*times.begin(), *times.rbegin()};
+  Runs runs;
+  bool running = false;
+  for (const Timestamp at : times) {
+    const bool ours = times_->contains(at) && at > arrivals_.at(collection) &&
+                      commit_of(stamp_of(store, collection, id, at), collection, id) == batch_;
+    if (ours && !running) runs.push_back({at});
+    if (ours) runs.back().last = at;
+    running = ours;
+  }
+  return runs;
+}
+
+std::optional<Bytes> CommitScan::copy_of(const std::optional<Version>& version) {
+  if (!version) return std::nullopt;
+  stubs |= version->feature.is_stub();
+  charge(per_kilobyte(500ns, version->feature.bytes().size()));
+  return Bytes(version->feature.bytes());
+}
+
+void CommitScan::add_later_runs(const Store& store, const Runs& runs, PastChange& change) {
+  const auto as_of = [&](Timestamp at) {
+    return copy_of(store.find(live_layer(change.collection), change.id, at));
+  };
+  for (size_t i = 1; i < runs.size(); ++i) {
+    const std::optional<Bytes> found = as_of(runs[i].first - 1ns), left = as_of(runs[i].last);
+    change.interrupted |= found != as_of(runs[i - 1].last);
+    if (stubs) return;
+    change.after = change.interrupted ? merge_changes(found, left, change.after).feature : left;
+  }
 }
 
 bool CommitScan::step(const Store& store, Evaluator& evaluator) {
@@ -86,10 +116,9 @@ bool CommitScan::visit(const Store& store, const Evaluator& evaluator, Collectio
   const FeatureId id = version.feature.id();
   if (!homes_.contains(id.home)) return true;
   const Layer layer = live_layer(collection);
-  const std::optional<Changed> when =
-      batch_ == 0 ? Changed{at_, at_} : changed_by_the_batch(store, collection, id);
-  if (!when) return true;
-  const auto [first, last] = *when;
+  const Runs runs = batch_ == 0 ? Runs{Run{at_, at_}} : runs_of_the_batch(store, collection, id);
+  if (runs.empty()) return true;
+  const auto [first, last] = runs.front();
   const bool deleted = version.end == first;
   if (deleted) reply.replaced_bytes += version.feature.bytes().size();
   if (deleted ? store.find(layer, id, first).has_value() : version.begin != first) return true;
@@ -106,16 +135,17 @@ bool CommitScan::visit(const Store& store, const Evaluator& evaluator, Collectio
       reply.next = {collection, walks_.back().second.position()};
       return false;
     }
-    stubs |= (after && after->feature.is_stub()) || (before && before->feature.is_stub());
-    PastChange& change = reply.changes.emplace_back(collection, id);
-    if (before) bytes_ += change.before.emplace(before->feature.bytes()).size();
-    if (after) bytes_ += change.after.emplace(after->feature.bytes()).size();
-    charge(per_kilobyte(1us, version.feature.bytes().size()));
+    PastChange change{collection, id, copy_of(before), copy_of(after)};
+    add_later_runs(store, runs, change);
+    if (evaluator.missed()) return true;
+    bytes_ += (change.before ? change.before->size() : 0) + (change.after ? change.after->size() : 0);
+    reply.changes.push_back(std::move(change));
   } else if (!only_ && (stamp || reply.commits.size() < kMostCommits)) {
     CommitTrace& trace = reply.commits[commit];
     trace.collections.insert(collection);
     if (stamp && !stamp->approver.empty()) trace.approver = stamp->approver;
     if (stamp) {
+      trace.collections.insert(stamp->collections.begin(), stamp->collections.end());
       trace.credits.message = stamp->credits.message;
       trace.credits.co_authors.insert(stamp->credits.co_authors.begin(), stamp->credits.co_authors.end());
       if (trace.changes > 0 && stamp->author != trace.author) trace.credits.co_authors.insert(stamp->author);
@@ -124,7 +154,6 @@ bool CommitScan::visit(const Store& store, const Evaluator& evaluator, Collectio
     std::tie(trace.collection, trace.id, trace.client_id) =
         std::tuple(collection, id, version.feature.client_id());
     if (!stamp) return true;
-    trace.collections.insert(stamp->collections.begin(), stamp->collections.end());
     trace.stamped = true;
     trace.workspace = batch_ != 0;  // It is kept as long.
     trace.author = stamp->author;

@@ -1,6 +1,8 @@
 // Finds what the commits with one timestamp, or those of one batch, changed, a slice at a time.
 #pragma once
 
+#include <boost/container/small_vector.hpp>
+
 #include "shard/protocol/past.h"
 #include "shard/read/walk.h"
 
@@ -18,12 +20,14 @@ class CommitScan {
   bool stubs = false;  // A version is no longer whole, so the reply is void.
 
  private:
-  // When a commit changed a feature. A batch may have done so more than once.
-  struct Changed {
+  // Changes to a feature, with nobody else's between them. A batch may have several such runs.
+  struct Run {
     Timestamp first{}, last{};
   };
-  [[nodiscard]] std::optional<Changed> changed_by_the_batch(const Store& store, CollectionId collection,
-                                                            FeatureId id) const;
+  using Runs = boost::container::small_vector<Run, 1>;
+  [[nodiscard]] Runs runs_of_the_batch(const Store& store, CollectionId collection, FeatureId id) const;
+  std::optional<Bytes> copy_of(const std::optional<Version>& version);
+  void add_later_runs(const Store& store, const Runs& runs, PastChange& change);
   bool find_times(const Store& store, Evaluator& evaluator);
   bool visit(const Store& store, const Evaluator& evaluator, CollectionId collection, const Version& version);
   bool trace_landings(const Store& store, Evaluator& evaluator);
