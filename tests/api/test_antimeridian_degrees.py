@@ -1,7 +1,7 @@
-"""A small box across the antimeridian, in a collection that is stored in other degrees than WGS 84."""
+"""Boxes and lines that reach the antimeridian, in collections that are not stored in WGS 84."""
 
 import pytest
-from service import Service, point, update
+from service import Service, insert, line, point, update
 
 BOX = "179.98,51.99,-179.98,52.02"
 
@@ -36,3 +36,15 @@ def test_receipts_workspaces_and_the_feed_see_changes_on_both_sides(wells):
     assert sorted(listed) == sorted(ids)
     feed = live.get("/changes", collections=name, bbox=BOX, since=page["snapshot"], limit=10000)
     assert sorted(change["id"] for change in feed["commits"][0]["changes"]) == sorted(ids)
+
+
+@pytest.mark.parametrize(
+    ("crs", "end", "north"), [(4258, 180, 66.5), (4269, 180, 66.5), (3857, 20037508.342789244, 10_015_000)]
+)
+@pytest.mark.parametrize("way", [1, -1])
+def test_a_line_round_the_world_is_found_all_along(live, crs, end, north, way):
+    name, headers = live.collection(storageCrs=f"EPSG:{crs}"), {"Content-Crs": f"EPSG:{crs}:xy"}
+    ids = live.commit(insert(name, line((-end * way, north), (end * way, north))), headers=headers)["ids"]
+    for west in range(-175, 180, 10):
+        assert live.ids(name, bbox=f"{west},66,{west + 1},67") == ids
+        assert live.ids(name, bbox=f"{west},64,{west + 1},65") == []

@@ -124,6 +124,7 @@ class Tracer {
   [[nodiscard]] Piece piece_between(const Point& from, const Point& to) const {
     // A longer piece may be shaped like an S, with its middle on the chord.
     constexpr double kShort = 0.01;
+    constexpr double kNearlyHalfATurn = 170;
     Piece piece{{from, point_at(midpoint(from.stored, to.stored)), to}};
     const auto shown =
         std::ranges::count_if(piece.points, [](const Point& p) { return p.shown.has_value(); });
@@ -137,6 +138,9 @@ class Tracer {
     const double squeeze = mercator_ ? 1 : std::cos(middle.y / kRadian);
     const double length = std::hypot((b.x - a.x) * squeeze, b.y - a.y);
     piece.reach = envelope(a, b).grown(2 * (east + north) + length / 8 + kTouching);
+    // Ends half a turn apart do not tell which way round it goes. Its halves will.
+    if (std::max(std::abs(middle.x - a.x), std::abs(b.x - middle.x)) > kNearlyHalfATurn)
+      piece.reach = {-kFar, piece.reach.min_y, kFar, piece.reach.max_y};
     piece.whole = true;
     piece.flat = length < kShort && std::hypot(east * squeeze, north) < kFlat;
     return piece;
