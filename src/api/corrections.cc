@@ -7,7 +7,7 @@
 namespace varde::api {
 namespace {
 
-constexpr size_t kBytesOfChanges = 2500;  // Some proxies allow a reply 4 KB of headers.
+constexpr size_t kBytesOfHeaders = 2900;  // Some proxies allow a reply 4 KB of headers.
 
 void correct_route(const Call& call, HttpResponse& response) {
   const std::optional<Key> near = parse_hex(call.header("varde-near").value_or(""));
@@ -26,8 +26,10 @@ void correct_route(const Call& call, HttpResponse& response) {
 void list_changes(const Call& call, std::string_view after, HttpResponse& response) {
   uint64_t last = parse_hex(after).value_or(0);
   std::string list;
+  size_t others = 0;
+  for (const auto& [name, value] : response.headers) others += name.size() + value.size();
   for (const LeadChanges::Change& change : call.admin.lead_changes().after(last, call.env.now())) {
-    if (list.size() >= kBytesOfChanges) break;
+    if (others + list.size() >= kBytesOfHeaders) break;
     last = change.number;
     if (const std::optional<Lead> route = call.admin.route_of(change.keys.begin, /*even_here=*/false)) {
       fmt::format_to(std::back_inserter(list), ",{:016x} {:016x} {} {}", route->keys.begin, route->keys.end,

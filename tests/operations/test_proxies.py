@@ -15,7 +15,7 @@ import pytest
 from api.test_access import Secured
 from cluster import ROOT, free_ports, wait_until
 from relay import LOSE, relay_to
-from service import Service, point
+from service import Service, point, update
 
 sys.path.insert(0, str(ROOT / "clients/python"))
 import varde
@@ -159,3 +159,21 @@ def test_the_client_asks_again_for_a_reply_that_was_cut_short(live, roads, tmp_p
     with plain_nginx(urls, tmp_path) as url, varde.Client(url, route=False) as db:
         assert len(db.changes(roads, since)) == 1
     assert not crash.is_alive()
+
+
+def test_no_request_makes_a_reply_that_nginx_takes_for_a_failure(secured, tmp_path, monkeypatch):
+    monkeypatch.setitem(globals(), "EAGER", "")  # A cache would put the URL in the same buffer.
+    with by_recipe("nginx", secured, tmp_path) as site:
+        fields, name = [f"measurement{number:03}" for number in range(240)], "ø" * 250
+        census = site.collection(ids="client")
+        made = point(10, 60, other=1, **dict.fromkeys(fields, 1)) | {"id": name}
+        site.post(f"/collections/{census}/items", made, 201, headers={"X-Forwarded-Host": "a" * 5000})
+        for count in (*range(40, 60), 240):
+            wanted, headers = {"properties": ",".join(fields[:count])}, {"Varde-Changes": "0"}
+            reply = site.call(
+                "GET", f"/collections/{census}/items/{name}", 200, params=wanted, headers=headers
+            )
+            assert list(reply.json()["properties"]) == fields[:count]
+        reads = [reply.headers["Varde-Receipt"]]
+        site.commit(update(census, name, **{fields[-1]: 2}), reads=reads)
+        site.commit(update(census, name, other=2), reads=reads, status=409)

@@ -31,7 +31,8 @@ std::string client_origin(const HttpRequest& request) {
   std::string host = forwarded(request, "host", "x-forwarded-host");
   if (host.empty()) host = find_header(request.headers, "host");
   const auto plain = [](char c) { return c > ' ' && c < 0x7f && !std::strchr("/\\?#@\"<>", c); };
-  if (host.empty() || !std::ranges::all_of(host, plain)) return {};
+  constexpr size_t kLongest = 255 + 6;  // A name in the DNS, and a port. Replies have it in their headers.
+  if (host.empty() || host.size() > kLongest || !std::ranges::all_of(host, plain)) return {};
 
   const std::string scheme = forwarded(request, "proto", "x-forwarded-proto");
   const bool secure = boost::iequals(scheme, "https") || (request.secure && !boost::iequals(scheme, "http"));

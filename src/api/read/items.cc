@@ -252,6 +252,9 @@ Reply get_item(Call& call) {
   Search search = CO_TRY(parse_search(call, dataset));
   search.query.id = dataset.feature_id(call.id);
   Presentation presentation = CO_TRY(Presentation::of(call, dataset, search.query));
+  // The receipt goes in a header, and a proxy takes a reply with over 4 KB of those for a failing node.
+  constexpr size_t kMostFieldBytes = 768;
+  if (encoded_size(search.query.fields) > kMostFieldBytes) search.query.fields.reset();
   Page page = CO_TRY(co_await call.profile->search(call, search));
   if (!call.wants_binary()) CO_TRY(co_await check_geometries(call.env, page));
   if (!presentation.as_stored()) CO_TRY(co_await presentation.apply(call.env, page));

@@ -95,7 +95,7 @@ struct Beast final : http::basic_parser<true> {
 struct HttpParser::Parts {
   HttpRequest request;
   std::optional<Beast> beast{std::in_place, request};
-  size_t bytes = 0;  // That it has taken in.
+  size_t bytes = 0, head_bytes = 0;  // That it has taken in.
 };
 
 HttpParser::HttpParser() : parts_(std::make_unique<Parts>()) {}
@@ -109,6 +109,7 @@ void HttpParser::reset() {
     parts_ = std::make_unique<Parts>();
     return;
   }
+  parts_->head_bytes = 0;
   parts_->request.method.clear();
   parts_->request.body.clear();
   parts_->beast.emplace(parts_->request);
@@ -125,6 +126,8 @@ std::optional<HttpRefusal> HttpParser::feed(BytesView& input) {
     input.remove_prefix(used);
     parts_->bytes += used;
   }
+  if (!had_head) parts_->head_bytes = parts_->bytes;
+  if (head_bytes() + (has_head() ? 0 : input.size()) > kMaxHeadBytes) error = http::error::header_limit;
   if (error == http::error::need_more && input.size() > kMaxHeadBytes) error = http::error::header_limit;
   if (!error || error == http::error::need_more) return std::nullopt;
   if (error == http::error::body_limit) {
@@ -141,6 +144,7 @@ std::optional<HttpRefusal> HttpParser::feed(BytesView& input) {
 
 bool HttpParser::has_head() const { return parts_->beast->is_header_done(); }
 bool HttpParser::done() const { return parts_->beast->is_done(); }
+size_t HttpParser::head_bytes() const { return parts_->head_bytes; }
 HttpRequest& HttpParser::request() { return parts_->request; }
 uint64_t HttpParser::declared_length() const { return parts_->beast->content_length().value_or(0); }
 bool HttpParser::keep_alive() const { return parts_->beast->keep_alive(); }

@@ -37,6 +37,7 @@ class HttpParser {
 
   [[nodiscard]] bool has_head() const;
   [[nodiscard]] bool done() const;
+  [[nodiscard]] size_t head_bytes() const;  // So far.
   HttpRequest& request();
   // The rest need the head.
   [[nodiscard]] uint64_t declared_length() const;  // Zero if it is chunked.

@@ -24,6 +24,13 @@ size_t unreserved_bytes(const HttpResponse& response) {
   return response.reserved && response.reserved->granted() ? 0 : response.body.size() + response.tail.size();
 }
 
+// An ordinary head is part of what a connection costs.
+size_t held_by(HttpParser& parser, const Bytes& unread) {
+  constexpr size_t kOrdinaryHeadBytes = 2 << 10;
+  return (parser.head_bytes() > kOrdinaryHeadBytes ? parser.head_bytes() : 0) + parser.request().body.size() +
+         unread.size();
+}
+
 // These matter most when the node is overloaded, so they do not queue behind other requests.
 bool watches_the_node(const HttpRequest& request) {
   const std::string_view target = request.target;
@@ -89,6 +96,7 @@ Task<> HttpServer::converse(Stream& stream, Backlog backlog) {
       }
       if (HttpServer* lane = lane_for(parser.request()); lane && hand_over(*lane, stream, backlog)) co_return;
     }
+    const Charge pipelined(metrics_.buffered_bytes, backlog.unread.size());
     open = co_await exchange(stream, *std::move(backlog.request));
   }
   backlog = {};
@@ -139,7 +147,7 @@ Task<bool> HttpServer::exchange(Stream& stream, HttpParser parser) {
   if (!with_body) request.method = "GET";
   const bool read = std::string_view(request.method) == "GET";
   const Charge counted(metrics_.requests, 1);
-  HttpResponse response = co_await answer(request);
+  HttpResponse response = co_await answer(request, held_by(parser, {}));
   const bool keep_alive = parser.keep_alive() && !winding_down_, chunked = parser.reads_chunks();
   give_back(std::move(parser));
   if (!response.more) co_return co_await reply(stream, response, with_body, keep_alive, read);
@@ -157,15 +165,16 @@ Task<std::optional<HttpRefusal>> HttpServer::receive(Stream& stream, HttpParser&
     if (new_head && !parser.done() && !input.empty()) {
       if (auto refusal = parser.feed(input)) co_return refusal;
     }
-    if (input.size() != unread.size()) unread = Bytes(input);
+    if (input.size() != unread.size()) Bytes(input).swap(unread);  // An assignment may keep the old room.
 
-    const size_t received = parser.request().body.size();
+    const size_t received = parser.request().body.size(), held = held_by(parser, unread);
     buffered.set(0);
-    if (!can_buffer(new_head ? parser.declared_length() : received + unread.size())) {
+    if (!can_buffer(held +
+                    (new_head ? std::max<uint64_t>(parser.declared_length(), received) - received : 0))) {
       co_return overloaded("large requests in progress");
     }
     if (parser.done()) co_return std::nullopt;
-    buffered.set(received + unread.size());
+    buffered.set(held);
 
     if (new_head && parser.expects_continue()) {
       co_await stream.write("HTTP/1.1 100 Continue\r\n\r\n", limits_.patience);
@@ -187,10 +196,10 @@ bool HttpServer::can_buffer(uint64_t bytes) const {
   return std::cmp_less_equal(metrics_.buffered_bytes.get() + bytes, limit);
 }
 
-Task<HttpResponse> HttpServer::answer(HttpRequest& request) {
+Task<HttpResponse> HttpServer::answer(HttpRequest& request, size_t held) {
   const Instant began = Loop::now();
   const bool read = request.method == "GET";
-  const Charge buffered(metrics_.buffered_bytes, request.body.size() + request.target.size());
+  const Charge buffered(metrics_.buffered_bytes, held);
   const bool lists = read && lists_the_cluster(request.target);
   auto& door = read                              ? intake_.reads()
                : request.target == "/workspaces" ? intake_.openings()

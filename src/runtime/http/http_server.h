@@ -71,7 +71,7 @@ class HttpServer {
   // `input` holds the request's first bytes. Leaves any that follow it in `unread`.
   Task<std::optional<HttpRefusal>> receive(Stream& stream, HttpParser& parser, BytesView input,
                                            Bytes& unread);
-  Task<HttpResponse> answer(HttpRequest& request);
+  Task<HttpResponse> answer(HttpRequest& request, size_t held);
   void record(const HttpRequest& request, const HttpResponse& response, Instant began, Instant admitted);
   Task<bool> reply(Stream& stream, const HttpResponse& response, bool with_body, bool keep_alive,
                    bool read = false);
