@@ -66,7 +66,12 @@ Result<std::set<CollectionId>> find_crossers(const Call& call, const std::vector
   if (names.size() > kMostCrossers)
     return fail(Errc::too_large, R"("notCrossedBy" may name {} collections at most)", kMostCrossers);
   const std::set<CollectionId> known = latest_rules(polygons).value_or(Rules{}).not_crossed_by;
-  std::set<CollectionId> ids;
+  // The caller was not shown those that it may not read, so it has not left them out.
+  std::set<CollectionId> ids = known;
+  std::erase_if(ids, [&](CollectionId id) {
+    const Collection* lines = call.catalog.view().collection_with(id);
+    return lines == nullptr || call.session.may_read(lines->name);
+  });
   for (const std::string& name : names) {
     if (name == polygons.name)
       return Error{Errc::unprocessable, R"("notCrossedBy" must name other collections)"};

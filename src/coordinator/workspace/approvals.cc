@@ -31,6 +31,8 @@ Status approve(WorkspaceRecord& record, const Session& session, const Shown& sho
     return Error{Errc::invalid, R"("shown" is from another workspace's listing, or another account's)"};
   if (shown.content != record.content())
     return Error{Errc::stale, "the workspace has changed since that listing: list its changes again"};
+  if (shown.partial)
+    return Error{Errc::stale, "that listing left out changes that you could not read: list them again"};
   record.about.approver = session.user;
   return Done{};
 }

@@ -10,13 +10,15 @@
 
 namespace varde {
 
-// Proof that an account has been shown every change of a workspace.
+// Proof of what an account has been shown of a workspace's changes.
 struct Shown {
   static constexpr char kTag = 'a';
   static constexpr std::string_view kName = R"(value for "shown")";
   WorkspaceId workspace = 0;
   uint64_t content = 0;  // See WorkspaceRecord::content().
   std::string user;
+  bool partial = false;  // The listing left out changes that the account could not read.
+  static constexpr std::tuple kAdded{Added{5, &Shown::partial}};
 };
 
 // Format 1 did not record which admins wrote in a workspace, so any may have. For before each change.

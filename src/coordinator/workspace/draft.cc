@@ -255,9 +255,15 @@ void Draft::spread_wide_reads() {
 
 void Draft::note_losses(const Catalog& catalog) {
   const CatalogView& view = catalog.view();
+  // What is left is not what anyone has approved, or has been shown.
+  const auto lose = [&](const std::string& name) {
+    record.lost[name] = false;
+    ++record.edition;
+    record.about.approver.clear();
+  };
   for (const auto& [id, name] : std::exchange(record.written, {})) {
     if (view.definitions.is_deleted(id)) {
-      record.lost[name] = false;
+      lose(name);
     } else {
       record.written[id] = name;
     }
@@ -266,8 +272,9 @@ void Draft::note_losses(const Catalog& catalog) {
   // Its earlier writes may have been to any collection that is not newer than its newest.
   for (const Tombstone& deleted : view.tombstones) {
     if ((deleted.fenced == kNever || deleted.fenced > record.about.base) &&
-        (record.newest_collection == 0 || deleted.lineage <= record.newest_collection))
-      record.lost.try_emplace(deleted.name, false);
+        (record.newest_collection == 0 || deleted.lineage <= record.newest_collection) &&
+        !record.lost.contains(deleted.name))
+      lose(deleted.name);
   }
 }
 
@@ -333,8 +340,9 @@ Task<Result<Plan>> Draft::finish(const Context& context, Committer& committer, I
   }
   for (const CollectionId id : written_) {
     record.newest_collection = std::max(record.newest_collection, id);
+    // Otherwise the votes refuse the plan. Staged rows are in no plan.
+    if (staging_ && context.catalog.view().definitions.is_deleted(id)) co_return collection_deleted();
     if (record.written.contains(id)) continue;
-    // Without it, the plan will be refused.
     if (const Collection* collection = context.catalog.view().collection_with(id))
       record.written[id] = collection->name;
     record.written_is_whole |= old.content() == 0;

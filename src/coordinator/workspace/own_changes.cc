@@ -54,6 +54,7 @@ class Lister {
     const ChangesCursor now{{id, draft.record.content(), session_.user}, draft.at(), draft.record.about.base};
     behind_ = earlier && earlier->shown.content != now.shown.content;
     cursor_ = behind_ ? *earlier : now;
+    cursor_.shown.partial = earlier && earlier->shown.partial;
     if (cursor_.base != now.base) co_return outdated();
     // An approver must see all that will land. And before format 3, a revert could not mark its edits.
     shows_spelling_ = is_second_person(draft.record, session_) || !draft.record.written_is_whole;
@@ -143,9 +144,13 @@ class Lister {
     std::vector<EditMark> readable;
     for (uint32_t wanted = count;; wanted = std::max(count, kMarksAfterUnchanged)) {
       const std::vector<EditMark> marks = CO_TRY(co_await find_marks(wanted));
+      const CatalogView& view = context_.catalog.view();
       for (const EditMark& mark : marks) {
-        if (readable.size() < count && session_.may_read(context_.catalog.view(), mark.collection))
+        if (!session_.may_read(view, mark.collection)) {
+          cursor_.shown.partial |= !view.definitions.is_deleted(mark.collection);
+        } else if (readable.size() < count) {
           readable.push_back(mark);
+        }
       }
       if (readable.size() == count || marks.size() < wanted) co_return readable;
       cursor_.from = following(marks.back());
