@@ -4,7 +4,7 @@ import json
 import ssl
 import threading
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
@@ -29,7 +29,11 @@ class Documents(BaseHTTPRequestHandler):
         provider.awake.wait(10)
         discovery = {"issuer": provider.url, "jwks_uri": f"{provider.url}/keys"}
         body = json.dumps({"keys": list(provider.published.values())} if self.path == "/keys" else discovery)
-        self.send_response(503 if provider.failing else 200)
+        if self.path == "/keys":
+            body = provider.on_keys(body)
+        self.send_response(
+            503 if provider.failing else 200 if self.headers["User-Agent"] or not provider.firewalled else 403
+        )
         self.send_header("Content-Length", str(len(body)))
         self.end_headers()
         self.wfile.write(body.encode())
@@ -49,6 +53,8 @@ class Provider(ThreadingHTTPServer):
         self.keys: dict[str, Any] = {}
         self.published: dict[str, Json] = {}
         self.requests, self.failing, self.awake = 0, False, threading.Event()
+        self.firewalled = False  # Then it wants a User-Agent.
+        self.on_keys: Callable[[str], str] = str  # It may delay or replace the reply.
         self.awake.set()
         self.add_key("first")
 

@@ -1,12 +1,15 @@
 """OpenID Connect, against a mock provider."""
 
+import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import jwt
 import pytest
 from cluster import wait_until
 from provider import AUDIENCE, running_provider
 from service import point
+from staff import Staff
 
 
 @pytest.fixture
@@ -50,8 +53,23 @@ def test_claims_can_be_chosen(staff, provider):
     assert staff.bearer(token).workspace().get("")["owner"] == "oidc:kari@example.org"
     set_issuer(staff, provider, "--groups-claim=scope")
     assert statuses(staff, provider.token("kari", scope="openid editors email")) == {200}
+    assert statuses(staff, provider.token("kari", scope=["openid", "editors"])) == {200}
     staff.root.run("issuer", "remove")
     assert statuses(staff, token) == {401}
+
+
+@pytest.mark.parametrize(("verified", "status"), [(True, 200), ("true", 200), (False, 401), ("false", 401)])
+def test_an_address_that_is_not_verified_names_nobody(staff, provider, verified, status):
+    set_issuer(staff, provider, "--user-claim=email")
+    token = provider.token("1234", "editors", email="kari@example.org", email_verified=verified)
+    assert statuses(staff, token) == {status}
+
+
+def test_a_workspace_takes_no_name_that_a_token_cannot_have(staff, provider):
+    edit = staff.ola.workspace()
+    for name in ("oidc:x\nroot", "oidc:x\troot", "oidc:"):
+        for change in ({"owner": name}, {"editors": [name]}, {"reviewers": [name]}):
+            edit.call("PATCH", "", 404, json=change)
 
 
 def test_bad_tokens_are_refused_with_their_reasons(staff, provider):
@@ -66,6 +84,8 @@ def test_bad_tokens_are_refused_with_their_reasons(staff, provider):
         (provider.token("kari", exp=None), "has no expiry"),
         (provider.token("kari", exp="never"), "has no expiry"),
         (provider.token("kari", nbf=now + 600), "not valid yet"),
+        (provider.token("kari", nbf=str(now + 600)), "not valid yet"),
+        (jwt.encode(claims, provider.keys["first"], "RS256", {"crit": ["x"], "x": 1}), "an extension"),
         (provider.token("kari", aud="another"), "another audience"),
         (provider.token("kari", aud=None), "another audience"),
         (provider.token("kari", iss=provider.url + "/"), "another issuer"),
@@ -106,10 +126,48 @@ def test_keys_rotate_without_a_restart(staff, provider):
     assert staff.root.get("/issuer")["keys"] == ["second"]
 
 
-@pytest.mark.parametrize("trouble", ["failing", "silent", "without keys"])
-def test_an_issuer_in_trouble_stops_nobody_and_is_not_flooded(staff, provider, trouble):
+def test_the_last_key_can_be_withdrawn(staff, provider):
+    old = provider.token("kari", "editors")
+    assert statuses(staff, old) == {200}
     provider.add_key("unknown")
     provider.published.clear()
+    wait_until(lambda: statuses(staff, provider.token("a", key="unknown")) and statuses(staff, old) == {401})
+    assert "no public" in staff.root.call("PUT", "/issuer", 422, json=provider.settings).text
+
+
+def test_a_slow_fetch_brings_back_no_withdrawn_key(make_cluster, provider):
+    staff = Staff(make_cluster(nodes=3, tls=True))
+    staff.root.call("PUT", "/groups/editors", 204, json={"role": "editor"})
+    set_issuer(staff, provider)
+    held, released = threading.Event(), threading.Event()
+
+    def hold_the_first(body):
+        provider.on_keys = str
+        held.set()
+        released.wait(10)
+        return body
+
+    provider.add_key("second")
+    provider.add_key("third")
+    third = provider.published.pop("third")
+    provider.on_keys = hold_the_first
+    withdrawn = provider.token("kari", "editors", key="second")
+    with ThreadPoolExecutor() as pool:
+        slow = pool.submit(staff.bearer(withdrawn, 0).call, "GET", "/workspaces", 401)
+        assert held.wait(30)
+        provider.published = {"third": third}
+        staff.bearer(provider.token("kari", "editors", key="third"), 1).get("/workspaces")
+        released.set()
+        slow.result()
+    assert staff.root.get("/issuer")["keys"] == ["third"]
+
+
+@pytest.mark.parametrize("trouble", ["failing", "silent", "without a key set"])
+def test_an_issuer_in_trouble_stops_nobody_and_is_not_flooded(staff, provider, trouble):
+    provider.add_key("unknown")
+    del provider.published["unknown"]
+    if trouble == "without a key set":
+        provider.on_keys = lambda _: '{"error": "maintenance"}'
     provider.failing = trouble == "failing"
     if trouble == "silent":
         provider.awake.clear()
@@ -135,3 +193,8 @@ def test_a_wrong_issuer_is_refused_and_the_old_one_stays(staff, provider):
     ]:
         assert reason in staff.root.call("PUT", "/issuer", status, json=provider.settings | change).text
     assert statuses(staff, provider.token("kari", "editors")) == {200}
+
+
+def test_an_issuer_may_be_behind_a_web_firewall(staff, provider):
+    provider.firewalled = True
+    staff.root.call("PUT", "/issuer", 204, json=provider.settings)

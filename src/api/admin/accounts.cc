@@ -15,6 +15,7 @@ namespace {
 constexpr size_t kMostGroupsOfAccount = 100, kLongestGroupName = 256;
 constexpr Duration kLongestLife = 100 * 365 * 24h;
 
+// Its expiry is counted from zero.
 Result<Account> parse_account(const Call& call) {
   JsonParser parser;
   const JsonObject body = TRY(JsonObject::parse(
@@ -33,7 +34,7 @@ Result<Account> parse_account(const Call& call) {
   }
   Account account;
   if (const auto life = TRY(body.find<Duration>("seconds")))
-    account.expires = call.env.wall_clock() + std::min(*life, kLongestLife);
+    account.expires = kNever + std::min(*life, kLongestLife);
   if (groups.empty() && grants.size() == 1 && !grants[0].collections && !grants[0].area) {
     account.role = grants[0].role;
   } else {
@@ -120,6 +121,8 @@ Reply issue_token(Call& call) {
   const Bytes note = salt + ' ' + hex_digest(token);
   if (!call.earlier) {
     account.digest = hash128(token);
+    if (account.expires)
+      account.expires = CO_TRY(co_await agreed_date(call)) + Duration(raw(*account.expires));
     CO_TRY(co_await call.admin.set_account(call.id, account, call.errand(call.deadline(), note)));
   } else if (call.earlier->note != note) {
     co_return Error{Errc::conflict,
@@ -183,6 +186,8 @@ Reply set_issuer(Call& call) {
   CO_TRY(check_has_accounts(call));
   Issuer issuer = CO_TRY(parse_issuer(call.request.body));
   issuer.keys = CO_TRY(co_await fetch_keys(call.env, *call.access, issuer));
+  if (signing_keys_in(issuer.keys).empty())
+    co_return Error{Errc::unprocessable, "that issuer has no public RSA or ECDSA keys for signatures"};
   co_return co_await change_access(call, {AccessChange::SetIssuer{std::move(issuer)}});
 }
 

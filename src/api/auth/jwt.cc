@@ -51,6 +51,10 @@ Result<uint64_t> check_signature(cjose_jws_t* jws, const ReadyIssuer& issuer) {
   const char* algorithm = cjose_header_get(header, CJOSE_HDR_ALG, nullptr);
   if (algorithm == nullptr || std::ranges::count(kAlgorithms, algorithm) == 0)
     return refused("must be signed with RSA or ECDSA");
+  // RFC 7515, section 4.1.11.
+  if (const std::unique_ptr<char, decltype(&std::free)> critical{
+          cjose_header_get_raw(header, "crit", nullptr), std::free})
+    return refused("needs an extension that Varde does not know");
   const cjose_jwk_kty_t type = algorithm[0] == 'E' ? CJOSE_JWK_KTY_EC : CJOSE_JWK_KTY_RSA;
   const char* id = cjose_header_get(header, CJOSE_HDR_KID, nullptr);
   bool is_known = false;
@@ -72,15 +76,19 @@ Result<Claims> read_claims(const std::string& text, const Issuer& issuer, Timest
     return refused("is for another audience");
   const std::optional<Timestamp> expires = date_of(claims["exp"]);
   if (!expires) return refused("has no expiry");
-  if (date_of(claims["nbf"]).value_or(kNever) > now + kClockSkew) return refused("is not valid yet");
+  if (claims["nbf"].error() == simdjson::SUCCESS &&
+      date_of(claims["nbf"]).value_or(kForever) > now + kClockSkew)
+    return refused("is not valid yet");
   const std::string_view user = text_of(claims[issuer.user_claim]);
-  // Records of authors have control characters between the names.
-  if (user.empty() || user.size() > kLongestUser ||
-      std::ranges::any_of(user, [](uint8_t c) { return c < ' '; }))
-    return refused(fmt::format("names no user in '{}'", issuer.user_claim));
+  if (!is_users_name(user)) return refused(fmt::format("names no user in '{}'", issuer.user_claim));
+  // OpenID Connect has email_verified and phone_number_verified. Some providers send them as text.
+  if (JsonElement verified; claims[issuer.user_claim + "_verified"].get(verified) == simdjson::SUCCESS) {
+    if (const std::string said = simdjson::minify(verified); said != "true" && said != R"("true")")
+      return refused(fmt::format("says that its '{}' is not verified", issuer.user_claim));
+  }
   const std::string& name = issuer.groups_claim;
   std::vector<std::string> groups = texts_of(name.starts_with('/') ? claims.at_pointer(name) : claims[name]);
-  if (name == "scope") {  // RFC 8693 makes it one string, with spaces between its parts.
+  if (name == "scope" && claims[name].is_string()) {  // RFC 8693 has spaces between its parts.
     groups.clear();
     for (std::string_view rest = text_of(claims[name]); !rest.empty();)
       groups.emplace_back(take_until(rest, ' '));
@@ -89,6 +97,13 @@ Result<Claims> read_claims(const std::string& text, const Issuer& issuer, Timest
 }
 
 }  // namespace
+
+// Records of authors have control characters between the names.
+bool is_users_name(std::string_view name) {
+  constexpr size_t kLongest = 255;
+  return !name.empty() && name.size() <= kLongest &&
+         std::ranges::none_of(name, [](uint8_t c) { return c < ' '; });
+}
 
 std::vector<SigningKey> signing_keys_in(std::string_view key_set) {
   const Finally cleanup(kForgetErrors);

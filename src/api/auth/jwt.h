@@ -10,7 +10,9 @@ namespace varde::api {
 
 // No account's name has a colon, so no provider can speak for an account.
 inline constexpr std::string_view kSignOnPrefix = "oidc:";
-inline constexpr size_t kLongestUser = 255;  // After that.
+
+// Whether it can follow that prefix.
+bool is_users_name(std::string_view name);
 
 struct SigningKey {
   std::string id;

@@ -4,6 +4,7 @@
 
 #include "api/http/call.h"
 #include "api/http/json_object.h"
+#include "base/hash.h"
 #include "catalog/admin.h"
 
 namespace varde::api {
@@ -30,9 +31,8 @@ Task<Result<std::string>> fetch_keys(Env& env, const Access& access, Issuer issu
       return fail(Errc::unprocessable, "{} is no OpenID Connect discovery document", url);
     if (named != issuer.url) return fail(Errc::unprocessable, "that issuer calls itself '{}'", named);
     Bytes keys = TRY(download(std::string(keys_url), issuer.authority));
-    if (signing_keys_in(keys).empty())
-      return fail(Errc::unprocessable, "{} has no public keys for signatures", keys_url);
-    return keys;
+    if (JsonParser own; own.parse(keys)["keys"].is_array()) return keys;
+    return fail(Errc::unprocessable, "{} is no key set", keys_url);
   };
   co_return co_await offload(env, Work::read, std::move(fetch));
 }
@@ -96,22 +96,34 @@ Task<Status> SignOn::verify(std::string token) {
   co_return co_await verify_by_cached_keys(token);
 }
 
+// Errc::stale if the catalogue's keys have changed during the fetch.
+Task<Status> SignOn::renew_keys() {
+  Env& env = services_.env;
+  follow_catalogue();
+  const std::shared_ptr<const ReadyIssuer> issuer = issuer_;
+  if (!issuer) co_return Done{};
+  AccessChange::SetKeys set{issuer->url, CO_TRY(co_await fetch_keys(env, *services_.access, *issuer))};
+  CO_TRY(co_await services_.catalog.refresh(env.now() + kCatalogPatience));
+  follow_catalogue();
+  if (issuer != issuer_) co_return Error{Errc::stale};
+  if (set.keys == issuer->keys) co_return Done{};
+  spdlog::info("the issuer's keys have changed");
+  AccessChange change{std::move(set)};
+  co_return co_await services_.admin.change_access(std::move(change), env.now() + kCatalogPatience);
+}
+
 Task<> SignOn::keep_keys() {
   Env& env = services_.env;
   while (true) {
     const bool is_wanted = co_await wanted_.wait_until(env.now() + kKeysInterval);
     erase_if(verified_, [now = env.wall_clock()](const auto& token) { return token.second.expires <= now; });
     follow_catalogue();
-    const std::shared_ptr<const ReadyIssuer> issuer = issuer_;
-    if (!issuer || (!is_wanted && !services_.catalog.leading())) continue;
-    const Result<std::string> keys = co_await fetch_keys(env, *services_.access, *issuer);
-    if (!keys) {
-      spdlog::warn("the issuer's keys stay as they were: {}", keys.error().detail);
-    } else if (*keys != issuer->keys) {
-      spdlog::info("the issuer's keys have changed");
-      AccessChange change{AccessChange::SetKeys{issuer->url, *keys}};
-      std::ignore = co_await services_.admin.change_access(std::move(change), env.now() + kCatalogPatience);
-    }
+    if (!issuer_ || (!is_wanted && !services_.catalog.leading())) continue;
+    Status renewed = co_await renew_keys();
+    // Either of two fetches that overlapped may have had the newer keys.
+    while (renewed.is(Errc::stale) && co_await services_.catalog.refresh(env.now() + kCatalogPatience))
+      renewed = co_await renew_keys();
+    if (!renewed) spdlog::warn("the issuer's keys stay as they were: {}", renewed.error().detail);
     resting_ = true;
     fetched_.notify();
     co_await sleep(env, kRestAfterFetch);

@@ -28,6 +28,7 @@ class SignOn {
  private:
   void follow_catalogue();
   Task<Status> verify_by_cached_keys(const std::string& token);
+  Task<Status> renew_keys();
   Task<> keep_keys();
 
   Services services_;

@@ -3,6 +3,7 @@
 #include <fmt/chrono.h>
 
 #include "api/http/first_steps.h"
+#include "catalog/admin.h"
 
 namespace varde::api {
 
@@ -18,6 +19,11 @@ bool depends_on_dates(const Call& call, const Route& route) {
   };
   return route.method == "GET" &&
          (route.handler == get_history || std::ranges::any_of(call.parameters, is_a_date));
+}
+
+Task<Result<Timestamp>> agreed_date(Call& call) {
+  const Duration lead = CO_TRY(co_await call.catalog.await_present_lead(call.deadline()));
+  co_return call.admin.clock() - lead;
 }
 
 Reply read_by_dates(Call& call, const Route& route) {

@@ -9,6 +9,9 @@ std::string format_date(Timestamp date);  // RFC 3339, rounded up to a microseco
 
 bool depends_on_dates(const Call& call, const Route& route);
 
+// The present date by a majority's clocks, whatever this node's says.
+Task<Result<Timestamp>> agreed_date(Call& call);
+
 // Runs a read once the eras fit the clocks.
 Reply read_by_dates(Call& call, const Route& route);
 

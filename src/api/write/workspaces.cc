@@ -45,7 +45,7 @@ Status parse_tracking(const Call& call, JsonElement element, Workspace& workspac
 // Only the issuer knows who they are, and their rights are checked when they come.
 bool is_signed_on(const Call& call, std::string_view name) {
   return call.catalog.view().access.issuer && name.starts_with(kSignOnPrefix) &&
-         name.size() <= kSignOnPrefix.size() + kLongestUser;
+         is_users_name(name.substr(kSignOnPrefix.size()));
 }
 
 Result<std::set<std::string>> parse_reviewers(const Call& call, const std::vector<std::string>& names) {

@@ -15,6 +15,12 @@ namespace {
 // A note has the author, the approver, the co-authors and the message. No account's name has one of these.
 constexpr char kBetweenParts = '\n', kAfterCoAuthor = '\t';
 
+// An earlier release let such a name into a workspace, where it may still be.
+std::string without_separators(std::string name) {
+  std::ranges::replace_if(name, [](char c) { return c == kBetweenParts || c == kAfterCoAuthor; }, ' ');
+  return name;
+}
+
 void add_note(People& people, const std::string& note) {
   std::istringstream parts(note);
   std::string author, approver, co_authors;
@@ -28,12 +34,13 @@ void add_note(People& people, const std::string& note) {
 
 }  // namespace
 
-AuthorNote::AuthorNote(const Plan& plan) : names_(plan.author) {
+AuthorNote::AuthorNote(const Plan& plan) : names_(without_separators(plan.author)) {
   const bool has_credits = plan.credits != Credits{};
   if (!plan.approver.empty() || has_credits) names_ += kBetweenParts + plan.approver;
   if (has_credits) {
     names_ += kBetweenParts;
-    for (const std::string& name : plan.credits.co_authors) names_ += name + kAfterCoAuthor;
+    for (const std::string& name : plan.credits.co_authors)
+      names_ += without_separators(name) + kAfterCoAuthor;
     names_ += kBetweenParts + plan.credits.message;
   }
   if (names_.empty()) return;

@@ -30,6 +30,7 @@ CURL* fresh_curl_handle(Bytes& reply) {
   VARDE_CHECK(ready && handle);
   curl_easy_reset(handle.get());
   curl_easy_setopt(handle.get(), CURLOPT_PROXY, "");
+  curl_easy_setopt(handle.get(), CURLOPT_USERAGENT, "varde");  // Web firewalls refuse requests without one.
   curl_easy_setopt(handle.get(), CURLOPT_NOSIGNAL, 1L);
   curl_easy_setopt(handle.get(), CURLOPT_WRITEFUNCTION, append_to);
   curl_easy_setopt(handle.get(), CURLOPT_WRITEDATA, &reply);
