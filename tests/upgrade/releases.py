@@ -28,4 +28,4 @@ class Release:
 
 V020, V030, V040 = Release("0.2.0", 2), Release("0.3.0", 3), Release("0.4.0", 4)
 # Those that upgrade one node at a time.
-from_each_release = pytest.mark.parametrize("release", [V030, V040], ids=lambda release: release.version)
+from_each_release = pytest.mark.parametrize("release", [V030, V040], ids=[V030.version, V040.version])

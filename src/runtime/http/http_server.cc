@@ -91,7 +91,8 @@ Task<> HttpServer::converse(Stream& stream, Backlog backlog) {
       if (input.status != Io::ok) co_return;
       HttpParser& parser = backlog.request.emplace(take_parser());
       if (const auto refusal = co_await receive(stream, parser, input.bytes, backlog.unread)) {
-        co_await reply(stream, refusal->response(), parser.request().method != "HEAD", false);
+        const bool with_body = std::exchange(backlog, {}).request->request().method != "HEAD";
+        co_await reply(stream, refusal->response(), with_body, false);
         break;
       }
       if (HttpServer* lane = lane_for(parser.request()); lane && hand_over(*lane, stream, backlog)) co_return;
@@ -99,7 +100,7 @@ Task<> HttpServer::converse(Stream& stream, Backlog backlog) {
     const Charge pipelined(metrics_.buffered_bytes, backlog.unread.size());
     open = co_await exchange(stream, *std::move(backlog.request));
   }
-  backlog = {};
+  std::exchange(backlog, {});  // An assignment would keep the room of its input.
   co_await stream.linger(Loop::now() + kLinger);
 }
 
