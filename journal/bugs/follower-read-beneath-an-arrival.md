@@ -8,6 +8,6 @@
 
 **Fix.** Looking up a collection raises the request's token to its arrival. A grant that reaches that time was made after the last page.
 
-**Test.** The simulator's revival, with the rule `reads-above-arrival`.
+**Test.** `NarrowArrivalInTowns.*`, with the rule `reads-above-arrival`. Thirty seeds of the revival did not meet it.
 
 **Cost.** Just after an arrival, a follower needs a new grant.

@@ -8,6 +8,6 @@
 
 **Fix.** The command that takes the name ends the try. Both routes record their keys. An undeletion's record is made with its beginning, and the command that ends or finishes the try writes the outcome into it.
 
-**Tests.** `tests/api/test_undelete_tries.py`, `Arrivals.ATryEndsWhenItsNameIsTakenAndItsKeysAreTold`, and the simulator's revival, with the rule `refused-try-ends`.
+**Tests.** `tests/api/test_undelete_tries.py`, `Arrivals.ATryEndsWhenItsNameIsTakenAndItsKeysAreTold`, and `NarrowArrival.ARefusedUndeletionDoesNotWaitForItsName`, with the rule `refused-try-ends`.
 
 **Cost.** None measured.
