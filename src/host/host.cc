@@ -123,12 +123,11 @@ Task<HttpResponse> Host::handle(const HttpRequest& request) {
   if (const std::string& divergence = parts_->member.replicas().divergence(); !divergence.empty())
     co_return with_blank_session(api::problem(Error{Errc::unavailable, divergence}));
   auto& catalog = parts_->member.catalog();
-  const bool has_view =
-      catalog.view().edition != 0 || co_await catalog.await_view(parts_->env.now() + kJoiningTime);
+  const bool has_view = catalog.has_view() || co_await catalog.await_view(parts_->env.now() + kJoiningTime);
   if (catalog.too_old())
     co_return with_blank_session(api::problem(Error{Errc::unavailable, parts_->rpc.why_too_old()}));
   if (!has_view) {
-    co_return with_blank_session(api::problem(Error{Errc::unavailable, catalog.link().why_unreachable()}));
+    co_return with_blank_session(api::problem(Error{Errc::unavailable, catalog.why_no_view()}));
   }
   if (is_check_of("/ready", request)) {
     if (co_await parts_->is_in_touch()) co_return all_is_well();
@@ -151,6 +150,10 @@ Task<> Host::retire() {
 
 void Host::for_each_group(FunctionRef<void(const Group&)> visit) const {
   parts_->member.replicas().for_each([&](const Group& group, Machine* /*machine*/) { visit(group); });
+}
+
+void Host::for_each_catalogue(FunctionRef<void(const catalog::Editions&)> visit) const {
+  parts_->member.catalog().for_each_copy(visit);
 }
 
 Task<> Host::seal() { return parts_->member.replicas().seal(); }

@@ -90,8 +90,11 @@ class Zoning final : public SideShow {
     if (!unruled_.empty()) unruled_.back().second = std::min(unruled_.back().second, recorder_.gateway.now());
     Reply reply;
     while (!recorder_.stopping && (reply.status == 0 || reply.status == 202)) {
-      reply = co_await user.ask(aside({"PATCH", "/collections/check-buildings", {}, Bytes(kRules)}),
-                                {200, 202, 422}, User::Repeat::only_if_refused);
+      // The title waits in the catalogue until the rules stand.
+      const Bytes body =
+          fmt::format(R"({{"title":"{}",{})", recorder_.gateway.now().count(), kRules.substr(1));
+      reply = co_await user.ask(aside({"PATCH", "/collections/check-buildings", {}, body}), {200, 202, 422},
+                                User::Repeat::only_if_refused);
       may_begin_late_ |= reply.in_doubt;
       co_await user.think();
     }

@@ -8,6 +8,7 @@
 #include "check/side_show.h"
 #include "check/workload.h"
 #include "sim/backup.h"
+#include "sim/catalogue_copies.h"
 #include "sim/rolling_upgrade.h"
 #include "sim/zone_outages.h"
 
@@ -43,6 +44,12 @@ void make_long_lived(Scenario& scenario, Random& random) {
 Task<Result<Backup>> back_up_after(Cluster& cluster, Duration delay) {
   co_await cluster.sleep(delay);
   co_return co_await take_backup(cluster);
+}
+
+// Mostly where collections keep changing.
+bool has_a_large_catalogue(const Scenario& scenario) {
+  const bool changes = scenario.zoning || scenario.succession || scenario.indexes;
+  return Random(hash64("catalogue", scenario.seed)).chance(changes ? 0.15 : 0.01);
 }
 
 bool has_the_old_format(Cluster& cluster) {
@@ -170,6 +177,7 @@ std::string Scenario::describe() const {
   if (zoning) names.emplace_back("zoning");
   if (succession) names.emplace_back("succession");
   if (indexes) names.emplace_back("indexes");
+  if (has_a_large_catalogue(*this)) names.emplace_back("large-catalogue");
   if (cluster.accounts) names.emplace_back("approval");
   for (const Fault fault : plan.faults) names.emplace_back(kFaultNames[static_cast<size_t>(fault)]);
   return fmt::format(
@@ -207,7 +215,10 @@ Verdict play(const Scenario& scenario) {
   std::optional<RollingUpgrade> upgrade;
 
   world.run_for(1s);  // As `varde cluster up` waits until every node serves.
+  CopyWatch copies(cluster);
   if (cluster.run(workload.set_up()) == true) {
+    const bool is_ready = !has_a_large_catalogue(scenario) || make_catalogue_large(cluster);
+    if (!scenario.plan.loses_data()) copies.start();
     workload.start();
     if (scenario.indexes && !upgrades) workload.start_viewer();
     for (const auto& show : side_shows) show->start();
@@ -226,6 +237,8 @@ Verdict play(const Scenario& scenario) {
     cluster.run(workload.finish());
     for (const auto& show : side_shows)
       std::ranges::move(cluster.run(show->finish()).value(), std::back_inserter(aside));
+    std::ranges::move(copies.verdict(), std::back_inserter(aside));
+    if (!is_ready) aside.push_back({"progress", "the catalogue could not be made large"});
   }
   check::History history = workload.history();
   std::ranges::move(aside, std::back_inserter(history.complaints));

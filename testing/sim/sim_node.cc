@@ -71,6 +71,12 @@ void SimNode::for_each_group(FunctionRef<void(const Group&)> visit) const {
   }
 }
 
+void SimNode::for_each_catalogue(FunctionRef<void(const catalog::Editions&)> visit) const {
+  for (const Lane& lane : lanes_) {
+    if (lane.host) lane.host->for_each_catalogue(visit);
+  }
+}
+
 bool SimNode::doubts_its_disk() const {
   return up_ && has_rebooted_ &&
          std::ranges::any_of(lanes_, [](const Lane& lane) { return lane.host->stats().unproven > 0; });

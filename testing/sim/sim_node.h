@@ -60,6 +60,7 @@ class SimNode {
   bool shunned = false;  // Clients do not reach it.
 
   void for_each_group(FunctionRef<void(const Group&)> visit) const;
+  void for_each_catalogue(FunctionRef<void(const catalog::Editions&)> visit) const;
   void for_each_env(FunctionRef<void(SimEnv&)> visit);
 
   // Sets the reply as a client would see it, unless the machine is silent.

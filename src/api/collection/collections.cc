@@ -3,7 +3,7 @@
 
 #include "api/access.h"
 #include "api/collection/approval.h"
-#include "api/collection/dataset.h"
+#include "api/collection/damage.h"
 #include "api/collection/fixed_conversions.h"
 #include "api/collection/indexes.h"
 #include "api/collection/rules.h"
@@ -77,6 +77,15 @@ Result<Duration> history_in(const JsonObject& body, Duration otherwise) {
   return TRY(body.find<Duration>("historySeconds")).value_or(otherwise);
 }
 
+Result<std::optional<Crs>> storage_in(const JsonObject& body) {
+  const auto name = TRY(body.find<std::string_view>("storageCrs"));
+  if (!name) return std::optional<Crs>();
+  Crs storage = TRY(Crs::parse(*name));
+  if (storage.epsg == kWgs84) storage = Crs{};
+  TRY(Conversion::between(storage, Crs{}));
+  return std::optional(storage);
+}
+
 Result<Collection> parse_collection(const Call& call, const JsonObject& body) {
   const auto name = TRY(body.require<std::string_view>("id"));
   TRY(check_collection_name(name));
@@ -84,9 +93,7 @@ Result<Collection> parse_collection(const Call& call, const JsonObject& body) {
   if (ids != "server" && ids != "client") {
     return fail(Errc::invalid, R"("ids" must be "server" or "client", not '{}')", ids);
   }
-  Crs storage = TRY(Crs::parse(TRY(body.find<std::string_view>("storageCrs")).value_or("CRS84")));
-  if (storage.epsg == kWgs84) storage = Crs{};
-  TRY(Conversion::between(storage, Crs{}));
+  const Crs storage = TRY(storage_in(body)).value_or(Crs{});
   return Collection{.name = std::string(name),
                     .client_ids = ids == "client",
                     .description = TRY(amended(call, {storage}, body)),
@@ -196,17 +203,18 @@ Result<Terms> amended(const Call& call, const JsonObject& body, Terms terms,
 
 // Every decision is made on `was`, and one command carries them all out, or fails with Errc::stale.
 Task<Result<Asked>> change(Call& call, const JsonObject& body, const Collection& was, Instant deadline) {
-  const Bytes described = CO_TRY(amended(call, Description::of(was), body));
+  const Collection base = CO_TRY(vouched_for(call, was, CO_TRY(storage_in(body))));
+  const Bytes described = CO_TRY(amended(call, Description::of(base), body));
   const Description description = Description::of(BytesView(described));
-  Collection wanted = was;
+  Collection wanted = base;
   const Asked asked = CO_TRY(co_await change_rules(call, body, wanted, description, deadline));
   const auto schema = is_to_enforce(wanted) ? std::nullopt : std::optional(description);
   // What comes with new rules waits for them. What comes later must not be undone when they stand.
   if (is_being_checked(wanted) && (asked.proposal != 0 || wanted.proposal->terms)) {
     std::optional<Terms>& terms = wanted.proposal->terms;
-    terms = CO_TRY(amended(call, body, terms.value_or(was.terms()), schema));
+    terms = CO_TRY(amended(call, body, terms.value_or(base.terms()), schema));
   }
-  const Terms terms = CO_TRY(amended(call, body, was.terms(), schema));
+  const Terms terms = CO_TRY(amended(call, body, base.terms(), schema));
   if (asked.proposal == 0) wanted.set(terms);
   if (wanted.proposal && wanted.proposal->terms == wanted.terms()) wanted.proposal->terms.reset();
 
@@ -290,7 +298,7 @@ Reply patch_collection(Call& call) {
   const Result<JsonObject> body = JsonObject::parse(
       parser, call.request.body,
       {"title", "description", "schema", "enforce", "noOverlap", "notCrossedBy", "historySeconds",
-       "requireApproval", "tiles", "indexes", "addIndexes", "dropIndexes"});
+       "requireApproval", "tiles", "indexes", "addIndexes", "dropIndexes", "storageCrs"});
   std::optional<CollectionId> id;
   if (call.earlier) id = static_cast<CollectionId>(parse_hex(call.earlier->note).value_or(0));
   for (;;) {

@@ -8,6 +8,20 @@ constexpr Duration kStepTime = 5s, kOfferTime = 30s;
 
 }  // namespace
 
+Task<Result<Fetched>> fetch_step(Rpc& rpc, HostId holder, uint64_t edition) {
+  CatchUpStep request{edition};
+  for (Pieces pieces;; request.piece = pieces.size()) {
+    CatchUpStep::Reply reply = CO_TRY(co_await rpc.call(holder, request, kStepTime));
+    if (reply.pieces.empty()) co_return Fetched{std::move(reply.commands)};
+    request.image = reply.image;
+    std::ranges::move(reply.pieces, std::back_inserter(pieces));
+    if (!reply.last) continue;
+    CatalogState state = CO_TRY(co_await offload(rpc.env(), Work::background,
+                                                 [pieces = std::move(pieces)] { return state_of(pieces); }));
+    co_return Fetched{.state = std::move(state)};
+  }
+}
+
 CatchUp::CatchUp(Rpc& rpc, Copies copies) : rpc_(rpc), copies_(std::move(copies)), offer_ends_(rpc.env()) {
   rpc_.serve<CatchUpStep>([this](HostId /*from*/, CatchUpStep request) { return answer(request); });
 }
@@ -30,38 +44,35 @@ Task<> CatchUp::work() {
 }
 
 Task<Status> CatchUp::step(HostId holder) {
-  CatchUpStep request{copies_.cache.edition()};
-  for (Pieces pieces;; request.piece = pieces.size()) {
-    CatchUpStep::Reply reply = CO_TRY(co_await rpc_.call(holder, request, kStepTime));
-    if (reply.pieces.empty()) {
-      copies_.accept(reply.commands);
-      co_return Done{};
-    }
-    request.image = reply.image;
-    std::ranges::move(reply.pieces, std::back_inserter(pieces));
-    if (!reply.last) continue;
-    copies_.install(CO_TRY(co_await offload(rpc_.env(), Work::background,
-                                            [pieces = std::move(pieces)] { return state_of(pieces); })));
-    co_return Done{};
+  CO_TRY(copies_.cache.soundness());
+  Fetched next = CO_TRY(co_await fetch_step(rpc_, holder, copies_.cache.edition()));
+  if (next.state) {
+    copies_.install(*std::move(next.state));
+  } else {
+    copies_.accept(next.commands);
   }
+  co_return Done{};
 }
 
 Task<Result<CatchUpStep::Reply>> CatchUp::answer(CatchUpStep request) {
   if (request.image == 0) {
     const Editions* replica = copies_.replica();
-    const Editions& newest =
-        replica != nullptr && replica->edition() >= copies_.cache.edition() ? *replica : copies_.cache;
+    // A host that starts afresh must not inherit what is wrong with this cache.
+    const bool by_replica = replica != nullptr && (replica->edition() >= copies_.cache.edition() ||
+                                                   request.edition == 0 || !copies_.cache.soundness());
+    const Editions& newest = by_replica ? *replica : copies_.cache;
+    CO_TRY(newest.soundness());
     if (request.edition >= newest.oldest_edition())
       co_return CatchUpStep::Reply{newest.commands_since(request.edition, kStepBytes)};
-    if (offered_.empty() || offered_edition_ < newest.oldest_edition()) {
+    if (offered_.empty() || newest.agrees_with(offered_imprint_) != true) {
       offered_ = pieces_of(newest.state());
-      offered_edition_ = newest.edition();
+      offered_imprint_ = {newest.edition(), newest.state().digest};
     }
-  } else if (request.image != offered_edition_ || request.piece >= offered_.size()) {
+  } else if (request.image != offered_imprint_.edition || request.piece >= offered_.size()) {
     co_return Error{Errc::not_found, "that image of the catalogue is no longer held"};
   }
   offer_ends_.start(kOfferTime, [this] { offered_.clear(); });
-  CatchUpStep::Reply reply{.image = offered_edition_};
+  CatchUpStep::Reply reply{.image = offered_imprint_.edition};
   size_t next = request.piece;
   for (size_t bytes = 0; next < offered_.size() && bytes < kStepBytes; ++next)
     bytes += reply.pieces.emplace_back(offered_[next]).size();

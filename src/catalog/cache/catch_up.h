@@ -6,6 +6,13 @@
 
 namespace varde::catalog {
 
+// What follows an edition in the holder's copy: some commands, or else a whole state.
+struct Fetched {
+  CatalogUpdate commands;
+  std::optional<CatalogState> state;
+};
+Task<Result<Fetched>> fetch_step(Rpc& rpc, HostId holder, uint64_t edition);
+
 class CatchUp {
  public:
   struct Copies {
@@ -29,7 +36,7 @@ class CatchUp {
   Rpc& rpc_;
   Copies copies_;
   Backlog wanted_;
-  uint64_t offered_edition_ = 0;
+  Imprint offered_imprint_;
   Pieces offered_;  // To all who need an image, until none has asked for a while.
   Timer offer_ends_;
   Scope worker_;

@@ -4,6 +4,8 @@
 
 #include "base/rules.h"
 #include "catalog/cache/clock_terms.h"
+#include "catalog/cache/refetch.h"
+#include "catalog/state/mending.h"
 #include "catalog/state/resumption.h"
 #include "map/geo/fixed_conversion.h"
 
@@ -19,6 +21,13 @@ Error still_behind() { return {Errc::outcome_unknown, "this node is still catchi
 std::string warning_of(const Replicas& replicas) {
   const std::string own = replicas.warning(), recipes = trouble_with_recipes();
   return own.empty() || recipes.empty() ? own + recipes : own + "; " + recipes;
+}
+
+uint64_t edition_after(const CatalogUpdate& update) {
+  if (update.backlog) return update.backlog->edition;
+  if (update.image.empty()) return update.from + update.commands.size();
+  const Result<uint64_t> edition = edition_of(update.image);
+  return edition ? *edition : UINT64_MAX;
 }
 
 Result<uint64_t> result_of(const Verdict& verdict) {
@@ -77,9 +86,7 @@ Task<Result<WhatWaits::Reply>> CatalogClient::answer(WhatWaits /*request*/) {
 
 Task<Status> CatalogClient::answer(Announce announce) {
   const Instant deadline = env_.now() + kRelayTime;
-  if (announce.backlog.edition > view().edition &&
-      !co_await accept_in_full({.backlog = announce.backlog}, deadline))
-    co_return still_behind();
+  if (!co_await accept_in_full({.backlog = announce.backlog}, deadline)) co_return still_behind();
   if (!co_await file_.await_revocations(deadline)) co_return Error{Errc::io, "this node has not saved it"};
   co_return Done{};
 }
@@ -87,7 +94,7 @@ Task<Status> CatalogClient::answer(Announce announce) {
 Task<CompareCopies::Reply> CatalogClient::answer(CompareCopies request) {
   if (request.offered.edition > view().edition)
     co_await accept_in_full({.backlog = request.offered}, env_.now() + HostTree::kTimeToAnswer);
-  co_return CompareCopies::Reply{{rpc_.self(), view().edition}};
+  co_return CompareCopies::Reply{{rpc_.self(), has_view() ? view().edition : 0}};
 }
 
 Task<Status> CatalogClient::compare_copies(Instant deadline) {
@@ -107,6 +114,8 @@ Status CatalogClient::load_cache() {
 void CatalogClient::start(LedShards shards, Reporter::Regrouping regrouping) {
   reporter_.emplace(rpc_, router_, replicas_, std::move(shards), std::move(regrouping));
   if (view().edition != 0) file_.save_within(0s);
+  if (view().format < kDigestFormat && has_lost_terms(state()))
+    act_on(editions_.go_astray("was stored incompletely by an earlier version"));
   scope_.spawn(keep_beating());
 }
 
@@ -117,8 +126,29 @@ void CatalogClient::retire() {
 
 Task<bool> CatalogClient::await_view(Instant deadline) { return await_edition(1, deadline); }
 
+std::string CatalogClient::why_no_view() const {
+  if (editions_.soundness()) return link_.why_unreachable();
+  return fmt::format("node {} is fetching the catalogue anew, since {}{}{}", node_.id,
+                     editions_.soundness().error().detail, obstacle_.empty() ? "" : ", but ", obstacle_);
+}
+
+Task<> CatalogClient::replace_cache() {
+  spdlog::error("{}", why_no_view());
+  report_soon();
+  for (Duration pause = 0s;; pause = std::min<Duration>(pause + kOverdueTime, kRelayTime)) {
+    co_await sleep(env_, pause);
+    Result<CatalogState> fresh = co_await fetch_anew(rpc_, link_, state());
+    obstacle_ = fresh ? "" : fresh.error().detail;
+    if (!fresh) continue;
+    act_on(editions_.replace(*std::move(fresh)));
+    spdlog::info("node {} follows the catalogue again", node_.id);
+    report_soon();
+    co_return;
+  }
+}
+
 Task<bool> CatalogClient::await_edition(uint64_t edition, Instant deadline) {
-  while (view().edition < edition) {
+  while (view().edition < edition || !editions_.soundness()) {
     if (!co_await updated_.wait_until(deadline)) co_return false;
   }
   co_return true;
@@ -126,14 +156,12 @@ Task<bool> CatalogClient::await_edition(uint64_t edition, Instant deadline) {
 
 void CatalogClient::accept(const CatalogUpdate& update) {
   if (update.backlog) return catch_up_.fetch(*update.backlog);
-  const Result<Editions::News> news = editions_.accept(update);
-  if (!news) return spdlog::error("node {} cannot use the catalogue: {}", node_.id, news.error().detail);
-  act_on(*news);
+  act_on(editions_.accept(update));
 }
 
 Task<bool> CatalogClient::accept_in_full(const CatalogUpdate& update, Instant deadline) {
   accept(update);
-  return await_edition(update.backlog ? update.backlog->edition : 0, deadline);
+  return await_edition(edition_after(update), deadline);
 }
 
 void CatalogClient::set_clock() {
@@ -142,7 +170,12 @@ void CatalogClient::set_clock() {
   set_clock_by(state(), rpc_.clock(), /*at_start=*/!reporter_);
 }
 
-void CatalogClient::act_on(const Editions::News& news) {
+void CatalogClient::act_on(const Result<Editions::News>& update) {
+  if (!update) {
+    if (replacer_.size() == 0) replacer_.spawn(replace_cache());
+    return;
+  }
+  const Editions::News& news = *update;
   if (news.more_than_time) list_hosts();
   set_clock();
   rpc_.learn_format(view().format);
@@ -234,6 +267,7 @@ Task<> CatalogClient::beat(bool urgent) {
                       .clock = rpc_.clock().now(),
                       .host = host_,
                       .warning = format() >= kRollCallFormat ? warning_of(replicas_) : ""};
+  if (!editions_.soundness()) heartbeat.trouble = why_no_view();
   const ClockReading clocks = rpc_.clock().reading();
   if (format() >= kMajorityTimeFormat) heartbeat.clocks = clocks;
   if (format() < 4) heartbeat.host.overhead = 0;
@@ -290,14 +324,15 @@ void CatalogClient::list_hosts() {
 // A newer cache may name further nodes.
 Task<const CatalogState*> CatalogClient::gather_caches() {
   if (const Editions* replica = server_.applied()) accept(replica->since(view().edition));
-  for (bool settled = false; !settled;) {
+  for (bool settled = false; !settled && editions_.soundness();) {
     const std::vector<HostId> asked = hosts();
     std::vector<Task<bool>> taking;
     taking.reserve(asked.size());
     for (const HostId host : asked) taking.push_back(take_cache_of(host));
     settled = std::ranges::all_of(co_await all(env_, std::move(taking)), std::identity()) && hosts() == asked;
   }
-  co_return &state();
+  const Editions* replica = server_.applied();
+  co_return editions_.soundness() || replica == nullptr ? &state() : &replica->state();
 }
 
 Task<bool> CatalogClient::all_know(Format format) {
@@ -321,6 +356,7 @@ Task<> CatalogClient::fetch_from(HostAddress relay) {
 }
 
 Task<Result<CatalogUpdate>> CatalogClient::relay(HostId from, uint64_t edition) {
+  CO_TRY(editions_.soundness());
   // An old disk may know no node to ask.
   if (!has_answered() && edition > view().edition) catch_up_.fetch({from, edition});
   co_return editions_.since(edition);

@@ -28,10 +28,17 @@ class CatalogClient final : public Catalog {
   void start(LedShards shards, Reporter::Regrouping regrouping);  // Begins the heartbeats.
   // Asks for no more replicas or leaderships.
   void retire();
-  // Waits until there is a view, which a new host lacks. False at the deadline.
-  Task<bool> await_view(Instant deadline);
+  // A new host has none to answer from, and nor has one whose cache is astray.
+  [[nodiscard]] bool has_view() const { return view().edition != 0 && editions_.soundness(); }
+  Task<bool> await_view(Instant deadline);  // False at the deadline.
+  [[nodiscard]] std::string why_no_view() const;
 
   [[nodiscard]] const CatalogState& state() const { return editions_.state(); }
+  // The cache, and this host's replica if it has one.
+  void for_each_copy(FunctionRef<void(const Editions&)> visit) const {
+    visit(editions_);
+    if (const Editions* replica = server_.applied()) visit(*replica);
+  }
   // Whether the cluster has left this node's program behind. A stranger's word is not enough for that: the
   // catalogue must have stopped answering too.
   [[nodiscard]] bool too_old() const {
@@ -92,7 +99,8 @@ class CatalogClient final : public Catalog {
   void accept(const CatalogUpdate& update);
   void set_clock();
   void list_hosts();
-  void act_on(const Editions::News& news);
+  void act_on(const Result<Editions::News>& update);
+  Task<> replace_cache();
   Task<bool> accept_in_full(const CatalogUpdate& update, Instant deadline);  // False at the deadline.
   Task<bool> await_edition(uint64_t edition, Instant deadline);
   Task<> keep_beating();
@@ -136,11 +144,12 @@ class CatalogClient final : public Catalog {
   bool hurry_ = false, retiring_ = false, relay_failed_ = false;
   bool lacks_replicas_ = true;  // The disk may be old or empty, and lack replicas that the map lists here.
   std::string trouble_;         // The last one logged.
+  std::string obstacle_;        // To replacing the cache.
   Signal hurried_;
 
   std::vector<Future<Status>> next_refresh_;  // Callers whose round has not begun.
   Instant refresh_deadline_;                  // The latest of any caller.
-  Scope refresher_, scope_;
+  Scope refresher_, replacer_, scope_;
 };
 
 }  // namespace varde::catalog

@@ -2,6 +2,7 @@
 
 #include "base/codec.h"
 #include "catalog/state/conversions.h"
+#include "catalog/state/mending.h"
 
 namespace varde::catalog {
 namespace {
@@ -36,7 +37,7 @@ void note(Editions::News& news, const Command& command) {
 
 }  // namespace
 
-Editions::Entry::Entry(const Command& command) {
+Editions::Entry::Entry(const Command& command, uint64_t digest) : digest_before(digest) {
   if (shared_bytes_of(command) > 0) {
     whole = std::make_shared<const Command>(command);
   } else {
@@ -51,12 +52,13 @@ size_t Editions::Entry::memory() const {
 }
 
 Result<uint64_t> Editions::execute(const Command& command) {
+  const uint64_t digest = state_.digest;
   const uint64_t made = TRY(catalog::execute(state_, command));
   if (std::holds_alternative<command::Resume>(command)) {
     forget_commands();
     return made;
   }
-  journal_bytes_ += journal_.emplace_back(command).memory();
+  journal_bytes_ += journal_.emplace_back(command, digest).memory();
   const size_t room = kLeastJournalBytes + kJournalBytesPerItem * count_items(state_) +
                       kJournalBytesPerCollection * state_.view.collections.size();
   while (journal_.size() > 1 && journal_bytes_ > room) {
@@ -66,7 +68,32 @@ Result<uint64_t> Editions::execute(const Command& command) {
   return made;
 }
 
+Error Editions::go_astray(std::string_view why) {
+  if (soundness_) soundness_ = fail(Errc::unavailable, "its copy of the catalogue {}", why);
+  return soundness_.error();
+}
+
+std::optional<Imprint> Editions::imprint_at(uint64_t edition) const {
+  const uint64_t digest =
+      edition == this->edition() ? state_.digest : journal_[edition - oldest_edition()].digest_before;
+  return digest == 0 ? std::nullopt : std::optional(Imprint{edition, digest});
+}
+
+std::optional<bool> Editions::agrees_with(Imprint other) const {
+  if (other.edition < oldest_edition() || other.edition > edition()) return std::nullopt;
+  return imprint_at(other.edition).value_or(Imprint{}).digest == other.digest;
+}
+
 Result<Editions::News> Editions::accept(const CatalogUpdate& update) {
+  TRY(soundness_);
+  Result<News> news = follow(update);
+  if (!news) return go_astray(fmt::format("cannot follow the others beyond edition {}", edition()));
+  if (update.imprint && agrees_with(*update.imprint) == false)
+    return go_astray(fmt::format("differs from another at edition {}", update.imprint->edition));
+  return news;
+}
+
+Result<Editions::News> Editions::follow(const CatalogUpdate& update) {
   News news;
   if (!update.image.empty())
     return TRY(edition_of(update.image)) <= edition() ? news : install(TRY(state_of(update.image)));
@@ -80,13 +107,20 @@ Result<Editions::News> Editions::accept(const CatalogUpdate& update) {
   return news;
 }
 
-Editions::News Editions::install(CatalogState state) {
-  if (state.view.edition <= edition()) return {};
+Result<Editions::News> Editions::install(CatalogState state) {
+  TRY(soundness_);
+  if (state.view.edition <= edition()) return News{};
+  if (!confused_collections(state_, state).empty()) return go_astray("has taken some collections for others");
+  return replace(std::move(state));
+}
+
+Editions::News Editions::replace(CatalogState state) {
+  const bool was_sound = static_cast<bool>(std::exchange(soundness_, Done{}));
   follow_recipes(state.view.edition, recipes_in(state.view));
   News news{.shards = state.shards.shards(), .any = true, .more_than_time = true};
   for (const auto& [id, node] : state.nodes) {
     const auto known = state_.nodes.find(id);
-    if (known == state_.nodes.end() || known->second.peer_address != node.peer_address)
+    if (!was_sound || known == state_.nodes.end() || known->second.peer_address != node.peer_address)
       news.nodes.push_back(node);
   }
   state_ = std::move(state);
@@ -100,7 +134,7 @@ void Editions::forget_commands() {
 }
 
 CatalogUpdate Editions::since(uint64_t edition) const {
-  if (edition >= this->edition()) return {.from = edition};
+  if (edition >= this->edition()) return commands_since(edition, 0);
   if (commands_fit(edition, kMostUnaskedBytes)) return commands_since(edition, SIZE_MAX);
   if (edition < oldest_edition() && !is_large(state_)) return {.image = image_of(state_)};
   return {.backlog = Backlog{holder_, this->edition()}};
@@ -117,6 +151,7 @@ CatalogUpdate Editions::commands_since(uint64_t edition, size_t bytes) const {
     const Entry& entry = journal_[i];
     taken += update.commands.emplace_back(entry.whole ? encode(*entry.whole) : entry.encoded).size();
   }
+  update.imprint = imprint_at(std::min(edition + update.commands.size(), this->edition()));
   return update;
 }
 

@@ -23,6 +23,8 @@
 
 namespace varde {
 
+inline constexpr Format kDigestFormat = 5;  // From this one on, copies of the catalogue are compared.
+
 // Of a collection that has the name of a deleted one.
 struct Succession {
   CollectionId lineage = 0;  // The first with that name.
@@ -51,7 +53,9 @@ struct Collection {
   bool needs_approval = false;  // See coordinator/workspace/approvals.h.
   Ending ending;
   std::optional<FixedConversion> conversion;  // See catalog/state/conversions.h.
-  static constexpr std::tuple kAdded{Added{2, &Collection::succession}, Added{4, &Collection::ending}};
+  bool confused = false;  // Some host has taken it for another. It is closed until an admin opens it.
+  static constexpr std::tuple kAdded{Added{2, &Collection::succession}, Added{4, &Collection::ending},
+                                     Added{kDigestFormat, &Collection::confused}};
   bool operator==(const Collection&) const = default;
 
   [[nodiscard]] Terms terms() const { return {description, history, needs_approval}; }
@@ -59,6 +63,10 @@ struct Collection {
     description = terms.description;
     history = terms.history;
     needs_approval = terms.needs_approval;
+  }
+  // See catalog/state/mending.h.
+  [[nodiscard]] bool has_lost_terms() const {
+    return proposal && proposal->terms && proposal->terms->description.size() == 0 && description.size() > 0;
   }
   [[nodiscard]] std::vector<const Rules*> binding_rules() const {
     std::vector<const Rules*> binding;

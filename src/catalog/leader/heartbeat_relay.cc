@@ -45,6 +45,7 @@ Task<Result<Branch::Reply>> HeartbeatRelay::serve(HostId from, Branch batch) {
   children_[from] = {env_.now()};
   const uint64_t edition = batch.edition;
   Answers answers = CO_TRY(co_await carry(std::move(batch)));
+  CO_TRY(cache_.soundness());
   co_return Branch::Reply{std::move(answers), cache_.since(edition)};
 }
 

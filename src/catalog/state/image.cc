@@ -10,12 +10,27 @@ constexpr size_t kLargeBytes = 1 << 20, kBytesPerItem = 64;
 
 using Head = std::pair<uint32_t, uint64_t>;  // The format and the edition.
 
+// What has pieces of its own, in the order of the encoding. All else stays in the first piece.
+template <class State>
+auto set_apart(State& state) {
+  std::vector<decltype(&state.view.collections.begin()->second.description)> apart;
+  apart.reserve(state.view.collections.size() + state.view.shelved.size());
+  for (auto& [name, collection] : state.view.collections) apart.push_back(&collection.description);
+  for (auto& [id, shelved] : state.view.shelved) apart.push_back(&shelved.collection.description);
+  return apart;
+}
+
 // It does not count the bytes first, since a walk of a large catalogue waits for memory at every item.
-struct WithoutDescriptions {
+struct Outliner {
   Bytes& out;
+  std::span<const SharedBytes* const> apart;  // Those that it has yet to meet.
   void varint(uint64_t value) { put_varint(out, value); }
   void bytes(const void* start, size_t count) { out.append(static_cast<const char*>(start), count); }
-  void shared(const SharedBytes& /*description*/) { varint(0); }
+  void shared(const SharedBytes& text) {
+    const bool is_apart = !apart.empty() && apart.front() == &text;
+    if (is_apart) apart = apart.subspan(1);
+    codec::walk(*this, is_apart ? BytesView() : text.view());
+  }
 };
 
 Result<uint64_t> read_head(Decoder& decoder) {
@@ -37,21 +52,20 @@ Bytes image_of(const CatalogState& state) {
 
 bool is_large(const CatalogState& state) {
   size_t bytes = kBytesPerItem * count_items(state);
-  for (const auto& [name, collection] : state.view.collections) bytes += collection.description.size();
-  for (const auto& [id, shelved] : state.view.shelved) bytes += shelved.collection.description.size();
+  for (const SharedBytes* description : set_apart(state)) bytes += description->size();
   return bytes > kLargeBytes;
 }
 
 Pieces pieces_of(const CatalogState& state) {
   Bytes outline = encode(Head(kImageFormat, state.view.edition));
   outline.reserve(3 * kBytesPerItem * count_items(state));
-  WithoutDescriptions writer{outline};
+  const std::vector<const SharedBytes*> apart = set_apart(state);
+  Outliner writer{outline, apart};
   codec::walk(writer, state);
   encode_to(outline, state.shards.shards());
 
   Pieces pieces{outline};
-  for (const auto& [name, collection] : state.view.collections) pieces.push_back(collection.description);
-  for (const auto& [id, shelved] : state.view.shelved) pieces.push_back(shelved.collection.description);
+  for (const SharedBytes* description : apart) pieces.push_back(*description);
   return pieces;
 }
 
@@ -73,10 +87,10 @@ Result<CatalogState> state_of(BytesView image) {
 Result<CatalogState> state_of(const Pieces& pieces) {
   if (pieces.empty()) return malformed();
   CatalogState state = TRY(state_of(pieces.front().view()));
-  if (pieces.size() != 1 + state.view.collections.size() + state.view.shelved.size()) return malformed();
+  const std::vector<SharedBytes*> apart = set_apart(state);
+  if (pieces.size() != 1 + apart.size()) return malformed();
   auto piece = pieces.begin();
-  for (auto& [name, collection] : state.view.collections) collection.description = *++piece;
-  for (auto& [id, shelved] : state.view.shelved) shelved.collection.description = *++piece;
+  for (SharedBytes* description : apart) *description = *++piece;
   return state;
 }
 

@@ -11,7 +11,7 @@ Bytes image_of(const CatalogState& state);
 // Whether that would be too much for one message or log record. It encodes nothing.
 bool is_large(const CatalogState& state);
 
-// An image without the descriptions, and then those, in the order of their collections' names.
+// An image without the collections' own descriptions, and then those: by name, and the shelved ones by id.
 using Pieces = std::vector<SharedBytes>;
 Pieces pieces_of(const CatalogState& state);
 

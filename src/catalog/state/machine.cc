@@ -15,8 +15,21 @@ struct LogEntry {
   std::optional<Ticket> ticket;  // Absent for the leader's own commands, which are proposed once.
   Command command;
   std::optional<KeyedRequest> request;
-  static constexpr std::tuple kAdded{Added{3, &LogEntry::request}};
+  std::optional<Imprint> imprint;  // Of what its proposer had applied.
+  static constexpr std::tuple kAdded{Added{3, &LogEntry::request}, Added{kDigestFormat, &LogEntry::imprint}};
 };
+
+// To the leader, from a replica that the same log has not led to the same state.
+struct Dissent {
+  static constexpr Verb kVerb = 48;
+  Imprint from;
+  uint32_t redefinitions = 0;
+};
+
+// The revision of the definitions, without its leaps.
+uint32_t redefinitions_in(const CatalogState& state) {
+  return static_cast<uint32_t>(state.view.definitions.revision);
+}
 
 // A ticket's verdict is kept until the horizon passes it, and from then on the ticket is refused. So a
 // repeated submission never takes effect twice, however late it comes.
@@ -66,7 +79,9 @@ class CatalogMachine final : public Machine {
   }
 
   void apply(BytesView bytes) override {
-    const auto [ticket, command, request] = decode_trusted<LogEntry>(bytes);
+    const auto [ticket, command, request, imprint] = decode_trusted<LogEntry>(bytes);
+    if (imprint && (imprint->edition > editions_.edition() || editions_.agrees_with(*imprint) == false))
+      dissent_from(*imprint);
     const Timestamp& horizon = editions_.state().view.horizon;
     // A restart holds these entries in memory, beside the descriptions that they replace.
     applied_bytes_ += bytes.size();
@@ -96,9 +111,8 @@ class CatalogMachine final : public Machine {
   }
 
   void follow() override {
-    if (server_.leader_ == this) server_.leader_ = nullptr;
     resuming_.reset();
-    controller_.reset();
+    close_office();
   }
 
   Future<Result<Checkpoint>> checkpoint() override { return checkpoint_for(CheckpointPurpose::routine); }
@@ -116,14 +130,65 @@ class CatalogMachine final : public Machine {
   friend class CatalogServer;
 
   Future<Status> propose(Command command) {
-    return group_.propose(encode(LogEntry{.command = std::move(command)}), /*urgent=*/true);
+    return group_.propose(encode(LogEntry{.command = std::move(command), .imprint = editions_.imprint()}),
+                          /*urgent=*/true);
   }
 
   void take_office() {
+    open_office();
+    resuming_->spawn(settle_later_overrides());
+    resuming_->spawn(settle_dissent());
+  }
+
+  void open_office() {
     server_.leader_ = this;
     controller_.emplace(server_.rpc_, group_, editions_,
                         [this](Command command) { return propose(std::move(command)); });
-    resuming_->spawn(settle_later_overrides());
+  }
+
+  void close_office() {
+    if (server_.leader_ == this) server_.leader_ = nullptr;
+    controller_.reset();
+    dissenter_.reset();
+  }
+
+  void dissent_from(Imprint imprint) {
+    if (group_.leader() != kNoHost && group_.leader() != server_.rpc_.self())
+      server_.rpc_.send(group_.leader(), Dissent{imprint, redefinitions_in(editions_.state())});
+  }
+
+  void hear(HostId replica, Dissent dissent) {
+    if (editions_.agrees_with(dissent.from) == true)
+      dissenter_ = std::max(dissenter_, std::optional(std::pair(dissent.redefinitions, replica)));
+  }
+
+  // All go on from the state of the replica that has missed the fewest changes of collections.
+  Task<> settle_dissent() {
+    Env& env = server_.rpc_.env();
+    if (!editions_.imprint()) {
+      while (!editions_.imprint()) co_await sleep(env, kOverridePoll);
+      co_await insist_on(command::Observe{});  // The first comparison does not wait for a tick.
+    }
+    for (;;) {
+      co_await sleep(env, kOverridePoll);
+      if (!dissenter_) continue;
+      const auto [redefinitions, replica] = *std::exchange(dissenter_, {});
+      spdlog::error("the catalogue's replica on node {} differs from its leader's", node_of(replica));
+      if (redefinitions > redefinitions_in(editions_.state())) {
+        if (const Status handed = co_await group_.hand_over(replica); !handed)
+          spdlog::error("it has yet to take over: {}", handed.error().detail);  // It dissents again.
+        continue;
+      }
+      close_office();
+      co_await insist_on(command::Observe{});  // All that it proposed in office has then been applied.
+      command::Resume from_here{.newest = pieces_of(editions_.state())};
+      co_await insist_on(std::move(from_here));
+      open_office();
+    }
+  }
+
+  Task<> insist_on(Command command) {
+    while (!co_await propose(command)) co_await sleep(server_.rpc_.env(), 100ms);
   }
 
   Task<> resume() {
@@ -138,8 +203,7 @@ class CatalogMachine final : public Machine {
           continue;
         }
       }
-      const command::Resume plan = plan_resumption(group_.overrides(), editions_.state(), cache);
-      while (!co_await propose(plan)) co_await sleep(env, 100ms);
+      co_await insist_on(plan_resumption(group_.overrides(), editions_.state(), cache));
       break;
     }
     take_office();
@@ -186,6 +250,7 @@ class CatalogMachine final : public Machine {
   Editions editions_;
   Verdicts verdicts_;
   std::optional<Controller> controller_;
+  std::optional<std::pair<uint32_t, HostId>> dissenter_;  // The one with the most redefinitions.
   FileHandle descriptions_;  // Serves every checkpoint until one of them changes.
   uint64_t descriptions_edition_ = 0, described_in_ = 0;
   // Of entries: all, those before the last checkpoint began, and those before the last that is written.
@@ -202,6 +267,9 @@ CatalogServer::CatalogServer(Rpc& rpc, FilePool& files, Hosts hosts)
   serve<Submit>();
   serve<DeliverParcel>();
   serve<GetStatus>();
+  rpc_.on<Dissent>([this](HostId from, Dissent dissent) {
+    if (leader_) leader_->hear(from, dissent);
+  });
   rpc_.on_closed([this](HostId peer) {
     if (leader_) leader_->controller_->lost(peer);
   });
@@ -217,7 +285,7 @@ Checkpoint CatalogServer::first_checkpoint(const CatalogState& state) { return c
 Result<std::unique_ptr<Machine>> CatalogServer::open(Group& group, const Checkpoint& checkpoint) {
   auto [image, verdicts] = TRY(decode<std::pair<Bytes, Verdicts>>(checkpoint.state));
   Editions editions(rpc_.self());
-  if (!checkpoint.files.empty()) editions.install(TRY(state_in(checkpoint.files)));
+  if (!checkpoint.files.empty()) editions.replace(TRY(state_in(checkpoint.files)));
   TRY(editions.accept({.image = std::move(image)}));
   return std::make_unique<CatalogMachine>(*this, group, std::move(editions), std::move(verdicts));
 }
@@ -290,8 +358,10 @@ Task<Result<Verdict>> CatalogServer::decide(Submit submit) {
     // Growing the cluster and releasing pins are how a full disk is cured.
     const bool urgent = !std::holds_alternative<command::AddPin>(submit.command) &&
                         !std::holds_alternative<command::CreateCollection>(submit.command);
-    const Future<Status> applied = leader_->group_.propose(
-        encode(LogEntry{submit.ticket, std::move(submit.command), submit.request}), urgent);
+    const Future<Status> applied =
+        leader_->group_.propose(encode(LogEntry{submit.ticket, std::move(submit.command), submit.request,
+                                                leader_->editions_.imprint()}),
+                                urgent);
     CO_TRY(co_await within(rpc_.env(), kLongestRound, applied, lost_lead()));
     if (!leader_) co_return lost_lead();
   }

@@ -6,6 +6,7 @@
 #include "catalog/state/collections.h"
 #include "catalog/state/conversions.h"
 #include "catalog/state/history_horizons.h"
+#include "catalog/state/mending.h"
 #include "catalog/state/node_commands.h"
 #include "catalog/state/pin_commands.h"
 #include "catalog/state/restore_commands.h"
@@ -107,8 +108,12 @@ CatalogState founding_state(const std::vector<NodeId>& founders, Settings settin
 }
 
 Result<uint64_t> execute(CatalogState& state, const Command& command) {
-  Made made = std::visit([&](const auto& held) { return run(state, held); }, command);
-  if (made) ++state.view.edition;
+  const auto* redefine = std::get_if<RedefineCollection>(&command);
+  const uint64_t made =
+      TRY(redefine != nullptr ? run(state, allowing_for_lost_terms(state, *redefine))
+                              : std::visit([&](const auto& held) { return run(state, held); }, command));
+  ++state.view.edition;
+  state.digest = next_digest(state, command);
   return made;
 }
 

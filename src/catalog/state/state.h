@@ -143,6 +143,10 @@ struct NoteMisdated {
 struct RememberUnlessRevised {
   Remember remember;
 };
+// From kDigestFormat. A host went by a copy that differed, so no number that came from it may be met again.
+struct DisownCopy {
+  std::set<CollectionId> confused;  // See mending.h.
+};
 }  // namespace command
 
 using Command =
@@ -153,7 +157,7 @@ using Command =
                  command::RedefineCollection, command::DeleteCollection, command::ConfirmFence,
                  command::Remember, command::Resume, command::DropStoredRequests, command::InsertEra,
                  command::ConfirmMended, command::RememberUnlessRevised, command::Safekeep, AccessChange,
-                 command::NoteMisdated>;
+                 command::NoteMisdated, command::DisownCopy>;
 
 // Names one submission, however often it is sent.
 struct Ticket {
@@ -200,8 +204,11 @@ struct CatalogState {
   TrailingTime undo;
   Duration upgraded{};           // The age at which a cluster that had data reached kHistoryFormat.
   std::set<uint64_t> overrides;  // Those that it has been resumed after.
+  // Of the whole state on reaching kDigestFormat, and of every command since. Zero until then.
+  uint64_t digest = 0;
   static constexpr std::tuple kAdded{Added{2, &CatalogState::catalog_version},
-                                     Added{3, &CatalogState::overrides}};
+                                     Added{3, &CatalogState::overrides},
+                                     Added{kDigestFormat, &CatalogState::digest}};
 };
 
 CatalogState founding_state(const std::vector<NodeId>& founders, Settings settings, Bytes secret);

@@ -136,6 +136,16 @@ Task<Status> conclude(const Context& context, Collection was, const Violations& 
   co_return Done{};
 }
 
+// Its rules must not take effect without what came with them. Before copies of the catalogue are compared,
+// others may still have that, and would refuse this command while some replicas took it.
+Task<Status> call_off(const Context& context, Collection was) {
+  if (context.catalog.format() < kDigestFormat) co_return Error{Errc::unavailable};
+  Collection wanted = was;
+  wanted.proposal.reset();
+  co_return co_await context.catalog.redefine_collection(std::move(was), std::move(wanted),
+                                                         context.deadline());
+}
+
 }  // namespace
 
 Proposals::Proposals(const Context& context) : context_(context) { tasks_.spawn(adopt_orphans()); }
@@ -160,7 +170,9 @@ Task<> Proposals::check(CollectionId collection, uint64_t proposal) {
   std::optional<Audit> audit;
   while (proposer() != nullptr) {
     Status stepped = Done{};
-    if (!audit) {
+    if (proposer()->has_lost_terms()) {
+      stepped = co_await call_off(context_, *proposer());
+    } else if (!audit) {
       stepped = co_await fence_shards(context_, context_.deadline());
       if (stepped && proposer() != nullptr) audit.emplace(context_, *proposer());
     } else if (!audit->is_done()) {
