@@ -3,28 +3,23 @@
 #include "base/effort.h"
 
 namespace varde {
-namespace {
 
-std::shared_ptr<const Ruling> compile(const CatalogView& view, CollectionId id) {
-  charge(20ns * view.collections.size());
+std::shared_ptr<const Ruling> RuleBook::compile(CollectionId id) const {
+  charge(20ns * binding_.size());
   Ruling ruling;
-  for (const auto& [name, collection] : view.collections) {
-    for (const Rules* rules : collection.binding_rules()) {
-      if (rules->not_crossed_by.contains(id)) ruling.obstacles.insert(collection.id);
-      if (collection.id != id) continue;
-      if (!rules->only_indexes) ruling.schemas.push_back(schema_of(*rules));
-      for (const Index& index : rules->indexes) {
-        if (index.unique) ruling.unique_keys[index.fields] |= collection.rules && rules == &*collection.rules;
-      }
-      ruling.no_overlap |= rules->no_overlap;
-      ruling.crossers.insert(rules->not_crossed_by.begin(), rules->not_crossed_by.end());
+  for (const auto& [collection, rules, stands] : binding_) {
+    if (rules.not_crossed_by.contains(id)) ruling.obstacles.insert(collection);
+    if (collection != id) continue;
+    if (!rules.only_indexes) ruling.schemas.push_back(schema_of(rules));
+    for (const Index& index : rules.indexes) {
+      if (index.unique) ruling.unique_keys[index.fields] |= stands;
     }
+    ruling.no_overlap |= rules.no_overlap;
+    ruling.crossers.insert(rules.not_crossed_by.begin(), rules.not_crossed_by.end());
   }
   if (ruling.schemas.empty() && ruling.obstacles.empty() && ruling.unique_keys.empty()) return nullptr;
   return std::make_shared<const Ruling>(std::move(ruling));
 }
-
-}  // namespace
 
 rules::Schema schema_of(const Rules& rules) {
   Result<rules::Schema> schema = rules::Schema::compile(rules.properties, rules.keywords);
@@ -34,11 +29,12 @@ rules::Schema schema_of(const Rules& rules) {
 
 void RuleBook::follow(const CatalogView& view) {
   if (std::exchange(revision_, view.definitions.revision) == view.definitions.revision) return;
-  std::vector<std::pair<CollectionId, Rules>> binding;
+  std::vector<Binding> binding;
   ending_ = {};
   for (const auto& [name, collection] : view.collections) {
     ending_ = {std::max(ending_.at, collection.ending.at), ending_.fenced && collection.ending.fenced};
-    for (const Rules* rules : collection.binding_rules()) binding.emplace_back(collection.id, *rules);
+    for (const Rules* rules : collection.binding_rules())
+      binding.push_back({collection.id, *rules, collection.rules && rules == &*collection.rules});
   }
   if (binding == binding_) return;
   binding_ = std::move(binding);
@@ -60,7 +56,7 @@ std::shared_ptr<const Ruling> RuleBook::of(const CatalogView& view, CollectionId
   if (!view.definitions.revised.contains(collection)) return nullptr;
   follow(view);
   const auto [ruling, is_new] = rulings_.try_emplace(collection);
-  if (is_new) ruling->second = compile(view, collection);
+  if (is_new) ruling->second = compile(collection);
   return ruling->second;
 }
 

@@ -34,11 +34,20 @@ class RuleBook {
   Ending last_ending(const CatalogView& view);
 
  private:
+  // Rulings are compiled from these alone, so that nothing else can outdate one.
+  struct Binding {
+    CollectionId collection = 0;
+    Rules rules;
+    bool stands = false;  // Otherwise they are proposed.
+    bool operator==(const Binding&) const = default;
+  };
+
   void follow(const CatalogView& view);
+  [[nodiscard]] std::shared_ptr<const Ruling> compile(CollectionId id) const;
 
   uint64_t revision_ = 0, edition_ = 0;
   Ending ending_;
-  std::vector<std::pair<CollectionId, Rules>> binding_;
+  std::vector<Binding> binding_;
   std::map<CollectionId, std::shared_ptr<const Ruling>> rulings_;
 };
 

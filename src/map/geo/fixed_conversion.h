@@ -28,6 +28,8 @@ struct FixedConversion {
 // Each host tells what its catalogue has, and the newest edition counts. A Projection that exists stays as it
 // is.
 void follow_recipes(uint64_t edition, std::map<uint32_t, Bytes> recipes);
+// Rises when those change. Whatever keeps a Projection, or its results, beyond one request must heed it.
+uint64_t changes_of_recipes();
 
 // Why this process cannot follow one of them, or empty.
 std::string trouble_with_recipes();

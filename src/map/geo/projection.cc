@@ -217,6 +217,8 @@ void follow_recipes(uint64_t edition, std::map<uint32_t, Bytes> recipes) {
   ++process().changes;
 }
 
+uint64_t changes_of_recipes() { return process().changes; }
+
 std::string trouble_with_recipes() {
   Recalled& known = recalled();
   for (const auto& [epsg, recipe] : known.fixed) {

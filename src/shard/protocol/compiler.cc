@@ -1,5 +1,6 @@
 #include "shard/protocol/compiler.h"
 
+#include "map/geo/fixed_conversion.h"
 #include "shard/protocol/messages.h"
 
 namespace varde {
@@ -35,6 +36,8 @@ Task<Result<Predicate>> Compiler::compile_aside(Query query) {
 }
 
 Deferred<Result<Predicate>> Compiler::find_or_begin(Query text) {
+  if (const uint64_t recipes = changes_of_recipes(); std::exchange(recipes_, recipes) != recipes)
+    known_.clear();
   const auto found = std::ranges::find_if(known_, [&](const Known& known) { return *known.text == text; });
   if (found != known_.end()) {
     known_.splice(known_.begin(), known_, found);

@@ -30,6 +30,7 @@ class Compiler {
 
   Env& env_;
   std::list<Known> known_;  // The last used comes first.
+  uint64_t recipes_ = 0;    // The changes_of_recipes() that they were compiled after.
 };
 
 }  // namespace varde
