@@ -10,7 +10,12 @@ bool make_catalogue_large(Cluster& cluster) {
     const std::string body =
         fmt::format(R"({{"id":"filler-{}","schema":{{"properties":{{"a":{{"description":"{}"}}}}}}}})",
                     number, std::string(60'000, static_cast<char>('a' + number)));
-    const Result<HttpResponse> reply = cluster.call(1, check::post("/collections", body));
+    Result<HttpResponse> reply = cluster.call(1, check::post("/collections", body));
+    // The smallest hosts have memory for only one of these at a time.
+    for (int tries = 0; reply && reply->status == 429 && tries < 100; ++tries) {
+      cluster.world().run_for(100ms);
+      reply = cluster.call(1, check::post("/collections", body));
+    }
     if (!reply || reply->status != 201) return false;
   }
   return true;

@@ -1,5 +1,6 @@
 #include "api/collection/dataset.h"
 
+#include "api/collection/damage.h"
 #include "api/collection/session_editions.h"
 #include "api/http/first_steps.h"
 #include "api/read/resume_token.h"
@@ -183,7 +184,9 @@ Result<Dataset> find_dataset(const Call& call, std::string_view name) {
     if (TRY(time_in(call, parameter)).value_or(kForever) < collection.succession->since)
       return fail(Errc::deleted, "'{}' has been deleted and made anew since that time: search again", name);
   }
-  return Dataset::of(collection);
+  const Dataset dataset = Dataset::of(collection);
+  TRY(check_undamaged(collection, dataset.storage));
+  return dataset;
 }
 
 Task<Status> check_workspace_knows(Call& call, Succession succession) {

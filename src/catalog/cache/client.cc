@@ -30,6 +30,11 @@ uint64_t edition_after(const CatalogUpdate& update) {
   return edition ? *edition : UINT64_MAX;
 }
 
+// Than the edition that the update was asked for.
+bool is_from_an_older_copy(const CatalogUpdate& update) {
+  return update.imprint && update.imprint->edition < update.from;
+}
+
 Result<uint64_t> result_of(const Verdict& verdict) {
   if (const auto* error = std::get_if<Error>(&verdict)) return *error;
   return std::get<uint64_t>(verdict);
@@ -157,6 +162,13 @@ Task<bool> CatalogClient::await_edition(uint64_t edition, Instant deadline) {
 void CatalogClient::accept(const CatalogUpdate& update) {
   if (update.backlog) return catch_up_.fetch(*update.backlog);
   act_on(editions_.accept(update));
+  // Only a confirmed leader can tell whether the sender lags or this cache has commands that never were.
+  if (is_from_an_older_copy(update) && !editions_.agrees_with(*update.imprint) && has_view() &&
+      refresher_.size() == 0) {
+    next_refresh_.emplace_back(env_);
+    refresh_deadline_ = std::max(refresh_deadline_, env_.now() + kRelayTime);
+    refresher_.spawn(run_refreshes());
+  }
 }
 
 Task<bool> CatalogClient::accept_in_full(const CatalogUpdate& update, Instant deadline) {
@@ -400,6 +412,7 @@ Task<> CatalogClient::run_refreshes() {
   while (!next_refresh_.empty()) {
     const std::vector<Future<Status>> callers = std::exchange(next_refresh_, {});
     Result<CatalogUpdate> update = co_await link_.call(Refresh{view().edition}, refresh_deadline_);
+    if (update && is_from_an_older_copy(*update)) act_on(editions_.go_astray("is ahead of the leader's"));
     if (update && !co_await accept_in_full(*update, refresh_deadline_)) update = still_behind();
     const Status status = update ? Status(Done{}) : Error{Errc::unavailable, update.error().detail};
     for (const Future<Status>& caller : callers) caller.set(status);

@@ -87,8 +87,8 @@ std::optional<bool> Editions::agrees_with(Imprint other) const {
 Result<Editions::News> Editions::accept(const CatalogUpdate& update) {
   TRY(soundness_);
   Result<News> news = follow(update);
-  if (!news) return go_astray(fmt::format("cannot follow the others beyond edition {}", edition()));
-  if (update.imprint && agrees_with(*update.imprint) == false)
+  if (!news) go_astray(fmt::format("cannot follow the others beyond edition {}", edition()));
+  if (news && update.imprint && agrees_with(*update.imprint) == false)
     return go_astray(fmt::format("differs from another at edition {}", update.imprint->edition));
   return news;
 }

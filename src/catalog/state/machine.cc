@@ -313,6 +313,11 @@ Task<Status> CatalogServer::confirm() {
 
 Task<Result<CatalogUpdate>> CatalogServer::answer(HostId /*from*/, Refresh refresh) {
   CO_TRY(co_await confirm());
+  // A follower may have applied more than its leader. After a new entry, no sound copy can be ahead.
+  if (refresh.edition > leader_->editions_.edition() && leader_->editions_.imprint()) {
+    CO_TRY(co_await within(rpc_.env(), kLongestRound, leader_->propose(command::Observe{}), not_leading()));
+    if (!leader_) co_return not_leading();
+  }
   co_return leader_->editions_.since(refresh.edition);
 }
 
