@@ -7,4 +7,4 @@
   A blank voter ignores an outdated candidate even once it is trusted. The election skips 65,536 terms, so that a survivor that returns later cannot undo what has been committed since.
 - **Test.** `RecoveryOfThree.ASurvivorThatMissedAMoveDefersToALaterOne`. The skipped terms have no test of their own.
 - **Cost.** The command takes up to a second or two longer while a node is down. The search needs format 3.
-- **Left.** A later copy on a node that is down during the override is given up.
+- **Since then** the override has been [redesigned](../one-override.md), and waits for a node that is down.

@@ -109,9 +109,11 @@ class Admin {
   // Replaces those in this host's view. Errc::stale if they have changed since, which the view then shows.
   // Errc::unprocessable, naming the field, if a value is out of range.
   virtual Task<Status> change_settings(Settings settings, Errand errand) = 0;
-  // The operator's word that a node's disk was not rolled back, or that the loss is accepted: its replicas
-  // that wait for dead peers take part again. Returns how many did. It does not need the catalogue.
-  virtual Task<Result<uint64_t>> trust_disk(NodeId node, Instant deadline) = 0;
+  // As Replicas::overrule. Errc::conflict while a node runs an earlier release. It does not need the
+  // catalogue.
+  virtual Task<Result<uint64_t>> trust_disk(NodeId node) = 0;
+  // The nodes that do not answer, and may have the newest copy of a group that waits.
+  virtual Task<std::set<NodeId>> awaited_nodes(const ClusterStatus& status) = 0;
   // Asks every host for the areas whose loss has yet to be accepted, as in catalog/state/lost_areas.h.
   virtual Task<std::vector<KeyRange>> lost_areas() = 0;
   // Lets one of those go on empty. Errc::not_found unless it has exactly these keys.

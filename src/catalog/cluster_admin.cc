@@ -48,37 +48,29 @@ Task<RollCall::Reply> answer_the_roll(Rpc& rpc) {
   co_return reply;
 }
 
-// As a shard's leader, 0.3.0 answers before the copies have been compared, and empties a lost area unasked.
+Error too_old_for_an_override(NodeId node) {
+  return fail(Errc::conflict,
+              "upgrade node {} first: its version cannot tell which copy of a shard is the newest", node);
+}
+
+// An earlier release does not say what it holds, and would pass for a node that is down.
 Task<Status> check_upgraded(Rpc& rpc, const Catalog& catalog, std::vector<HostId> hosts) {
-  constexpr Format kClosedShardsFormat = 4;
-  if (catalog.format() >= kClosedShardsFormat || catalog.release().format < kClosedShardsFormat)
-    co_return Done{};
+  if (catalog.format() >= kOverrideFormat || catalog.release().format < kOverrideFormat) co_return Done{};
+  std::erase_if(hosts, [](HostId host) { return lane_of(host) != 0; });
   std::vector<Task<Result<WhatWaits::Reply>>> calls;
   calls.reserve(hosts.size());
   for (const HostId host : hosts) calls.push_back(rpc.call(host, WhatWaits{}, kRollCallTime));
   const auto replies = co_await all(rpc.env(), std::move(calls));
   for (size_t i = 0; i < hosts.size(); ++i) {
-    if (!replies[i] || replies[i]->format >= kClosedShardsFormat) continue;
-    co_return fail(Errc::conflict,
-                   "upgrade node {} first: after an override, its version would answer from copies that "
-                   "may disagree",
-                   node_of(hosts[i]));
+    if (replies[i] && replies[i]->format < kOverrideFormat)
+      co_return too_old_for_an_override(node_of(hosts[i]));
   }
   co_return Done{};
 }
 
-Task<Result<uint64_t>> overrule(Rpc& rpc, const CatalogClient& catalog, Replicas& replicas) {
-  const std::vector<GroupId> waiting = replicas.waiting();
-  std::set<HostId> voters;
-  const auto add = [&](GroupId group, const auto& hosts) {
-    if (std::ranges::binary_search(waiting, group)) voters.insert(hosts.begin(), hosts.end());
-  };
-  replicas.for_each([&](Group& group, Machine* /*machine*/) { add(group.id(), group.members().voters); });
-  // An empty replica knows of no members.
-  add(kCatalogGroup, catalog.state().catalog_replicas);
-  for (const auto& [end, cell] : catalog.state().shards.cells()) add(cell.shard.id, cell.shard.replicas);
-  CO_TRY(co_await check_upgraded(rpc, catalog, {voters.begin(), voters.end()}));
-  co_return co_await replicas.overrule();
+// Only an earlier release sends it.
+Task<Result<uint64_t>> refuse(HostId from, TrustDisk /*request*/) {
+  co_return too_old_for_an_override(node_of(from));
 }
 
 }  // namespace
@@ -86,8 +78,7 @@ Task<Result<uint64_t>> overrule(Rpc& rpc, const CatalogClient& catalog, Replicas
 ClusterAdmin::ClusterAdmin(Rpc& rpc, CatalogClient& catalog, Router& router, Replicas& replicas,
                            SplitAt split_at)
     : rpc_(rpc), catalog_(catalog), router_(router), replicas_(replicas), split_at_(std::move(split_at)) {
-  rpc_.serve<TrustDisk>(
-      [this](HostId /*from*/, TrustDisk /*trust*/) { return overrule(rpc_, catalog_, replicas_); });
+  rpc_.serve<TrustDisk>(refuse);
   router_.hosts().serve<RollCall>([this](const RollCall& /*call*/) { return answer_the_roll(rpc_); });
   rpc_.serve<WhatIsLost>(
       [this](HostId /*from*/, WhatIsLost request) { return answer(router_.lost_areas(), request); });
@@ -272,10 +263,26 @@ Task<Status> ClusterAdmin::accept_loss(KeyRange keys, Instant deadline) {
   co_return Error{Errc::outcome_unknown, "no shard has taken on the area yet: see `varde status`"};
 }
 
-Task<Result<uint64_t>> ClusterAdmin::trust_disk(NodeId node, Instant deadline) {
-  const auto known = catalog_.state().nodes.find(node);
-  if (known == catalog_.state().nodes.end()) co_return fail(Errc::not_found, "there is no node {}", node);
-  const uint8_t lanes = known->second.lanes;
+Task<std::set<NodeId>> ClusterAdmin::awaited_nodes(const ClusterStatus& status) {
+  std::set<NodeId> down;
+  bool waits = false;
+  for (const NodeStatus& node : status.nodes) {
+    if (!node.up) down.insert(node.info.id);
+    waits |= node.up && node.waiting > 0;
+  }
+  const auto is_absent = [&](HostId host) { return host == kNoHost || down.contains(node_of(host)); };
+  const bool all_led = status.catalog_trouble.empty() &&
+                       std::ranges::none_of(status.shards, is_absent,
+                                            [](const ShardReport& shard) { return shard.info.leader; });
+  if (down.empty() || !waits || all_led) co_return std::set<NodeId>{};
+  std::vector<HostId> hosts = catalog_.hosts();
+  std::erase_if(hosts, is_absent);
+  if (!co_await check_upgraded(rpc_, catalog_, std::move(hosts))) co_return down;
+  co_return co_await replicas_.awaited_nodes(std::move(down));
+}
+
+Task<Result<uint64_t>> ClusterAdmin::trust_disk(NodeId node) {
+  if (!catalog_.state().nodes.contains(node)) co_return fail(Errc::not_found, "there is no node {}", node);
   // Earlier formats can neither find later copies, nor say which shards have to be compared afterwards. The
   // catalogue may need the override before it can raise the format, so replication goes ahead of it.
   if (rpc_.cluster_format() < kResumeFormat) {
@@ -286,14 +293,8 @@ Task<Result<uint64_t>> ClusterAdmin::trust_disk(NodeId node, Instant deadline) {
     }
     rpc_.learn_format(kResumeFormat);
   }
-  CO_TRY(co_await check_upgraded(rpc_, catalog_, {host_id(node, 0)}));
-  // If the first thread refuses, the others may not yet know that their disk is old.
-  uint64_t resumed = CO_TRY(co_await rpc_.call(host_id(node, 0), TrustDisk{}, deadline - rpc_.env().now()));
-  std::vector<HostId> others;
-  for (uint8_t lane = 1; lane < lanes; ++lane) others.push_back(host_id(node, lane));
-  for (const auto& more : co_await ask_each(others, TrustDisk{}, deadline - rpc_.env().now()))
-    resumed += CO_TRY(more);
-  co_return resumed;
+  CO_TRY(co_await check_upgraded(rpc_, catalog_, catalog_.hosts()));
+  co_return co_await replicas_.overrule(node);
 }
 
 Task<Status> ClusterAdmin::set_account(std::string name, std::optional<Account> account, Errand errand) {

@@ -21,7 +21,8 @@ class ClusterAdmin final : public Admin {
   Task<Status> change_settings(Settings settings, Errand errand) override;
   Task<Status> change_access(AccessChange change, Errand errand) override;
   Task<Status> set_account(std::string name, std::optional<Account> account, Errand errand) override;
-  Task<Result<uint64_t>> trust_disk(NodeId node, Instant deadline) override;
+  Task<Result<uint64_t>> trust_disk(NodeId node) override;
+  Task<std::set<NodeId>> awaited_nodes(const ClusterStatus& status) override;
   Task<std::vector<KeyRange>> lost_areas() override { return ask_for_lost_areas(std::nullopt); }
   Task<Status> accept_loss(KeyRange keys, Instant deadline) override;
   Task<Result<std::vector<NodeId>>> announce(Instant deadline) override;

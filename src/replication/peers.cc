@@ -139,19 +139,9 @@ bool Peers::knows_run(HostId peer) const {
   return ping != nullptr && ping->your_incarnation == lives_.current().incarnation;
 }
 
-// At once, so that whoever wins an election by it knows.
-void Peers::set_overruled() {
-  overruled_ = true;
-  ping_all();
-}
-
-uint64_t Peers::life_of(HostId host) const {
-  return (host == rpc_.self() ? lives_.current().life : last_ping(host)->self.life).nonce;
-}
-
-bool Peers::overruled(HostId host) const {
-  const Ping* ping = last_ping(host);
-  return host == rpc_.self() ? overruled_ : ping != nullptr && ping->overruled;
+std::optional<uint64_t> Peers::life_of(HostId peer) const {
+  const Ping* ping = last_ping(peer);
+  return ping != nullptr ? std::optional(ping->self.life.nonce) : std::nullopt;
 }
 
 bool Peers::is_superseded(HostId peer) const {
@@ -215,7 +205,6 @@ void Peers::send_ping(HostId to, const Peer& peer) {
   Ping ping{
       .self = lives_.to_tell(durable_),
       .fitness = fitness_,
-      .overruled = overruled_,
       .watching = peer.shared.has_value(),
       .hears_you = peer.audible(),
       .leads = peer.shared.value_or(Shared{}).led,

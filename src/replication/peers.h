@@ -29,7 +29,6 @@ class Peers {
   void heard(HostId from);
   void set_durable(BatchNumber durable);
   void set_fitness(Fitness fitness, bool short_of_room);
-  void set_overruled();
   void ping(HostId peer);
   void ping_all();
   void on_beat(std::function<void(HostId)> beat) { beat_ = std::move(beat); }  // As in Quorums.
@@ -39,10 +38,9 @@ class Peers {
   [[nodiscard]] Fitness fitness(HostId peer) const;
   [[nodiscard]] bool has_retired_within(HostId peer, Duration span) const;  // By its last ping.
   [[nodiscard]] bool is_short_of_room(HostId peer) const;
-  [[nodiscard]] uint64_t life_of(HostId host) const;  // The nonce of this host's, or of one that has pinged.
-  [[nodiscard]] bool overruled(HostId host) const;    // As in Ping. Also of this host.
-  [[nodiscard]] bool has_spoken(HostId peer) const;   // It has told this life what it knows of earlier ones.
-  [[nodiscard]] bool knows_run(HostId peer) const;    // It has this host's present incarnation on its disk.
+  [[nodiscard]] std::optional<uint64_t> life_of(HostId peer) const;  // The nonce in its last ping.
+  [[nodiscard]] bool has_spoken(HostId peer) const;  // It has told this life what it knows of earlier ones.
+  [[nodiscard]] bool knows_run(HostId peer) const;   // It has this host's present incarnation on its disk.
   [[nodiscard]] bool is_superseded(HostId peer) const;           // By its last ping, as in Lives.
   [[nodiscard]] uint64_t silences() const { return silences_; }  // How often a peer has fallen silent.
 
@@ -77,7 +75,7 @@ class Peers {
   Listener listener_;
   std::function<void(HostId)> beat_ = [](HostId /*peer*/) {};
   std::map<HostId, Peer> peers_;
-  bool overruled_ = false, short_of_room_ = false;
+  bool short_of_room_ = false;
   uint64_t silences_ = 0;
   BatchNumber durable_ = 0, durable_at_tick_ = 0;
   Fitness fitness_ = Fitness::fit;

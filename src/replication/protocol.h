@@ -45,7 +45,7 @@ struct Ping {
   static constexpr Verb kVerb = 2;
   LifeSeen self;
   Fitness fitness{};
-  bool overruled = false;  // In this life, an operator has ended doubts of the sender.
+  bool overruled = false;  // Only nodes before format 5 set or heed it.
   bool watching = false;   // The sender shares a group with the receiver, and wants pings back.
   bool hears_you = false;  // So that a link that works one way only counts as down at both ends.
   uint64_t leads = 0;      // A digest of the groups that the sender leads and the receiver is in.
@@ -113,8 +113,8 @@ struct RollAnswer {
   static constexpr std::tuple kAdded{Added{3, &RollAnswer::lacking}};
 };
 
-// Before an override, to every host. The reply names the groups in which it votes by a later membership, and
-// has a later log. It needs format 3.
+// See replication/restart/survivors.h. The reply names the groups in which the host votes by a later
+// membership, and has a later log.
 struct LaterCopies {
   static constexpr Verb kVerb = 14;
   using Reply = std::set<GroupId>;

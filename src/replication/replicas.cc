@@ -114,21 +114,12 @@ Task<> Replicas::retire() {
 
 Task<> Replicas::seal() { return hub_->custody.seal(); }
 
-Task<Result<uint64_t>> Replicas::overrule() {
-  while (hub_->lone_voters.awaits_calls()) co_await sleep(hub_->env, replica::Peers::kTick);
-  co_await replica::defer_to_later_survivors(*hub_);
-  const uint64_t trusted = trust_disk();
-  for (const auto& [id, replica] : hub_->replicas()) CO_TRY(hub_->lone_voters.check_override(*replica));
-  co_return trusted;
-}
+static_assert(kOverrideFormat == replica::TakeStock::kSince);
 
-size_t Replicas::trust_disk() {
-  size_t trusted = 0;
-  for (const auto& [id, replica] : hub_->replicas()) trusted += replica->overrule() ? 1 : 0;
-  if (trusted == 0) return trusted;
-  hub_->peers.set_overruled();
-  hub_->lone_voters.overrule();
-  return trusted;
+Task<Result<uint64_t>> Replicas::overrule(NodeId node) { return hub_->overrides.overrule(node); }
+
+Task<std::set<NodeId>> Replicas::awaited_nodes(std::set<NodeId> down) {
+  return hub_->overrides.awaited_nodes(std::move(down));
 }
 
 }  // namespace varde

@@ -15,6 +15,8 @@ class Bulletin;
 class Hub;
 }  // namespace replica
 
+inline constexpr Format kOverrideFormat = 5;
+
 // What a node keeps beside its hosts' disks. The calls may block, and are made off the loop.
 struct NodeRecords {
   uint64_t cluster = 0;                 // A digest of its name.
@@ -107,12 +109,12 @@ class Replicas {
   // The very end of a planned stop, after which this host may store nothing more: see
   // replication/restart/custody.h.
   Task<> seal();
-  // The operator's word that this disk was not rolled back, or that the loss is accepted: replicas that
-  // wait under the restart rule take part again with what they have. Returns how many did.
-  size_t trust_disk();
-  // The same, after a few seconds at most of looking for later copies than this host's. Fails if it passes
-  // over a lone voter, whose copy would replace those.
-  Task<Result<uint64_t>> overrule();
+  // The operator's word that no disk was rolled back, or that the loss is accepted. Each group of that node
+  // that cannot recover by itself goes on from its newest copy on any node. Returns how many do.
+  // Errc::conflict if some must go on waiting. Every running node's program must know kOverrideFormat.
+  Task<Result<uint64_t>> overrule(NodeId node);
+  // The nodes that an override would be refused without. Those that are `down` are not asked.
+  Task<std::set<NodeId>> awaited_nodes(std::set<NodeId> down);
 
  private:
   std::unique_ptr<replica::Hub> hub_;

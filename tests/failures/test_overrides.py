@@ -32,7 +32,7 @@ def searches_agree_with_reads(url):
     return places[0] == places[1]
 
 
-def tear_and_overrule(cluster, start=Node.start, amid_splits=True):
+def tear_and_overrule(cluster, start=Node.start):
     """All features moved while node 1 was down. Only its copy is left of the shards that node 4 lacks."""
     url = cluster.node(4).url
     assert make_collection(url) == 201
@@ -42,8 +42,6 @@ def tear_and_overrule(cluster, start=Node.start, amid_splits=True):
     def has_spread():
         status = cluster.status()
         teams = [shard["replicas"] for shard in status["shards"] if shard["features"]]
-        if not amid_splits and any(shard["features"] > 10 for shard in status["shards"]):
-            return False
         lacking = sum(4 not in team for team in teams)
         return status["moves"] == 0 and len(teams) >= 16 and 2 <= lacking <= len(teams) - 4 and is_well(url)
 

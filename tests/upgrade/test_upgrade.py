@@ -143,12 +143,11 @@ def test_an_override_during_the_upgrade_leaves_one_map(make_cluster, release, up
 
     with release.installed():
         cluster = make_cluster(**TEARABLE | {"nodes": 5})
-    # It votes nowhere, so no override asks for its upgrade.
+    # It votes nowhere, but only its upgrade lets it say so.
     Service(cluster.url).call("PUT", "/cluster/nodes/5/drain", 204)
     wait_until(lambda: all(5 not in shard["replicas"] for shard in cluster.status()["shards"]))
-    # A survivor that runs 0.3.0 may give a split the epoch of a lost one.
-    tear_and_overrule(cluster, start, amid_splits=1 in upgraded)
-    assert cluster.status()["format"] == release.format
+    tear_and_overrule(cluster, start)
+    wait_until(lambda: cluster.status()["format"] == FORMAT, PATIENCE)  # Each was named in a refusal.
     for node in cluster.nodes:
         assert searches_agree_with_reads(node.url)
 

@@ -63,8 +63,10 @@ Status trust_disk(const Options& options) {
   }
   const Json reply =
       TRY(options.remote.call("POST", options.node_path() + "/trust-disk", R"({"acceptLoss":true})"));
-  fmt::print("{} replicas of node {} were waiting, and now go on.\n", uint64_t(reply["replicas"]),
-             options.node);
+  fmt::print(
+      "{} shards of node {} could not recover by themselves, and now go on from their newest copies.\n",
+      uint64_t(reply["replicas"]), options.node);
+  if (uint64_t(reply["replicas"]) == 0) return Done{};
   fmt::print(stderr,
              "Commits that only other disks held are lost, some perhaps in part. Their shards answer once "
              "`varde status` no longer says that copies are being compared.\n"
@@ -97,7 +99,7 @@ void add_admin_command(CLI::App& app) {
   of_node("drain", "Move a node's replicas away, and wait until they have gone", drain)
       ->add_flag("--cancel", options.cancel, "Let it take replicas again");
   of_node("remove", "Drain a node, alive or dead, and bar it and its certificate", remove);
-  of_node("trust-disk", "Let a node's waiting replicas go on with the data that they have", trust_disk)
+  of_node("trust-disk", "Let a node's waiting shards go on from the newest copies that are left", trust_disk)
       ->add_flag("--accept-loss", options.accept_loss, "Even if that loses acknowledged commits");
   admin.add("accept-loss", "Let an area that no disk has go on empty", accept_loss)
       ->add_option("area", options.area, "Its id, as `varde status` shows it")

@@ -195,6 +195,18 @@ void diagnose_nodes(const Json& cluster, std::set<uint64_t>& up, std::vector<std
   }
 }
 
+// Those that are down, and may have the newest copy of a group that waits.
+std::vector<uint64_t> awaited_nodes(const Json& cluster) {
+  std::vector<uint64_t> ids;
+  for (const Element node : cluster["nodes"]) {
+    bool awaited = false;
+    // An earlier release cannot tell.
+    if (node["awaited"].get(awaited) != simdjson::SUCCESS) awaited = !bool(node["up"]);
+    if (awaited) ids.push_back(node["id"]);
+  }
+  return ids;
+}
+
 // For a group with a majority of its nodes up, and no leader.
 std::string why_no_leader(const Json& cluster, const std::vector<uint64_t>& replicas) {
   std::vector<uint64_t> down, waiting;
@@ -202,6 +214,13 @@ std::string why_no_leader(const Json& cluster, const std::vector<uint64_t>& repl
     if (std::ranges::count(replicas, uint64_t(node["id"])) == 0) continue;
     if (!bool(node["up"])) down.push_back(node["id"]);
     if (uint64_t(node["waiting"]) > 0) waiting.push_back(node["id"]);
+  }
+  if (const std::vector<uint64_t> awaited = awaited_nodes(cluster); !awaited.empty() && !waiting.empty()) {
+    return fmt::format(
+        "They wait for node {0}, which may have commits that no running node has. Start node {0}, with "
+        "--join "
+        "and --replace only if its disk is gone.",
+        fmt::to_string(fmt::join(awaited, " and node ")));
   }
   if (down.empty() || waiting.empty()) return std::string(kWhyNoLeader);
   return fmt::format(

@@ -137,13 +137,15 @@ Reply get_cluster(Call& call) {
   const ClusterStatus status = co_await call.admin.status(call.env.now() + kCatalogPatience);
   std::vector<KeyRange> lost;
   if (status.mending) lost = co_await call.admin.lost_areas();
+  const std::set<NodeId> awaited = co_await call.admin.awaited_nodes(status);
   const CatalogView& view = call.catalog.view();
   const Box plane = inhabited_plane(view);
-  const JsonText nodes = JsonText::array_of(status.nodes, [](const NodeStatus& node) {
+  const JsonText nodes = JsonText::array_of(status.nodes, [&](const NodeStatus& node) {
     return describe(node.info, {{"up", node.up},
                                 {"replicas", node.replicas},
                                 {"leaders", node.leaders},
                                 {"waiting", node.waiting},
+                                {"awaited", awaited.contains(node.info.id)},
                                 {"freeBytes", node.free_bytes},
                                 {"load", node.load},
                                 {"trouble", unless_empty(node.trouble)},
@@ -245,7 +247,7 @@ Reply trust_disk(Call& call) {
         "if this disk is older than it should be, acknowledged commits will be lost. Bring back the "
         R"(other nodes if you can; otherwise repeat this with the body {"acceptLoss": true})"};
   }
-  const uint64_t resumed = CO_TRY(co_await call.admin.trust_disk(node, call.deadline()));
+  const uint64_t resumed = CO_TRY(co_await call.admin.trust_disk(node));
   co_return respond(200, JsonText::object({{"replicas", resumed}}));
 }
 

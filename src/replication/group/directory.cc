@@ -1,14 +1,46 @@
-// What a replica does when the directory is ahead of it.
+// What a replica does when the directory is ahead of it, and in an override.
 #include "replication/group/hub.h"
 
 namespace varde::replica {
 
-std::vector<uint64_t> Replica::overruled_voters() const {
-  std::vector<uint64_t> lives;
-  for (const HostId voter : core_.log().members().voters) {
-    if (hub_.peers.overruled(voter)) lives.push_back(hub_.peers.life_of(voter));
+uint64_t Replica::newest_known_version() const {
+  uint64_t newest = core_.log().members().version;
+  const std::optional<Membership> listed = hub_.listed_after(id_, claim(), newest);
+  for (const uint64_t version : {newest_version_, rival_version_, grown_to_, listed ? listed->version : 0}) {
+    if (version != kDissolved) newest = std::max(newest, version);
   }
-  return lives;
+  return newest;
+}
+
+TakeStock::Copy Replica::describe_copy() const {
+  const raft::Log& log = core_.log();
+  const bool missed_members = !core_.blank() && newest_known_version() > log.members().version;
+  return {.last = log.last(),
+          .members = log.members(),
+          .leader = core_.leader(),
+          .sound = core_.sound(),
+          .has_state = machine_ != nullptr,
+          // A leader that has given them up is about to outnumber them.
+          .missed_members = missed_members && !(core_.leading() && newest_known_version() <= given_up_),
+          .lost_keys = outdated() && !missed_members,
+          .is_heir = core_.is_heir()};
+}
+
+bool Replica::become_heir(uint64_t name, const Mandate& mandate) {
+  if (is<Leaving>()) return false;
+  if (!core_.leading() && (core_.leader() != kNoHost || core_.log().last() != mandate.last)) return false;
+  hear_of_overrides({name});
+  if (mandate.gives_up_disks) given_up_ = newest_known_version();
+  if (core_.leading()) return true;
+  raft::Inheritance inheritance;
+  for (const auto& [host, elector] : mandate.electors) inheritance.electors[host] = elector.disk;
+  // A lone voter may know nothing of its cluster, and must outnumber only what it has been shown to be lost.
+  if (mandate.gives_up_disks && !lone()) {
+    inheritance.members_version = std::max(given_up_, claim().value_or(Claim{}).epoch) + kLostVersions +
+                                  hub_.env.random().below(kLostVersions);
+  }
+  core_.inherit(std::move(inheritance));
+  return true;
 }
 
 std::set<uint64_t> Replica::overrides() const { return {overrides_.begin(), overrides_.end()}; }
@@ -40,8 +72,7 @@ void Replica::consult_directory() {
     // That its keys have gone to another group does not show that any disk still has that group.
     // The directory lists no learners, so only a member can say that this host is out.
     for (const HostId host : listed->others(hub_.self)) hub_.rpc.send(host, Inquiry{id_, members_.version});
-  } else if (serving() && listed->version != kDissolved && core_.may_change_members() &&
-             !overruled_voters().empty() && (!lone() || listed->version <= given_up_)) {
+  } else if (serving() && listed->version <= given_up_ && core_.may_change_members()) {
     // The operator has given up that membership with the disks that held it, but routes still follow it.
     Membership renumbered = members;
     renumbered.version = listed->version + 1;

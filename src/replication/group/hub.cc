@@ -49,6 +49,7 @@ Hub::Hub(Rpc& rpc, FilePool& files, ReplicaOptions options, Replicas::Factory fa
       peers(rpc, lives, ceilings, vitals,
             {.changed =
                  [this](HostId peer) {
+                   overrides.drop_spent_mandates();
                    for (const auto& [id, replica] : replicas_) replica->peer_changed(peer);
                    schedule_flush();
                  },
@@ -318,12 +319,12 @@ void Hub::receive(HostId from, const RaftMessage& message) {
     if (replica == nullptr) advance();  // It may be a child whose fork is waiting to be applied.
     replica = find(message.group);
   }
-  // A replica in doubt may have forgotten that the group has left this candidate behind. But the candidate
-  // that an operator has chosen may be all that is left.
+  // A replica in doubt may have forgotten that the group has left this candidate behind. But the heir of an
+  // override is all that is left.
   if (std::holds_alternative<raft::RequestVote>(body) &&
       (replica == nullptr || !replica->core().sound() || replica->core().blank()) &&
       enforced("outdated-candidate") && listed_after(message.group, message.claim, message.members_version) &&
-      !peers.overruled(from)) {
+      overrides.heir_of(message.group) != from) {
     return;
   }
   if (replica == nullptr) replica = &find_or_add(message.group);
@@ -531,6 +532,7 @@ void Hub::tick() {
   update_fitness();
   peers.tick();
   lone_voters.tick();
+  overrides.drop_spent_mandates();
   snapshots.tick();
   // What they send leaves with the pings.
   for (const GroupId id : std::exchange(deferring_, {})) {

@@ -11,6 +11,7 @@
 #include "replication/replicas.h"
 #include "replication/restart/custody.h"
 #include "replication/restart/lone_voters.h"
+#include "replication/restart/overrides.h"
 #include "replication/time/quorums.h"
 
 namespace varde::replica {
@@ -29,6 +30,7 @@ class Hub {
   [[nodiscard]] Replica* find(GroupId group) const;
   Replica& find_or_add(GroupId group);
   [[nodiscard]] const Membership* tombstone(GroupId group) const;
+  [[nodiscard]] const std::map<GroupId, TombstoneRecord>& tombstones() const { return tombstones_; }
   // The group itself, unless it has a tombstone. Then the heirs of the children that this names.
   [[nodiscard]] std::vector<GroupId> heirs_of(GroupId group) const;
   void revive(GroupId group);  // It has a state now. Its new BaseRecord says the same on disk.
@@ -76,6 +78,7 @@ class Hub {
   Quorums quorums{*this};
   LoneVoters lone_voters;
   Custody custody{*this};
+  Overrides overrides{*this};
   Budget budget;
   Pacer pacer;
   Snapshots snapshots;

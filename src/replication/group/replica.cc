@@ -206,6 +206,7 @@ void Replica::brief_core() {
   // Relief may take a checkpoint of the parent, which waits for the child's first commit.
   core_.set_congested(hub_.budget.congested() && has_committed());
   core_.set_reluctant(hub_.fitness() != Fitness::fit);
+  if (core_.is_heir() && hub_.overrides.heir_of(id_) != hub_.self) core_.disinherit();
   weigh_doubt();
 }
 
@@ -214,8 +215,9 @@ void Replica::receive(HostId from, const raft::Message& message) {
   if (is<Leaving>() && !core_.leading()) return;
   if (core_.blank()) heard_at_ = hub_.env.now();
   // A vote in doubt says whether data is known to be lost, and the candidate may be the one who knows.
-  const bool premature = !core_.sound() && std::holds_alternative<raft::RequestVote>(message.body) &&
-                         (!hub_.peers.has_spoken(from) || (must_listen() && !hub_.peers.overruled(from)));
+  const bool premature =
+      !core_.sound() && std::holds_alternative<raft::RequestVote>(message.body) &&
+      (!hub_.peers.has_spoken(from) || (must_listen() && hub_.overrides.heir_of(id_) != from));
   brief_core();
   if (const auto* append = std::get_if<raft::Append>(&message.body)) {
     uint64_t bytes = 0;
@@ -360,7 +362,6 @@ void Replica::start_leading() {
   phase_ = Leading{core_.term()};
   ++hub_.stats.elections;
   hub_.quorums.forget();
-  hear_of_overrides(overruled_voters());  // Before format 3, only their pings tell.
   guarded([&] { machine_->lead(); });
 }
 

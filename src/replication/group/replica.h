@@ -7,6 +7,7 @@
 #include "replication/group/phases.h"
 #include "replication/log/recovery.h"
 #include "replication/protocol.h"
+#include "replication/restart/override_plan.h"
 #include "replication/time/pledges.h"
 
 namespace varde::replica {
@@ -93,9 +94,9 @@ class Replica final : public Group {
 
   [[nodiscard]] bool lone() const;  // It votes, and no other node does.
   [[nodiscard]] std::optional<Claim> claim() const;
-  bool trust();     // False if it was not in doubt.
-  bool overrule();  // For an operator. False if it was not waiting, or must go on waiting.
-  void set_outranked(bool outranked) { core_.set_outranked(outranked); }
+  bool trust();  // False if it was not in doubt.
+  [[nodiscard]] TakeStock::Copy describe_copy() const;
+  bool become_heir(uint64_t name, const Mandate& mandate);  // False if it has changed since it was described.
   void hear_of_growth(uint64_t version) { grown_to_ = std::max(grown_to_, version); }
   [[nodiscard]] bool has_been_outgrown() const { return grown_to_ > core_.log().members().version; }
   void distrust();  // What it has promised may since have been promised otherwise.
@@ -173,7 +174,7 @@ class Replica final : public Group {
   void send(HostId to, uint64_t members_version, uint64_t incarnation, raft::Message message);
 
   // directory.cc
-  [[nodiscard]] std::vector<uint64_t> overruled_voters() const;  // The names of their lives.
+  [[nodiscard]] uint64_t newest_known_version() const;  // Of the group while it had members.
   void forget_settled_overrides();
 
   // replication/restart/doubt.cc
@@ -229,7 +230,7 @@ class Replica final : public Group {
   uint64_t newest_roster_ = 0;   // That it has followed since it last inquired.
   uint64_t newest_version_ = 0;  // Of a committed membership that it has heard of.
   uint64_t grown_to_ = 0;        // The same, of one that has another node, or by another node's word.
-  uint64_t given_up_ = 0;        // The newest that was known when an operator overruled it as a lone voter.
+  uint64_t given_up_ = 0;        // The newest that was known when it became an override's heir.
   Membership later_members_;     // The newest committed one that it has been shown, and that has this host.
   Membership sponsors_;          // As in BallotRecord. It has no voters once the replica has a state.
   std::vector<uint64_t> overrides_;

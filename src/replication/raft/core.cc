@@ -214,7 +214,8 @@ void Core::become_follower() {
 void Core::follow(HostId leader) {
   if (this->leader() == leader) return;
   role_ = Follower{.leader = leader};
-  spurned_ = outranked_ = met_a_rival_ = false;
+  inheritance_.reset();
+  spurned_ = met_a_rival_ = false;
   campaigns_ = 0;
 }
 

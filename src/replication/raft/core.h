@@ -35,6 +35,12 @@ struct Clearance {
   bool is_whole = false;  // It has forgotten nothing, so the end of its doubt leaves it as fresh as it was.
 };
 
+// An operator's leave to win one election with votes that are in doubt.
+struct Inheritance {
+  std::map<HostId, DiskId> electors;  // A majority. Each must vote, with this disk.
+  uint64_t members_version = 0;       // Unless zero, the winner's first entry gives its membership this one.
+};
+
 struct Envelope {
   HostId to;
   Message message;
@@ -101,8 +107,11 @@ class Core {
   // Ends doubt on the caller's word.
   void trust();
   void distrust();  // Begins a new doubt.
-  // A host outside its membership has a later copy. It does not stand until it has followed a leader.
-  void set_outranked(bool outranked) { outranked_ = outranked; }
+  // Until it has a leader, it stands only by this, even if it is a learner. Its electors are sound once they
+  // hold its first entry.
+  void inherit(Inheritance inheritance);
+  void disinherit();
+  [[nodiscard]] bool is_heir() const { return inheritance_.has_value(); }
   void use_up_freshness(Index through) { ballot_.fresh_after = std::max(ballot_.fresh_after, through); }
   void set_clearance(Clearance clearance);
   void set_disk(DiskId disk);
@@ -129,7 +138,7 @@ class Core {
   [[nodiscard]] bool lost_data() const { return log_.members().disk_of(self_) != disk_; }
   [[nodiscard]] bool blank() const { return log_.start() < kGenesis; }
   [[nodiscard]] bool wants_snapshot() const { return stateless_ || behind_; }
-  // The leader's history contradicts what this replica saw committed, as it may after trust() was abused.
+  // The leader's history contradicts what this replica saw committed, as it may after an override.
   [[nodiscard]] bool diverged() const { return diverged_; }
 
   // The rest is for leaders only.
@@ -236,6 +245,7 @@ class Core {
   Progress* progress_of(HostId host);
   [[nodiscard]] const Progress& progress_of_member(HostId host) const;
   void become_leader(const std::map<HostId, Vote>& unanimous);
+  void begin_term();
   void track_members();
   [[nodiscard]] std::map<HostId, DiskId> disks_of(const std::vector<HostId>& voters) const;
   void record_disks();
@@ -268,7 +278,7 @@ class Core {
   std::variant<Follower, Candidate, Leader> role_;
   Doubt doubt_;
   Clearance clearance_;
-  bool outranked_ = false;
+  std::optional<Inheritance> inheritance_;
   DiskId disk_{};
   Index commit_, applied_;
   Index floor_{};  // Every member holds this much.

@@ -1,4 +1,4 @@
-#include <set>
+#include <ranges>
 #include <utility>
 
 #include "base/rules.h"
@@ -14,23 +14,27 @@ constexpr uint32_t kReluctantTicks = 20;
 constexpr uint64_t kTermsThatMayBeForgotten = 1 << 16;
 constexpr uint64_t kLongBacklogBytes = 16 << 20;
 
-// Those who may have been promoted, and have made a majority with only half of these voters. If that half has
-// been rolled back, no voter knows of it. A standby becomes an ordinary learner first.
-std::vector<HostId> possible_tiebreakers(const Membership& members) {
-  std::set<NodeId> nodes;
-  for (const HostId voter : members.voters) nodes.insert(node_of(voter));
-  return nodes.size() % 2 == 0 ? without(members.learners, members.standbys) : std::vector<HostId>{};
-}
-
 }  // namespace
 
 bool Core::could_win() const {
   const Membership& members = log_.members();
-  if (!members.votes(self_) || outranked_) return false;
   const auto present = [&](HostId voter) { return voter == self_ || reachable_(voter); };
+  if (inheritance_) return std::ranges::all_of(std::views::keys(inheritance_->electors), present);
+  if (!members.votes(self_)) return false;
   if (sound()) return members.is_majority(present);
   return clearance_.may_end && clearance_.may_stand && !(lost_data() && members.voters.size() == 1) &&
          std::ranges::all_of(members.voters, present);
+}
+
+void Core::inherit(Inheritance inheritance) {
+  inheritance_ = std::move(inheritance);
+  campaigns_ = 0;
+  become_follower();
+}
+
+void Core::disinherit() {
+  inheritance_.reset();
+  become_follower();
 }
 
 bool Core::unready() const {
@@ -160,10 +164,17 @@ void Core::tally() {
       !log_.members().is_majority_of_a_half(voted_and(has_lost_data)) &&
       (!candidate.trial || std::ranges::all_of(possible_tiebreakers(log_.members()), agrees)) &&
       (sound() || could_win());
-  if (!unanimous && !(sound() && log_.members().is_majority(voted_and(is_sound)))) return;
+  const auto has_elected = [&](const auto& elector) {
+    return agrees(elector.first) && candidate.votes.at(elector.first).disk == elector.second;
+  };
+  const bool won = inheritance_ ? std::ranges::all_of(inheritance_->electors, has_elected)
+                                : unanimous || (sound() && log_.members().is_majority(voted_and(is_sound)));
+  if (!won) return;
+  // An heir must not be outbid by a copy that was given up, and returns with a term that nobody remembers.
+  if (candidate.trial && inheritance_)
+    return start_round(/*trial=*/false, inheritance_->electors.size() > 1 ? kTermsThatMayBeForgotten : 0);
   if (candidate.trial) {
-    // An operator has let a majority go on without its data. It must not outvote the survivor, nor be outbid
-    // by one that returns later with a term that it has forgotten.
+    // Before format 5, an override made empty voters sound. They must not outvote the survivor.
     const bool overruled =
         log_.members().majority() > 1 && log_.members().is_majority_of_a_half(voted_and(has_new_disk));
     const auto objects = [&](HostId voter) {
@@ -173,7 +184,7 @@ void Core::tally() {
     return start_round(/*trial=*/false, overruled ? kTermsThatMayBeForgotten : 0);
   }
   if (!sound()) end_doubt(log_.last().index);
-  become_leader(unanimous ? std::map(candidate.votes) : std::map<HostId, Vote>{});
+  become_leader(unanimous || inheritance_ ? std::map(candidate.votes) : std::map<HostId, Vote>{});
 }
 
 }  // namespace varde::raft

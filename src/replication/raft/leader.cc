@@ -36,7 +36,7 @@ void Core::become_leader(const std::map<HostId, Vote>& unanimous) {
   std::ranges::sort(as_leader().followers, {}, [&](const Progress& each) {
     return Random(static_cast<uint64_t>(self_) << 32 | static_cast<uint32_t>(each.host)).next();
   });
-  append_own(Kind::noop);  // §3.6.2, §6.4
+  begin_term();
   for (const auto& [host, vote] : unanimous) {
     if (Progress* follower = progress_of(host); follower != nullptr && vote.doubt != kSound) {
       follower->doubt = vote.doubt;
@@ -44,6 +44,21 @@ void Core::become_leader(const std::map<HostId, Vote>& unanimous) {
       follower->voted_in_doubt = true;
     }
   }
+}
+
+// §3.6.2, §6.4. An heir's membership keeps the names of the lost disks until their successors are sound.
+void Core::begin_term() {
+  const std::optional<Inheritance> inherited = std::exchange(inheritance_, std::nullopt);
+  if (!inherited || inherited->members_version == 0) return append_own(Kind::noop);
+  Membership members = log_.members();
+  members.version = inherited->members_version;
+  if (!members.votes(self_)) {
+    std::erase(members.learners, self_);
+    std::erase(members.standbys, self_);
+    members.voters.push_back(self_);
+  }
+  append_own(Kind::members, encode(members));
+  know_committed(log_.earlier_members_index());
 }
 
 void Core::track_members() {

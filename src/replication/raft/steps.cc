@@ -1,5 +1,7 @@
 #include "replication/raft/steps.h"
 
+#include <set>
+
 namespace varde::raft {
 namespace {
 
@@ -66,6 +68,12 @@ Membership after_joint(const Membership& joint) {
           .voters = without(joint.voters, joint.leaving),
           .learners = joint.standbys,
           .standbys = joint.standbys};
+}
+
+std::vector<HostId> possible_tiebreakers(const Membership& members) {
+  std::set<NodeId> nodes;
+  for (const HostId voter : members.voters) nodes.insert(node_of(voter));
+  return nodes.size() % 2 == 0 ? without(members.learners, members.standbys) : std::vector<HostId>{};
 }
 
 }  // namespace varde::raft

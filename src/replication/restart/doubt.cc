@@ -46,7 +46,8 @@ void Replica::weigh_doubt() {
   if (lone()) hub_.lone_voters.ask();
   // A barrier that came before the note holds would leave in doubt every child that this host has missed.
   const bool early = note_covers() && !note_holds() && hub_.env.now() < doubted_at_ + kTimeToSpeak;
-  core_.set_clearance({.may_end = lone() ? hub_.lone_voters.cleared() : incarnation_is_known() && !early,
+  const bool cleared = lone() ? hub_.lone_voters.cleared() : incarnation_is_known() && !early;
+  core_.set_clearance({.may_end = cleared || hub_.overrides.heir_of(id_) != kNoHost,
                        .may_stand = !outdated() && (lone() || !must_listen()),
                        .is_whole = note_holds()});
 }
@@ -106,21 +107,6 @@ bool Replica::trust() {
   return true;
 }
 
-bool Replica::overrule() {
-  // A survivor that missed a move has no doubt, but empty voters ignore it until it is overruled, and routes
-  // until it has been overruled as a leader.
-  if (core_.sound() && !(outdated() && (core_.leader() == kNoHost || serving()))) return false;
-  if (lone()) {
-    consult_directory();
-    if (!hub_.lone_voters.check_override(*this)) return false;
-    const std::optional<Membership> listed = hub_.listed_after(id_, claim(), 0);
-    given_up_ = std::max(grown_to_, listed && listed->version != kDissolved ? listed->version : 0);
-  }
-  hear_of_overrides({hub_.lives.current().life.nonce});
-  trust();
-  return true;
-}
-
 void Replica::distrust() {
   sound_in_ = 0;
   sponsors_ = {};
@@ -140,7 +126,7 @@ void Replica::hear_of_rival(HostId teller, uint64_t version) {
 // No majority follows a leader that lacks a committed membership, unless it is a majority of old disks.
 void Replica::check_for_a_rival(Leading& leading) {
   if (!revived_ || !serving() || rival_version_ <= core_.log().members().version) return;
-  if (!overruled_voters().empty()) {
+  if (rival_version_ <= given_up_) {
     rival_version_ = 0;
   } else if (!leading.rival_round) {
     leading.rival_round = core_.confirm();

@@ -22,7 +22,6 @@ class LoneVoters {
   void ask();    // A lone voter is in doubt.
   void tick();
   void meet_newcomer();
-  void overrule() { finish(); }
   // A lone voter needs no vote, so an override could put its copy over sound ones. Fails if that may happen.
   [[nodiscard]] Status check_override(const Replica& replica) const;
   // The replica is its group's only voter, and yet a later membership has been committed.

@@ -1,11 +1,16 @@
 // Until a child has a majority of its own, its parent's log is part of what makes it durable.
 #include <gmock/gmock.h>
 
+#include "replication/group/replica.h"
 #include "replication/protocol.h"
 #include "replication/tests/test_cluster.h"
 
 namespace varde::replica::test {
 namespace {
+
+void end_doubts(Cluster& cluster, NodeId node) {
+  cluster.replicas(node).for_each([](Group& group, Machine*) { dynamic_cast<Replica&>(group).trust(); });
+}
 
 constexpr GroupId kChild = 8;
 
@@ -43,7 +48,7 @@ TEST(Forks, AreNotSkippedByASnapshotOfTheParent) {
     if (restarts) {
       cluster.crash(1);
       cluster.start(1);
-      cluster.replicas(1).trust_disk();
+      end_doubts(cluster, 1);
     }
     cluster.replicas(1).find(kGroup)->request_checkpoint();
     cluster.world.run_for(100ms);
@@ -296,7 +301,7 @@ TEST(Forks, VouchForAGrandchildThoughItsParentIsDissolvedButOnlyOnce) {
   cluster.world.run_for(1s);
   cluster.crash(3);
   cluster.start(3);
-  cluster.replicas(3).trust_disk();
+  end_doubts(cluster, 3);
   EXPECT_EQ(trouble_of_a_grandchild_beyond_a_tombstone(cluster), "it has none");
 }
 
@@ -327,7 +332,7 @@ TEST(Forks, VouchForAChildOnlyOnce) {
   cluster.world.run_for(1s);
   cluster.crash(3);
   cluster.start(3);
-  cluster.replicas(3).trust_disk();
+  end_doubts(cluster, 3);
   EXPECT_EQ(trouble_after_news_of_a_fork(cluster), "it has none");
 }
 

@@ -72,7 +72,7 @@ TEST_F(Joint, WaitsForAnOverrideIfMostOfOneHalfHaveLostTheirDisks) {
   for (const NodeId node : {1, 2}) cluster_.crash(node, Crash::power);
   for (const NodeId node : {1, 2}) cluster_.replace(node);
   EXPECT_EQ(cluster_.await_leader(kGroup, 30s), 0);
-  for (const NodeId node : {1, 2}) cluster_.replicas(node).trust_disk();
+  EXPECT_EQ(*cluster_.overrule(1), 1);
   expect_the_move_to_end();
   EXPECT_EQ(cluster_.machine(cluster_.leader())->values.size(), 2);
 }

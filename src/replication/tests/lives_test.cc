@@ -145,7 +145,7 @@ TEST(Disks, TwoThatWereReplacedWaitForTheOperatorThoughEveryNodeRestarted) {
   cluster.start(3);
   EXPECT_EQ(cluster.await_leader(kGroup, 30s), 0);
   EXPECT_THAT(cluster.replicas(1).find(kGroup)->trouble(), HasSubstr("has lost data"));
-  EXPECT_EQ(cluster.replicas(1).trust_disk(), 1);
+  EXPECT_EQ(*cluster.overrule(1), 1);
   EXPECT_TRUE(cluster.write());
 }
 

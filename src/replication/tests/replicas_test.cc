@@ -491,10 +491,12 @@ TEST(RestartRule, TheOperatorCanAcceptTheLoss) {
   lose_a_commit_on_node_2(cluster, false);
   cluster.world.run_for(5s);
   EXPECT_THAT(cluster.replicas(2).find(kGroup)->trouble(), HasSubstr("has lost data: waiting for node 1"));
+  EXPECT_THAT(cluster.overrule(2).error().detail, HasSubstr("start node 1 first"));
+  EXPECT_EQ(cluster.await_leader(), 0);
+  cluster.replace(1);
   cluster.oracle.applied[kGroup].pop_back();
-  EXPECT_EQ(cluster.replicas(2).trust_disk(), 1);
+  EXPECT_EQ(*cluster.overrule(2), 1);
   ASSERT_TRUE(cluster.write());
-  cluster.start(1);
   EXPECT_TRUE(cluster.catches_up(1));
 }
 
@@ -509,7 +511,7 @@ TEST(RestartRule, TwoEmptyDisksOfThreeNeedTheOperator) {
   for (const NodeId node : {1, 2}) cluster.start(node);
   EXPECT_EQ(cluster.await_leader(kGroup, 30s), 0);
   EXPECT_THAT(cluster.replicas(1).find(kGroup)->trouble(), HasSubstr("has lost data"));
-  EXPECT_EQ(cluster.replicas(1).trust_disk(), 1);
+  EXPECT_EQ(*cluster.overrule(1), 1);
   ASSERT_TRUE(cluster.write());
   EXPECT_TRUE(cluster.catches_up(2));
 }

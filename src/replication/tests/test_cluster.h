@@ -182,6 +182,10 @@ class Cluster {
     start(node);
   }
 
+  Result<uint64_t> overrule(NodeId node) {
+    return world.run(env(node), replicas(node).overrule(node), 1min).value();
+  }
+
   ListMachine* machine(NodeId node, GroupId id = kGroup) {
     ListMachine* found = nullptr;
     if (!up(node)) return found;

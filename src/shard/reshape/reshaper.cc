@@ -5,6 +5,7 @@
 #include <bit>
 
 #include "catalog/placement/grain.h"
+#include "replication/restart/override_plan.h"
 
 namespace varde {
 namespace {
@@ -82,7 +83,8 @@ Reshaper::Reshaper(Context context)
       tenure_(context.tenure),
       concurrency_(context.concurrency),
       demand_(context.demand),
-      may_have_lost_epochs_(!group_.overrides().empty()),
+      may_have_lost_epochs_(!group_.overrides().empty() ||
+                            group_.members().version > ledger().epoch + replica::kLostVersions / 2),
       merge_backoff_(merge_delay(catalog_)),
       next_merge_(env_.now() + merge_backoff_) {
   if (ledger().frozen) tenure_.spawn(hand_to_neighbour());
@@ -141,7 +143,8 @@ Task<> Reshaper::outrank_lost_epochs() {
   co_await find_successors(rpc_, router_, catalog_, shard);
   look_for_successors();
   if (!superseded_ && is_still(shard) &&
-      co_await raise_epoch({epoch_beyond(shard.epoch, env_.random()), shard.keys.end}))
+      co_await raise_epoch(
+          {epoch_beyond(std::max(shard.epoch, group_.members().version), env_.random()), shard.keys.end}))
     may_have_lost_epochs_ = false;
   answering_ = false;
 }

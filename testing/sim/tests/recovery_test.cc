@@ -4,6 +4,7 @@
 #include <simdjson.h>
 
 #include "check/timeline.h"
+#include "replication/restart/overrides.h"
 #include "shard/protocol/copies.h"
 #include "sim/backup.h"
 #include "sim/rolling_upgrade.h"
@@ -34,9 +35,9 @@ class Recovery : public testing::Test {
       node(id).replace_disks();
     }
   }
-  virtual int overrule(NodeId id) {
+  int overrule(NodeId id) {
     const std::string path = fmt::format("/cluster/nodes/{}/trust-disk", id);
-    return stage_.ask(id, check::post(path, R"({"acceptLoss":true})")).status;
+    return stage_.ask(asked_.value_or(id), check::post(path, R"({"acceptLoss":true})")).status;
   }
   void start_and_overrule(const std::vector<NodeId>& nodes) {
     for (const NodeId id : nodes) node(id).start();
@@ -46,6 +47,19 @@ class Recovery : public testing::Test {
       world_.run_for(3s);
     }
     world_.run_for(10s);
+  }
+  // Nodes must answer until the override has been decided, and may fail from then on.
+  void overrule_and_at_once(NodeId id, const std::function<void()>& fault) {
+    bool struck = false;
+    world_.watch = [&](HostId /*from*/, HostId /*to*/, BytesView message) {
+      if (Decoder(message).read<FrameHead>().verb == replica::GiveMandates::kVerb &&
+          !std::exchange(struck, true))
+        world_.after(0ns, fault);
+    };
+    EXPECT_EQ(overrule(id), 200);
+    world_.watch = nullptr;
+    EXPECT_TRUE(struck);
+    world_.run_for(22s);
   }
   void expect_houses(size_t count) {
     for (NodeId id = 1; id <= stage_.cluster.nodes(); ++id) {
@@ -108,6 +122,7 @@ class Recovery : public testing::Test {
 
   Stage stage_;
   World& world_ = stage_.world;
+  std::optional<NodeId> asked_;  // For overrides. Only a node of an old release gives one beside such nodes.
 };
 
 // Nodes 1 to 3 hold everything, and node 4 only remembers.
@@ -124,6 +139,14 @@ class RecoveryOfThree : public Recovery {
     ASSERT_EQ(create(4, "lakes"), 201);
     world_.run_for(2s);
     lose_disks({2, 3});
+  }
+  // Node 4 is replaced too, and is then left down, with its own folder again.
+  void overrule_without_the_lakes() {
+    const SimNode::Image folder = node(4).image();
+    lose_disks({4});
+    start_and_overrule({1, 2, 3, 4});
+    node(4).crash(Crash::power);
+    node(4).restore(folder);
   }
   void expect_one_map(const char* of_the_lakes) {
     ASSERT_EQ(add_point(1, "rivers"), 201);
@@ -192,7 +215,7 @@ TEST_F(RecoveryOfThree, ACacheThatWasAwayGivesUpTheLostCommands) {
   world_.run_for(2s);
   node(4).crash(Crash::process);
   lose_disks({2, 3});
-  start_and_overrule({1, 2, 3});
+  overrule_without_the_lakes();
   ASSERT_EQ(create(1, "rivers"), 201);
   ASSERT_EQ(add_point(1, "rivers"), 201);
   node(4).start();
@@ -283,22 +306,23 @@ class RecoveryInAnUpgrade : public RecoveryOfThree {
 };
 
 TEST_F(RecoveryInAnUpgrade, TheCatalogueKeepsWhatOnlyTheCacheOfAnOldNodeHas) {
+  asked_ = 4;
   start_and_overrule({1, 2, 3});
   ASSERT_EQ(create(1, "rivers"), 201);
   expect_one_map(R"("count":0)");
 }
 
 TEST_F(RecoveryInAnUpgrade, TheCacheOfAnOldNodeThatWasAwayIsReplaced) {
+  asked_ = 4;
   node(4).crash(Crash::process);
-  start_and_overrule({1, 2, 3});
+  overrule_without_the_lakes();
   ASSERT_EQ(create(1, "rivers"), 201);
   node(4).start();
   world_.run_for(10s);
   expect_one_map("not-found");
 }
 
-// It would serve before its copies have been compared.
-TEST_F(RecoveryInAnUpgrade, WaitsUntilNoOldNodeCanLeadWhatItOverrules) {
+TEST_F(RecoveryInAnUpgrade, WaitsUntilEveryNodeCanSayWhatItHolds) {
   node(1).install(kOldRelease);
   for (const NodeId id : {1, 2, 3}) node(id).start();
   world_.run_for(10s);
@@ -309,6 +333,8 @@ TEST_F(RecoveryInAnUpgrade, WaitsUntilNoOldNodeCanLeadWhatItOverrules) {
     EXPECT_THAT(refused.body, HasSubstr("upgrade node 1 "));
   }
   upgrade(1);
+  EXPECT_EQ(overrule(1), 409);
+  upgrade(4);
   start_and_overrule({1, 2, 3});
   expect_houses(kTowns);
 }
@@ -347,8 +373,11 @@ TEST_F(RecoveryOfThree, ASurvivorMaySplitWhereOnlyOneNodeRemembersALostSplit) {
   ASSERT_EQ(stage_.ask(2, split).status, 204);
   world_.run_for(2s);
   lose_disks({2, 3});
-  node(4).pause(true);
-  start_and_overrule({1, 2, 3});
+  world_.isolate(4);
+  for (const NodeId id : {1, 2, 3}) node(id).start();
+  world_.run_for(10s);
+  world_.heal();
+  overrule_and_at_once(1, [&] { node(4).pause(true); });
   ASSERT_EQ(stage_.ask(1, split).status, 204);
   node(4).pause(false);
   world_.run_for(2s);
@@ -743,13 +772,7 @@ class TornInAnUpgrade : public TornCommits {
     for (NodeId id = 1; id <= 7; ++id) {
       if (id != last_) upgrade(id);
     }
-  }
-  // Where the old node is a survivor, it leads only if it was silent when the override came.
-  int overrule(NodeId id) override {
-    if (const int status = Recovery::overrule(id); status != 409) return status;
-    node(last_).pause(true);
-    const Finally wake([&] { node(last_).pause(false); });
-    return Recovery::overrule(id);
+    asked_ = last_;
   }
   // To where the lost commits had put them, so that shards with a stray copy get a new one.
   HttpRequest move_of_all(const std::string& root) {
@@ -973,9 +996,12 @@ TEST_F(OverrideAmongMany, AShardNeitherAnswersNorMergesUntilItHasBeenCompared) {
     }
   }
   ASSERT_THAT(away, testing::SizeIs(2));
-  for (const NodeId each : away) node(each).crash(Crash::process);
   lose_disks({team_[1], team_[2]});
-  start_and_overrule(team_);
+  for (const NodeId each : team_) node(each).start();
+  world_.run_for(10s);
+  overrule_and_at_once(team_[1], [&] {
+    for (const NodeId each : away) node(each).crash(Crash::process);
+  });
   world_.run_for(10min);
   for (const NodeId each : team_) upgrade(each);  // Only restarts them.
   const HttpRequest read = check::get(check::items_target({.id = id}, 1));

@@ -1,0 +1,148 @@
+#include "replication/restart/override_plan.h"
+
+#include <ranges>
+
+#include "replication/group/directory.h"
+#include "replication/raft/steps.h"
+
+namespace varde::replica {
+namespace {
+
+using Copy = TakeStock::Copy;
+
+// One group's share of the stock.
+struct Remains {
+  const Stock& stock;
+  GroupId id;
+  std::map<HostId, const Copy*> copies;
+
+  [[nodiscard]] std::optional<uint64_t> tombstone(HostId host) const {
+    const std::map<GroupId, uint64_t>& tombstones = stock.hosts.at(host).tombstones;
+    const auto found = tombstones.find(id);
+    return found == tombstones.end() ? std::nullopt : std::optional(found->second);
+  }
+  [[nodiscard]] bool is_dissolved() const {
+    return std::ranges::any_of(std::views::keys(stock.hosts),
+                               [&](HostId host) { return tombstone(host) == kDissolved; });
+  }
+  [[nodiscard]] bool concerns(NodeId node) const {
+    return std::ranges::any_of(copies, [&](const auto& each) {
+      return node_of(each.first) == node ||
+             std::ranges::count(each.second->members.voters, node, node_of) > 0;
+    });
+  }
+  [[nodiscard]] bool can_vote(HostId host, const Membership& members) const {
+    return stock.hosts.contains(host) && tombstone(host) < members.version;
+  }
+  [[nodiscard]] bool is_sound(HostId host) const { return copies.contains(host) && copies.at(host)->sound; }
+  // As far as anyone knows, it has all that it has acknowledged.
+  [[nodiscard]] bool is_whole(HostId host, const Membership& members) const {
+    return can_vote(host, members) && (is_sound(host) || stock.hosts.at(host).disk == members.disk_of(host));
+  }
+  [[nodiscard]] bool has_sound_majority(const Copy& copy) const {
+    return copy.members.is_majority([&](HostId voter) { return is_sound(voter); });
+  }
+  // Whether every commit is on some voter that has answered.
+  [[nodiscard]] bool has_whole_majority(const Copy& copy) const {
+    return !copy.missed_members &&
+           copy.members.is_majority([&](HostId voter) { return is_whole(voter, copy.members); });
+  }
+  // By the rules of Core::tally.
+  [[nodiscard]] bool can_elect(const Copy& copy) const {
+    const Membership& members = copy.members;
+    const auto votes = [&](HostId host) { return can_vote(host, members); };
+    const bool unanimously =
+        std::ranges::all_of(members.voters, votes) &&
+        std::ranges::all_of(raft::possible_tiebreakers(members), votes) &&
+        !members.is_majority_of_a_half([&](HostId voter) { return !is_whole(voter, members); });
+    return !copy.missed_members && !copy.lost_keys &&
+           (has_sound_majority(copy) || (unanimously && !is_lone(copy)));
+  }
+  [[nodiscard]] static bool is_lone(const Copy& copy) {
+    const std::vector<HostId>& voters = copy.members.voters;
+    return std::ranges::all_of(voters, [&](HostId each) { return node_of(each) == node_of(voters.front()); });
+  }
+  [[nodiscard]] HostId newest(bool among_voters) const {
+    std::tuple<raft::EntryId, bool, bool, bool, bool> best;
+    HostId holder = kNoHost;
+    for (const auto& [host, copy] : copies) {
+      const bool votes = copy->members.votes(host);
+      if (copy->members.voters.empty() || (among_voters && !votes)) continue;
+      const std::tuple rank(copy->last, copy->leader == host, votes, copy->has_state, copy->sound);
+      if (rank <= best) continue;
+      best = rank;
+      holder = host;
+    }
+    return holder;
+  }
+  // What only a learner has can be a commit only if a majority of the voters has lost it.
+  [[nodiscard]] HostId heir() const {
+    const HostId voter = newest(/*among_voters=*/true);
+    return voter != kNoHost && has_whole_majority(*copies.at(voter)) ? voter : newest(/*among_voters=*/false);
+  }
+};
+
+// One thread of a node may learn before the others that its disk is old.
+bool weigh_lone_voters(const Stock& stock, NodeId node, OverridePlan& plan) {
+  bool cleared = true;
+  for (const auto& [host, held] : stock.hosts) {
+    if (node_of(host) != node) continue;
+    if (!held.objection.empty()) plan.objection = held.objection;
+    plan.undecided |= held.listening;
+    cleared &= held.objection.empty() && !held.listening;
+  }
+  return cleared;
+}
+
+void await_the_silent(const Remains& group, OverridePlan& plan) {
+  plan.awaited = group.stock.silent;
+  for (const auto& [host, copy] : group.copies) {
+    const std::string& objection = group.stock.hosts.at(host).objection;
+    if (!objection.empty() && !plan.awaited.empty()) plan.objection = objection;
+  }
+}
+
+void decide(const Remains& group, OverridePlan& plan) {
+  const HostId heir = group.heir();
+  if (heir == kNoHost) {
+    if (!group.is_dissolved()) await_the_silent(group, plan);
+    return;
+  }
+  const Copy& copy = *group.copies.at(heir);
+  // Routes follow no leader whose membership is older than one that they have seen.
+  if (copy.leader != kNoHost && !(copy.leader == heir && copy.missed_members)) {
+    plan.recovering |= !group.has_sound_majority(copy);
+    return;
+  }
+  plan.undecided |= copy.is_heir;
+  if (copy.is_heir || group.can_elect(copy) || group.is_dissolved()) return;
+  if (Remains::is_lone(copy) && !weigh_lone_voters(group.stock, node_of(heir), plan)) return;
+
+  Mandate mandate{.heir = heir, .last = copy.last, .gives_up_disks = !group.has_whole_majority(copy)};
+  if (mandate.gives_up_disks && !group.stock.silent.empty()) return await_the_silent(group, plan);
+  const auto votes = [&](HostId host) { return group.can_vote(host, copy.members); };
+  if (!copy.members.is_majority(votes)) return;  // A leftover, which their tombstones will delete.
+  const auto enrol = [&](HostId host) {
+    mandate.electors[host] = {group.stock.hosts.at(host).life, group.stock.hosts.at(host).disk};
+  };
+  enrol(heir);
+  std::ranges::for_each(copy.members.voters | std::views::filter(votes), enrol);
+  plan.mandates[group.id] = std::move(mandate);
+}
+
+}  // namespace
+
+OverridePlan plan_override(const Stock& stock, std::optional<NodeId> node) {
+  std::map<GroupId, std::map<HostId, const Copy*>> groups;
+  for (const auto& [host, held] : stock.hosts) {
+    for (const auto& [id, copy] : held.copies) groups[id][host] = &copy;
+  }
+  OverridePlan plan;
+  for (auto& [id, copies] : groups) {
+    const Remains group{stock, id, std::move(copies)};
+    if (!node || group.concerns(*node)) decide(group, plan);
+  }
+  return plan;
+}
+
+}  // namespace varde::replica
