@@ -358,10 +358,11 @@ Error error_of(const HttpResponse& response) {
 }
 
 bool was_let_in(const HttpResponse& response) {
-  // A refusal with a challenge is for want of rights, and one without a session is a proxy's.
-  return response.status < 400 ||
-         (response.status != 401 && find_header(response.headers, "www-authenticate").empty() &&
-          !find_header(response.headers, kSessionHeader).empty());
+  // A refusal with a challenge is for want of rights, and one without a session is a proxy's. A 410 may
+  // stand in for the result of a try that has landed.
+  return response.status < 400 || (response.status != 401 && response.status != 410 &&
+                                   find_header(response.headers, "www-authenticate").empty() &&
+                                   !find_header(response.headers, kSessionHeader).empty());
 }
 
 HttpRequest json_request(std::string method, std::string target, Bytes body) {

@@ -116,8 +116,10 @@ class Pull {
       cursor = std::move(page.next);
     } while (!cursor.empty() && bytes_ < kFullReply);
 
-    std::vector<JsonText::Member> members{
-        {"id", holding.name}, {"asSent", as_sent}, {"cursor", unless_empty(cursor)}};
+    std::vector<JsonText::Member> members{{"id", holding.name},
+                                          {"identity", holding.identity},
+                                          {"asSent", as_sent},
+                                          {"cursor", unless_empty(cursor)}};
     if (from_the_start && holding.since == kNever) CO_TRY(co_await introduce(holding.dataset, members));
     if (from_the_start && cursor.empty()) {
       // Most of the news replace features of the client's. If fewer do, it has to ask again.

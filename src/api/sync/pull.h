@@ -15,6 +15,7 @@ struct Holding {
   Query query;
   Timestamp since = kNever;  // It has every match whose version is no later,
   size_t count = 0;          // among this many features.
+  std::string identity;      // Tells the collection from others that have had its name.
 };
 
 struct OfflineCopy {

@@ -15,6 +15,7 @@ namespace varde::api {
 namespace {
 
 constexpr uint64_t kMostRounds = 8;
+constexpr size_t kMostUnwritten = 1000;  // Edits that the map has already. Each costs a read.
 constexpr size_t kLargestBody = 64 << 20, kSmallBody = 256 << 10, kMemoryPerByte = 16;
 
 struct Step {
@@ -56,22 +57,29 @@ class Push {
  public:
   explicit Push(Call& call) : call_(call), meter_(call.env), deadline_(call.deadline()) {}
 
-  Task<Result<Pushed>> run() {
+  Task<Result<Pushed>> run(std::optional<Error> obstacle) {
     if (const Status was_read = co_await read(); !was_read) {
       if (!is_final(was_read.error())) co_return was_read.error();
       co_return refused(problem(was_read.error()));  // Every try has the same body.
     }
-    for (const Step& step : steps_) {
-      if (meter_.spent()) co_await meter_.refill();
-      charge(1us);
-      const auto find = [&] { return find_dataset(call_, step.edit.collection); };
-      const Dataset dataset = CO_TRY(co_await look_up(call_, find));
-      names_.emplace_back(dataset.id, dataset.feature_id(name_of_client_id(step.edit.id)));
-    }
     const bool withdraws = CO_TRY(call_.flag("withdraw", false));
     const bool may_be_forgotten = CO_TRY(co_await may_have_forgotten_a_try());
+    Status found = Done{};
+    if (obstacle) found = *std::move(obstacle);
+    if (found) found = co_await name_features();
     for (uint64_t round = 0;; ++round) {
-      CO_TRY(co_await merge());
+      if (found) found = co_await merge();
+      if (!found) {
+        if (!is_gone(call_, found.error())) co_return found.error();
+        // An earlier try may have landed before it went, and no later one may land in a successor.
+        const Result<Outcome> first = co_await commit(round, as_recorded(found.error()));
+        if (was_overtaken(first)) continue;
+        if (!first.is(found.error().code)) co_return co_await conclude(first);
+        if (may_be_forgotten) co_return found.error();
+        co_return refused(problem(found.error()));
+      }
+      too_many_unwritten_ =
+          std::cmp_greater(std::ranges::count(steps_, false, &Step::writes), kMostUnwritten);
       // A commit is whole, so one feature that still awaits its edit shows that there was none.
       in_doubt_ = may_be_forgotten && std::ranges::none_of(steps_, [](const Step& step) {
                     return step.writes && step.theirs && step.meets_its_base();
@@ -81,11 +89,28 @@ class Push {
           (withdraws && !in_doubt_) || round == kMostRounds)
         refusal = Error{Errc::conflict};
       const Result<Outcome> outcome = co_await commit(round, std::move(refusal));
-      if (!outcome.is(Errc::stale) && !outcome.is(Errc::exists)) co_return co_await conclude(outcome);
+      if (!was_overtaken(outcome)) co_return co_await conclude(outcome);
     }
   }
 
  private:
+  // By a change to a feature since it was merged.
+  static bool was_overtaken(const Result<Outcome>& outcome) {
+    return outcome ? outcome->refused && outcome->refused->violations.empty()
+                   : outcome.is(Errc::stale) || outcome.is(Errc::exists);
+  }
+
+  Task<Status> name_features() {
+    for (const Step& step : steps_) {
+      if (meter_.spent()) co_await meter_.refill();
+      charge(1us);
+      const auto find = [&] { return find_synced_dataset(call_, step.edit.collection); };
+      const Dataset dataset = CO_TRY(co_await look_up(call_, find));
+      names_.emplace_back(dataset.id, dataset.feature_id(name_of_client_id(step.edit.id)));
+    }
+    co_return Done{};
+  }
+
   Task<Status> read() {
     const std::string key = CO_TRY(call_.retry_key());
     if (call_.header("content-crs"))
@@ -153,7 +178,7 @@ class Push {
   }
 
   [[nodiscard]] bool is_listed(const Step& step) const {
-    return step.clashes() || (in_doubt_ && step.writes);
+    return step.clashes() || (step.writes ? in_doubt_ : too_many_unwritten_ && !too_much_);
   }
 
   Task<Status> add_writes(Edit& edit) {
@@ -176,6 +201,27 @@ class Push {
     co_return Done{};
   }
 
+  // An edit that the map has already writes nothing, so the commit must rest on that feature instead.
+  Task<Status> depend_on_unwritten(Transaction& transaction) {
+    for (size_t index = 0; index < steps_.size(); ++index) {
+      if (steps_[index].writes) continue;
+      const Search search{.workspace = call_.workspace,
+                          .query = {.collection = names_[index].first, .id = names_[index].second},
+                          .track = false};
+      if (call_.env.now() >= deadline_)
+        co_return Error{Errc::overloaded, "there was no time to read the features"};
+      Page page = CO_TRY(co_await call_.database.search(call_.session, search));
+      std::optional<Timestamp> present;
+      if (BytesView rows = page.rows; !rows.empty()) {
+        const auto [feature, version] = take_row(rows);
+        present = version;
+      }
+      if (present != steps_[index].version) co_return Error{Errc::stale};
+      transaction.receipts.push_back(std::move(page.receipt));
+    }
+    co_return Done{};
+  }
+
   // Gives what the round's record says, which an earlier try may have made.
   Task<Result<Outcome>> commit(uint64_t round, std::optional<Error> refusal) {
     Transaction transaction{.workspace = call_.workspace};
@@ -187,7 +233,9 @@ class Push {
       inner.workspace = call_.workspace;
       const auto add = [this](Edit& edit) { return add_writes(edit); };
       Edit edit(inner);
-      if (const Status filled = co_await edit.fill(add)) {
+      Status filled = co_await edit.fill(add);
+      if (filled) filled = co_await depend_on_unwritten(edit.transaction);
+      if (filled) {
         transaction = std::move(edit.transaction);
       } else if (is_final(filled.error()) && !filled.is(Errc::deleted)) {
         refusal = as_recorded(filled.error());
@@ -273,11 +321,22 @@ class Push {
   std::array<uint64_t, 2> batch_{};
   std::vector<Step> steps_;
   std::vector<FeatureName> names_;  // Of each step.
-  bool in_doubt_ = false, too_much_ = false;
+  bool in_doubt_ = false, too_much_ = false, too_many_unwritten_ = false;
 };
 
 }  // namespace
 
-Task<Result<Pushed>> push_edits(Call& call) { co_return co_await Push(call).run(); }
+Result<Dataset> find_synced_dataset(Call& call, std::string_view name) {
+  call.is_barred = !call.session.may_read(name);
+  return find_dataset(call, name);
+}
+
+bool is_gone(const Call& call, const Error& error) {
+  return !call.is_barred && (error.code == Errc::not_found || error.code == Errc::deleted);
+}
+
+Task<Result<Pushed>> push_edits(Call& call, std::optional<Error> obstacle) {
+  co_return co_await Push(call).run(std::move(obstacle));
+}
 
 }  // namespace varde::api

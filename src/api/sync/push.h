@@ -21,6 +21,13 @@ struct Pushed {
   std::optional<HttpResponse> refusal;  // No try of the batch will land after this.
 };
 
-Task<Result<Pushed>> push_edits(Call& call);
+// Whether the error is that of a collection or workspace which is no more.
+bool is_gone(const Call& call, const Error& error);
+
+// Such an `obstacle` is the result, unless an earlier try has had another.
+Task<Result<Pushed>> push_edits(Call& call, std::optional<Error> obstacle = {});
+
+// As find_dataset(), but a refusal for want of rights is marked as one.
+Result<Dataset> find_synced_dataset(Call& call, std::string_view name);
 
 }  // namespace varde::api
