@@ -23,7 +23,10 @@ def to_cell(kind: Kind, value: Any) -> Any:
         return None
     if kind is Kind.MOMENT:
         return value if "." in value else f"{value[:19]}.000{value[19:]}"
-    return to_json(value) if kind is Kind.JSON else value
+    if kind is not Kind.JSON:
+        return value
+    is_plain = isinstance(value, str) and "\0" not in value and json_or_text(value) is value
+    return value if is_plain else to_json(value)
 
 
 def from_cell(kind: Kind, cell: Any) -> Any:
@@ -48,6 +51,8 @@ def same_value(one: Any, other: Any) -> bool:
 
 def edited_value(value: Any, base: Any) -> Any:
     """Of a JSON column. QGIS saves all of it anew, with signed integers, and text that ends at a NUL."""
+    if isinstance(value, str) and isinstance(base, list) and isinstance(inner := json_or_text(value), list):
+        value = inner  # It also saves some lists as a string.
     if isinstance(value, dict) and isinstance(base, dict):
         return {key: edited_value(value[key], base.get(key)) for key in base | value if key in value}
     if isinstance(value, list) and isinstance(base, list):
@@ -72,6 +77,15 @@ def shows(kind: Kind, cell: Any, value: Any) -> bool:
         if kind is Kind.TEXT:
             return bool(cell == as_text(value) or not isinstance(value, str) and json_or_text(cell) == value)
         return bool(cell == (float(value) if kind is Kind.REAL or isinstance(value, str) else value))
+    return False
+
+
+def may_be_shifted(value: Any, base: Any) -> bool:
+    """Whether it is what QGIS, in some time zone, makes of a time that has none."""
+    with suppress(ValueError, TypeError, AttributeError):
+        new, old = (datetime.fromisoformat(text.replace("Z", "+00:00")) for text in (value, base))
+        seconds = abs(new.replace(tzinfo=None) - old).total_seconds()
+        return bool(new.tzinfo) and seconds <= 14 * 3600 and seconds % 900 == 0
     return False
 
 

@@ -14,7 +14,7 @@ from .history import History
 from .map import Map
 from .mirror import Mirror
 from .offline import Synced, check_out, synchronise
-from .pins import Pin
+from .pins import Pin, release_after_block
 from .transport import Transport, next_cursor
 from .values import BBox, Change, Changes, FeatureId, Json, Keep
 from .workspace import Resolver, Workspace
@@ -103,7 +103,7 @@ class Client(Definitions, History, Map):
         try:
             yield pin.snapshot
         finally:
-            pin.release()
+            release_after_block(pin.release)
 
     def mirror(
         self, collections: str | Sequence[str], bbox: BBox | None = None, *, filter: str | None = None

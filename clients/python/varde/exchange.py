@@ -2,7 +2,7 @@
 
 import json
 import struct
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from dataclasses import dataclass, field, replace
 from functools import reduce
 from hashlib import sha256
@@ -43,14 +43,40 @@ def with_changes(feature: Json | None, base: Json | None, mine: Json | None) -> 
         return feature if base is mine else mine
     if feature is None:
         return None
-    keys, is_moved = _differences(base, mine)
+    return _with_fields(feature, mine, *_differences(base, mine))
+
+
+def narrowed(edit: Edit, feature: Json | None) -> Json | None:
+    """The edit's base, with the feature's values in just the fields that it changes."""
+    if not (edit.base and edit.mine and feature):
+        return feature
+    return _with_fields(edit.base, feature, *_differences(edit.base, edit.mine))
+
+
+def _with_fields(feature: Json, source: Json, keys: list[str], is_moved: bool) -> Json:
     properties = {key: value for key, value in feature["properties"].items() if key not in keys}
-    properties |= {key: mine["properties"][key] for key in keys if key in mine["properties"]}
+    properties |= {key: source["properties"][key] for key in keys if key in source["properties"]}
     return {
         "id": feature["id"],
-        "geometry": (mine if is_moved else feature)["geometry"],
+        "geometry": (source if is_moved else feature)["geometry"],
         "properties": properties,
     }
+
+
+def still_wanted(sent: Sequence[Edit], edits: Sequence[Edit]) -> bool:
+    """Whether `edits` only add to those that were sent, and take back or replace nothing of them."""
+    by_name = {edit[:2]: edit for edit in edits}
+
+    def stands(old: Edit) -> bool:
+        new = by_name.get(old[:2])
+        if not (new and new.mine and old.mine):
+            return new is not None and new.mine is old.mine
+        again = _with_fields(
+            new.mine, old.mine, *_differences(old.base or {"geometry": None, "properties": {}}, old.mine)
+        )
+        return _differences(new.mine, again) == ([], False)
+
+    return all(map(stands, sent))
 
 
 def _spell(edit: Edit) -> Json:
@@ -146,6 +172,7 @@ class Holding:
     since: str | None  # It has every feature of this snapshot,
     etags: dict[str, str]  # among these.
     geometry_of: Callable[[str], Json | None] = lambda _: None  # Before any changes.
+    identity: str = ""  # Of the collection, unless no node has told it.
     changes: dict[str, Json | None] = field(default_factory=dict)
     misses: int = 0  # Sketches that could not be read.
 
@@ -188,7 +215,10 @@ class Holding:
         if missing is None:
             self.misses += 1
             return False
-        for name in missing:
+        self.drop(missing)
+        return True
+
+    def drop(self, names: Iterable[str]) -> None:
+        for name in names:
             self.changes[name] = None
             del self.etags[name]
-        return True

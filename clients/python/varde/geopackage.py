@@ -3,7 +3,8 @@ rows and the record of what they were change in one transaction."""
 
 import re
 import sqlite3
-from collections.abc import Iterable, Mapping, Sequence
+from array import array
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from typing import Any, NamedTuple
 
 from .cells import (
@@ -39,13 +40,16 @@ _KINDS = (
     | dict.fromkeys(("INT", "MEDIUMINT", "SMALLINT", "TINYINT"), Kind.LONG)
     | dict.fromkeys(("FLOAT", "DOUBLE"), Kind.REAL)
 )
+_BITS = {"TINYINT": 8, "SMALLINT": 16, "MEDIUMINT": 32}
+_HEX = re.compile("([0-9A-F]{2})*")
+_ZONE = re.compile(r"Z$|[-+]\d\d:\d\d$")
 # Each keeps a column from becoming narrower than its kind.
 _SAMPLES: dict[Kind, Any] = {
     Kind.BOOLEAN: True,
     Kind.LONG: 1 << 32,
     Kind.REAL: 0.5,
     Kind.DATE: "2000-01-01",
-    Kind.MOMENT: "2000-01-01T00:00:00",
+    Kind.MOMENT: "2000-01-01T00:00:00Z",
     Kind.JSON: [],
     Kind.TEXT: "",
 }
@@ -150,11 +154,26 @@ def common_shape(names: Iterable[str]) -> str:
     return max(shapes, key=len) if len({shape.removeprefix("MULTI") for shape in shapes}) == 1 else "GEOMETRY"
 
 
-def _kind_for(values: Iterable[Any], least: Kind | None) -> Kind:
+def _kind_for(values: Sequence[Any], least: Kind | None) -> Kind:
     column = Column()
     for value in (*values, least and _SAMPLES[least]):
         column.add(value)
-    return Kind.LONG if column.kind() is Kind.INTEGER else column.kind()
+    kind = column.kind()
+    if kind is Kind.MOMENT and not all(_ZONE.search(value) for value in values if value):
+        return Kind.TEXT  # QGIS would take such a time for local, and save it in UTC.
+    return Kind.LONG if kind is Kind.INTEGER else kind
+
+
+def _has_room(declared: str, value: Any) -> bool:
+    """For a value of the column's kind. Other programs declare narrower types than we do."""
+    if bits := _BITS.get(declared):
+        return bool(max(value, ~value).bit_length() < bits)
+    if declared == "FLOAT":
+        return bool(array("f", [value])[0] == value)
+    if declared.startswith("BLOB"):
+        return bool(_HEX.fullmatch(value))
+    width = re.search(r"\((\d+)\)", declared)
+    return not width or len(value) <= int(width[1])
 
 
 class Field(NamedTuple):
@@ -167,9 +186,16 @@ class Table:
 
     It keeps two members of `about` up to date. "columns" has each one's property, and whether it holds JSON.
     "hidden" has the properties for which there was no room.
+    `meant` gives the properties that the row with some id stands for, however its cells spell them.
+
+    No column is marked as JSON, since QGIS drops or changes what it cannot take for a map or a plain list.
+    No type changes while the table `is_in_use`, since the other program would go on with the old one.
     """
 
-    def __init__(self, db: sqlite3.Connection, about: Json) -> None:
+    def __init__(
+        self, db: sqlite3.Connection, about: Json, meant: Callable[[str], Json], is_in_use: bool
+    ) -> None:
+        self._meant, self.is_in_use = meant, is_in_use
         name, epsg, known = about["table"], about["epsg"], about["columns"]
         self._hidden: dict[str, bool] = about.setdefault("hidden", {})
         self._db, self.name, self._sql, self._known = db, name, quoted(name), known
@@ -191,11 +217,12 @@ class Table:
             raise VardeError("invalid", f"the layer {name} is no longer in EPSG:{epsg}")
         self._fid = quoted(keys[0])
         query = "SELECT column_name FROM gpkg_data_columns WHERE table_name = ? AND mime_type = ?"
-        marked = {column for (column,) in db.execute(query, (name, "application/json"))}
+        self._declared = {column: declared.upper() for column, declared, _ in columns}
+        self.marked = {column for (column,) in db.execute(query, (name, "application/json"))}
         self.fields: dict[str, Field] = {}  # By property.
         for column, declared, is_key in columns:
             if not is_key and column not in (ID_FIELD, self._geom):
-                key, is_json = known.setdefault(column, [column, column in marked])
+                key, is_json = known.setdefault(column, [column, column in self.marked])
                 kind = _KINDS.get(declared.upper(), Kind.TEXT)
                 self.fields.setdefault(
                     key, Field(column, Kind.JSON if is_json and kind is Kind.TEXT else kind)
@@ -245,13 +272,27 @@ class Table:
         for fid, feature in features:
             value_of = feature["properties"].get
             cells = [str(feature["id"]), self._blob(feature["geometry"])]
-            cells += [to_cell(kind, value_of(key)) for key, (_, kind) in self.fields.items()]
+            cells += [self._cell(field, value_of(key)) for key, field in self.fields.items()]
             if fid is None:
                 fids.append(self._db.execute(insert, cells).lastrowid or 0)
             else:
                 self._db.execute(update, (*cells, fid))
                 fids.append(fid)
         return fids
+
+    def _cell(self, field: Field, value: Any) -> Any:
+        if (
+            isinstance(value, str)
+            and self._declared[field.column].startswith("BLOB")
+            and _HEX.fullmatch(value)
+        ):
+            return bytes.fromhex(value)
+        return to_cell(field.kind, value)
+
+    def set_values(self, key: str, values: Iterable[tuple[Any, int]]) -> None:
+        """Each comes with its fid."""
+        field = self.fields[key]
+        self.set_cells(field.column, [(self._cell(field, value), fid) for value, fid in values])
 
     def set_cells(self, column: str, cells: Iterable[tuple[Any, int]]) -> None:
         """Each comes with its fid."""
@@ -268,6 +309,51 @@ class Table:
             (self.name,),
         )
 
+    def record_births(self) -> None:
+        """From now on, each row that is added gets a random tag, which copies of the file then share."""
+        self._db.execute("DELETE FROM gpkgext_varde_births WHERE layer = ?", (self.name,))
+        [(layer,)] = self._db.execute("SELECT quote(?)", (self.name,))
+        self._db.execute(
+            f"CREATE TRIGGER IF NOT EXISTS {quoted(f'gpkgext_varde_birth_{self.name}')} "
+            f"AFTER INSERT ON {self._sql} BEGIN INSERT INTO gpkgext_varde_births "
+            f"VALUES ({layer}, NEW.{self._fid}, randomblob(16), NEW.{quoted(self._geom)}); END"
+        )
+
+    def birth_of(self, fid: int) -> tuple[bytes, Json | None] | None:
+        """The row's tag, and the geometry that it was added with, if the map can hold that."""
+        query = "SELECT tag, geometry FROM gpkgext_varde_births WHERE layer = ? AND fid = ? ORDER BY rowid"
+        if not (found := self._db.execute(query, (self.name, fid)).fetchall()):
+            return None
+        tag, blob = found[-1]
+        try:
+            to_json(geometry := edited_geometry(blob, None))
+        except ValueError:
+            geometry = None
+        return tag, geometry
+
+    def _holds(self, field: Field, values: list[Any]) -> bool:
+        declared = self._declared[field.column]
+        return _kind_for(values, field.kind) is field.kind and (
+            declared == _DECLARED[field.kind]
+            or all(_has_room(declared, to_cell(field.kind, one)) for one in values if one is not None)
+        )
+
+    def fits(self, feature: Json) -> bool:
+        """Whether it needs no new or wider column."""
+        geometry = feature["geometry"]
+        return (not geometry or common_shape({self._shape, geometry["type"]}) == self._shape) and all(
+            self._holds(self.fields[key], [value]) if key in self.fields else key in self._hidden
+            for key, value in feature["properties"].items()
+        )
+
+    def retype_inexact(self) -> None:
+        """Makes plain text of the columns whose values QGIS does not save as it found them."""
+        for key, (column, kind) in list(self.fields.items()):
+            if column in self.marked or (
+                kind is Kind.MOMENT and not all(_ZONE.search(str(cell)) for cell, _ in self._cells(column))
+            ):
+                self._widen(key, [])
+
     def make_room(self, features: Sequence[Json], offered: Mapping[str, Kind | None] | None = None) -> None:
         """Adds and widens columns, so that the features fit. The `offered` fields come first."""
         offered = offered or {}
@@ -277,7 +363,7 @@ class Table:
                 values.setdefault(key, []).append(value)
         for key, new in values.items():
             if field := self.fields.get(key):
-                if _kind_for(new, field.kind) is not field.kind:
+                if not self._holds(field, new):
                     self._widen(key, new)
             elif len(self.fields) >= MOST_FIELDS or key in self._hidden:
                 self._hidden[key] = True
@@ -313,23 +399,33 @@ class Table:
 
     def _note_field(self, key: str, field: Field) -> None:
         self.fields[key], self._known[field.column] = field, [key, field.kind is Kind.JSON]
-        if field.kind is Kind.JSON:
-            self._db.execute(
-                "INSERT OR REPLACE INTO gpkg_data_columns (table_name, column_name, mime_type) "
-                "VALUES (?, ?, 'application/json')",
-                (self.name, field.column),
-            )
+        self._declared[field.column] = _DECLARED[field.kind]
+        self.marked.discard(field.column)
+        self._db.execute(
+            "UPDATE gpkg_data_columns SET mime_type = NULL WHERE table_name = ? AND column_name = ?",
+            (self.name, field.column),
+        )
 
     def _widen(self, key: str, new: list[Any]) -> None:
         column, kind = self.fields[key]
-        old = [(from_cell(kind, cell), fid) for cell, fid in self._cells(column)]
+        query = f"SELECT {quoted(column)}, {ID_FIELD}, {self._fid} FROM {self._sql}"
+        old = []
+        for cell, name, fid in self._db.execute(f"{query} WHERE {quoted(column)} NOTNULL").fetchall():
+            meant = self._meant(str(name)).get(key)
+            old.append((meant if shows(kind, cell, meant) else from_cell(kind, cell), fid))
         kind = _kind_for([*new, *(value for value, _ in old)], kind)
         self._declare(column, _DECLARED[kind])
         self._note_field(key, Field(column, kind))
-        self.set_cells(column, [(to_cell(kind, value), fid) for value, fid in old])
+        self.set_values(key, old)
 
     def _declare(self, column: str, declared: str) -> None:
         """SQLite cannot change a column's type, so the table is made anew."""
+        if self.is_in_use:
+            raise VardeError(
+                "busy",
+                f"the field {column} of {self.name} needs another type, but another program is editing "
+                "the file: save and stop editing there, and sync again",
+            )
         run = self._db.execute
         query = "SELECT sql FROM sqlite_master WHERE tbl_name = ? AND sql NOTNULL ORDER BY type != 'table'"
         table, *attached = (sql for (sql,) in run(query, (self.name,)).fetchall())
@@ -338,7 +434,10 @@ class Table:
         if not found:
             raise VardeError("invalid", f"the field {column} of {self.name} must get the type {declared}")
         counter = run("SELECT name, seq FROM sqlite_sequence WHERE name = ?", (self.name,)).fetchall()
-        run(f"CREATE TEMP TABLE gpkg_moved AS SELECT * FROM {self._sql}")
+        stored = ", ".join(
+            quoted(name) for (name,) in run("SELECT name FROM pragma_table_info(?)", (self.name,))
+        )
+        run(f"CREATE TEMP TABLE gpkg_moved AS SELECT {stored} FROM {self._sql}")
         run(f"DROP TABLE {self._sql}")
         run(table)
         self._db.executemany("INSERT INTO sqlite_sequence VALUES (?, ?)", counter)

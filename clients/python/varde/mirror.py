@@ -8,7 +8,7 @@ from contextlib import suppress
 from typing import TYPE_CHECKING
 
 from .errors import HistoryGone, VardeError
-from .pins import Pin
+from .pins import Pin, release_after_block
 from .values import BBox, Changes, Feature, FeatureId
 
 if TYPE_CHECKING:
@@ -35,14 +35,14 @@ class Mirror:
         try:
             self._download(self._new_pin())
         except VardeError:
-            self.close()
+            release_after_block(self.close)
             raise
 
     def __enter__(self) -> Mirror:
         return self
 
     def __exit__(self, *_: object) -> None:
-        self.close()
+        release_after_block(self.close)
 
     def close(self) -> None:
         """Releases its pin."""

@@ -11,14 +11,15 @@ import tempfile
 import time
 import uuid
 from base64 import b64encode
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import closing, contextmanager
 from dataclasses import dataclass
 from urllib.parse import quote
 
+from .cells import same_value
 from .columns import Kind
-from .errors import Conflict, OutcomeUnknown, Unavailable, VardeError
-from .exchange import Edit, Holding, body_of, read_reply
+from .errors import Conflict, HistoryGone, Unavailable, VardeError
+from .exchange import Edit, Holding, body_of, read_reply, still_wanted
 from .geopackage import common_shape, create_table
 from .ledger import Ledger
 from .pages import MEDIA_TYPE
@@ -43,7 +44,7 @@ _SCHEMA_KINDS = {
 
 @dataclass
 class Synced:
-    """But for its unsent edits, the file equals a search at `snapshot`."""
+    """But for its unsent edits and what is waiting, the file equals a search at `snapshot`."""
 
     snapshot: str = ""
     received: int = 0  # Features that were added, changed or removed in the file.
@@ -52,6 +53,7 @@ class Synced:
     unsent: int = 0  # Edits that await approval, or were saved during the sync.
     workspace: str | None = None  # Where they await it.
     recovered: int = 0  # Earlier edits that a restore had lost, and that were sent again.
+    waiting: int = 0  # Changes that stay out of the layers until no other program is editing the file.
 
 
 @contextmanager
@@ -73,7 +75,7 @@ class _Download:
     def __init__(
         self, transport: Transport, area: Json, holdings: dict[str, Holding], shapes: bytes = b""
     ) -> None:
-        self.headers = _HEADERS | ({"Varde-Shapes": b64encode(shapes).decode()} if shapes else {})
+        self._headers = _HEADERS | ({"Varde-Shapes": b64encode(shapes).decode()} if shapes else {})
         self._transport, self._area, self.holdings = transport, area, holdings
         self.snapshot: str | None = None  # Once all are there.
         self.introductions: dict[str, Json] = {}
@@ -83,24 +85,37 @@ class _Download:
         have = ",".join(self.holdings[name].have for name in names)
         return self._area | {"collections": ",".join(names), "have": have}
 
+    def headers(self, query: Json) -> dict[str, str]:
+        names = query["collections"].split(",") if query else []
+        return self._headers | {"Varde-Identities": ",".join(self.holdings[name].identity for name in names)}
+
     def ask(self, query: Json) -> Reply:
         for _ in range(2):  # A session is told once of a restore.
-            reply = self._transport.send("GET", "/sync", query=query, headers=self.headers, lists_nodes=False)
+            reply = self._transport.send(
+                "GET", "/sync", query=query, headers=self.headers(query), lists_nodes=False
+            )
             if reply.status != 410:
                 break
         return reply
 
     def take(self, answer: Json, edits: Sequence[Edit] = ()) -> None:
-        exact, self.headers = 0, _HEADERS
+        exact, self._headers = 0, _HEADERS
         for part in answer["collections"]:
             name, holding = part["id"], self.holdings[part["id"]]
             self.introductions.setdefault(name, part)
             if not holding.add_shapes(part):
                 continue
+            holding.identity = part.get("identity", holding.identity)
             exact += holding.take(part, edits, answer.get("commit"))
-            while "cursor" in part:
+            came = {edits[place].name for place in part["asSent"]}
+            while True:
+                came.update(str(feature.id) for feature in part["features"])
+                if "cursor" not in part:
+                    break
                 [part] = read_reply(self.ask(self.query(name) | {"cursor": part["cursor"]}))["collections"]
                 holding.take(part, (), None)
+            if holding.since is None:  # It has got everything.
+                holding.drop(holding.etags.keys() - came)
             holding.reach(answer["resume"])
         self.snapshot = answer["snapshot"] if exact == len(self.holdings) else None
 
@@ -167,9 +182,15 @@ def check_out(transport: Transport, path: str, collections: list[str], area: Jso
         ):
             for name, holding in download.holdings.items():
                 _add_layer(ledger, name, holding, download.introductions[name], schemas[name])
-            received, _ = ledger.catch_up(download.holdings)
+            received, _, _ = ledger.catch_up(download.holdings)
         check_is_free()
         os.rename(draft, path)
+    if os.name == "posix":  # Elsewhere a folder cannot be opened.
+        descriptor = os.open(os.path.dirname(path) or ".", os.O_RDONLY)
+        try:
+            os.fsync(descriptor)
+        finally:
+            os.close(descriptor)
     return Synced(snapshot, received)
 
 
@@ -188,69 +209,100 @@ class _Sync:
         self._result = Synced()
 
     def run(self) -> Synced:
+        try:
+            return self._run()
+        except VardeError as error:
+            if self._result.commit:
+                error.detail = f"edits landed at {self._result.commit}, but after that: {error.detail}"
+            raise
+
+    def _run(self) -> Synced:
         for _ in range(_MOST_ROUNDS):
             if self._step():
                 break
         else:
             raise Unavailable("overloaded", "colleagues keep changing the edited features: sync again")
-        self._result.snapshot = self._download.finish()
+        result = self._result
+        result.snapshot = self._download.finish()
         with self._ledger.transaction():
-            self._result.received, self._result.unsent = self._ledger.catch_up(self._download.holdings)
-        return self._result
+            result.received, result.waiting, result.unsent = self._ledger.catch_up(self._download.holdings)
+        return result
 
     def _step(self) -> bool:
         """Returns whether all the edits that it found have got as far as they can."""
         is_repeat = self._state["batch"] is not None
         name, about = next(iter(self._state["layers"].items()))
         with self._ledger.transaction():
-            edits = self._ledger.edits()
+            edits, undone = self._ledger.edits()
             # A repeat must be dated by a token from before its first try, unless an ETag can tell its fate.
             is_dated = (
                 any(edit.etag for edit in edits) or abs(time.time() - self._state["synced"]) < _TOKEN_SECONDS
             )
-            if is_dated and not is_repeat:
+            if is_dated and not is_repeat and not undone:
                 self._state["batch"] = _new_batch(edits, about["since"])
+        if undone:
+            raise VardeError(
+                "invalid",
+                "nothing was sent, since QGIS may have made these changes by itself, as it does in a merge: "
+                f"{'; '.join(undone)}. They have been undone in the file. Sync again while no program is "
+                "editing it, and then redo those that you meant",
+            )
         if edits and not self._state["batch"]:
             now = self._state["area"] | {"collections": name, "since": "now"}
             reply = self._transport.send("GET", "/changes", query=now, lists_nodes=False)
             self._set_batch(edits, reply.json.get("resume", about["since"]))
         batch = self._state["batch"]
         if batch is None:
-            reply = self._download.ask(self._download.query())
-            if not self._follows_restore(reply):
-                self._download.take(read_reply(reply))
-            return reply.status == 200
+            return self._receive()
         is_current: bool = not is_repeat or batch["body"] == body_of(edits)
         if "workspace" in batch:
-            return self._seek_approval(batch, is_current) and is_current
+            # A workspace would take the edits whatever map it is in, so the file is shown to the map first.
+            if not self._download.introductions and not self._receive():
+                return False
+            return (
+                self._seek_approval(batch, is_current, still_wanted(_edits_of(batch), edits)) and is_current
+            )
         query = self._download.query()
         if is_repeat:  # One that the user has gone on from should land together with the rest.
             query |= {"triedAfter": batch["after"], "withdraw": None if is_current else "true"}
+        tries = Tries(batch["key"], in_doubt=is_repeat)
         try:
-            reply = self._send(batch, "/sync", query)
-        except VardeError as error:
-            if not is_repeat and not isinstance(error, OutcomeUnknown):
+            reply = self._send(batch, "/sync", query, tries, _tells_fate)
+        except VardeError:
+            if not tries.in_doubt:
                 self._set_batch()
             raise
         if reply.status != 200:
-            self._heed_refusal(batch, reply, is_repeat, is_current)
+            if "restoredTo" in reply.json and not tries.was_in_doubt:
+                self._set_batch()
+            self._heed_refusal(batch, reply, is_current)
             return False
         answer = read_reply(reply)
         self._download.take(answer, self._note_landed(batch, answer["commit"]))
         return is_current
 
+    def _receive(self) -> bool:
+        """Returns False if it has met a restore instead."""
+        reply = self._download.ask(self._download.query())
+        if not self._follows_restore(reply):
+            self._download.take(read_reply(reply))
+        return reply.status == 200
+
     def _set_batch(self, edits: Sequence[Edit] = (), after: str = "", **more: object) -> None:
         with self._ledger.transaction():
             self._state["batch"] = _new_batch(edits, after, **more)
 
-    def _send(self, batch: Json, path: str, query: Json) -> Reply:
+    def _send(
+        self, batch: Json, path: str, query: Json, tries: Tries, settles: Callable[[Reply], bool]
+    ) -> Reply:
         return self._transport.send(
             "POST",
             path,
             gzip.compress(batch["body"].encode(), 6),
             query=query,
-            headers=self._download.headers | {"Content-Encoding": "gzip"},
-            tries=Tries(batch["key"]),
+            headers=self._download.headers(query) | {"Content-Encoding": "gzip"},
+            tries=tries,
+            settles=settles,
             lists_nodes=False,
         )
 
@@ -264,17 +316,16 @@ class _Sync:
         self._result.commit = commit
         return edits
 
-    def _heed_refusal(self, batch: Json, reply: Reply, is_repeat: bool, is_current: bool) -> None:
+    def _heed_refusal(self, batch: Json, reply: Reply, is_current: bool) -> None:
         """Raises it, unless another step may get past it."""
         problem = reply.json
         if problem.get("needsApproval") and is_current:
             self._set_batch(_edits_of(batch), batch["after"], workspace=None, reviewers=self._reviewers)
         elif "conflicts" in problem and (is_current or problem.get("inDoubt")):
             self._answer_clashes(batch, problem)
-        else:
-            if problem.get("final") or not is_repeat:
-                self._set_batch()
-            if not self._follows_restore(reply) and (is_current or self._state["batch"]):
+        elif not self._follows_restore(reply):
+            self._set_batch()
+            if is_current:
                 reply.checked()
 
     def _answer_clashes(self, batch: Json, problem: Json) -> None:
@@ -287,14 +338,17 @@ class _Sync:
             sides = {"change": change, "base": edit.base, "mine": edit.mine, "merged": edit.mine} | one
             clash = Clash.parse(sides)
             keep = self._answers.pop(key, None)
-            # An answer to a listing does not hold for what a colleague has done since.
-            if keep is None or self._state["listed"].get(label, one.get("etag")) != one.get("etag"):
+            # An answer holds only for the clash as it was listed.
+            shown = [one.get("etag"), one["contested"]]
+            if _is_on_the_map(sides["merged"], theirs):
+                keep = "theirs"
+            elif keep is None or self._state["listed"].get(label) != shown:
                 keep = self._keep if isinstance(self._keep, str) else self._keep(clash)
             if keep not in ("merge", "mine", "theirs"):
                 raise ValueError(f'an answer is "merge", "mine" or "theirs", not {keep!r}')
             if keep == "merge":
                 left.append(clash)
-                listed[label] = one.get("etag")
+                listed[label] = shown
             else:
                 answered.append((edits.pop(key), theirs, theirs if keep == "theirs" else sides["merged"]))
         with self._ledger.transaction():
@@ -320,20 +374,31 @@ class _Sync:
     def _follows_restore(self, reply: Reply) -> bool:
         if not (snapshot := reply.json.get("restoredTo")):
             return False
+        for now in reply.json.get("collections", ()):
+            if not _may_be_the_same(
+                self._state["layers"][now["id"]], self._download.holdings[now["id"]], now, snapshot
+            ):
+                raise HistoryGone(
+                    "collection-deleted",
+                    f"this cluster has been restored, and its '{now['id']}' may be another collection than "
+                    "the file's. Check out anew, and carry any unsent edits over",
+                )
         with self._ledger.transaction():
-            if lost := self._ledger.go_back_to(snapshot, reply.json["resume"]):
+            if lost := self._ledger.go_back_to(snapshot, reply.json.get("kept", ()), reply.json["resume"]):
                 self._state["batch"] = None  # It came after those, so the backup lacks it too.
         self._result.recovered += lost
         self._download = _Download(self._transport, self._state["area"], self._ledger.holdings())
         return True
 
-    def _seek_approval(self, batch: Json, is_current: bool) -> bool:
+    def _seek_approval(self, batch: Json, is_current: bool, is_wanted: bool) -> bool:
         """Takes the batch on through a workspace. Returns whether it has landed, or must wait."""
         send = self._transport.send
         if batch["workspace"] is None:
             self._submit(batch)
             return False
         root = f"/workspaces/{batch['workspace']}"
+        if not is_wanted and self._discard(root):
+            return False
         reply = send("POST", f"{root}/commit")
         if reply.status == 200:
             self._note_landed(batch, reply.json["commit"])
@@ -341,15 +406,21 @@ class _Sync:
         if reply.status == 404:  # It was discarded, or landed too long ago to be known.
             self._set_batch(_edits_of(batch), batch["after"])
         elif not is_current or reply.status in (409, 410):
-            if (discarded := send("DELETE", root)).status != 404:  # Otherwise it may just have landed.
-                discarded.checked()
-                self._set_batch()
+            self._discard(root)
         elif reply.status == 403 and send("GET", root).checked():
             self._result.workspace = batch["workspace"]
             return True
         else:
             reply.checked()
         return False
+
+    def _discard(self, root: str) -> bool:
+        """Drops the batch with its workspace. Returns False if that has gone, and so may have landed."""
+        reply = self._transport.send("DELETE", root)
+        if reply.status != 404:
+            reply.checked()
+            self._set_batch()
+        return reply.status != 404
 
     def _submit(self, batch: Json) -> None:
         area = self._state["area"]
@@ -360,11 +431,12 @@ class _Sync:
         if area["bbox"] and (box := list(map(float, area["bbox"].split(","))))[0] <= box[2]:
             wanted["bbox"] = box
         query = {"bbox-crs": area["bbox-crs"]}
-        opened = self._transport.send(
-            "POST", "/workspaces", wanted, query=query, tries=Tries(batch["key"])
-        ).checked()
+        reply = self._transport.send("POST", "/workspaces", wanted, query=query, tries=Tries(batch["key"]))
+        if reply.status >= 400 and reply.was_let_in:  # The refusal is on record under this key.
+            self._set_batch()
+        opened = reply.checked()
         root = f"/workspaces/{opened['id']}"
-        reply = self._send(batch, f"{root}/sync", {})
+        reply = self._send(batch, f"{root}/sync", {}, Tries(batch["key"]), lambda one: one.was_let_in)
         if reply.status == 200:
             with self._ledger.transaction():
                 batch["workspace"] = opened["id"]
@@ -373,6 +445,26 @@ class _Sync:
             self._set_batch()
             if reply.status not in (404, 409, 410):
                 reply.checked()
+
+
+def _tells_fate(reply: Reply) -> bool:
+    """Of all the tries of a batch, or how to learn it."""
+    return reply.status == 200 or "final" in reply.json or "restoredTo" in reply.json
+
+
+def _is_on_the_map(merged: Json | None, theirs: Json | None) -> bool:
+    """Such edits are listed only if there are very many."""
+    if merged is None or theirs is None:
+        return merged is theirs
+    return all(same_value(merged[part], theirs[part]) for part in ("geometry", "properties"))
+
+
+def _may_be_the_same(about: Json, holding: Holding, now: Json, restored_to: str) -> bool:
+    """The cluster has checked a layer's identity. One from 0.4.0 has none, so its contents must tell."""
+    times = [etag.strip('"') for etag in holding.etags.values()]
+    return bool(about.get("identity")) or (
+        (about["epsg"], about["ids"]) == (now["epsg"], now["ids"]) and min(times, default="") <= restored_to
+    )
 
 
 def _new_batch(edits: Sequence[Edit], after: str, **more: object) -> Json | None:

@@ -2,9 +2,11 @@
 
 from __future__ import annotations
 
+import warnings
+from collections.abc import Callable
 from contextlib import suppress
 
-from .errors import NotFound
+from .errors import NotFound, VardeError
 from .transport import Transport
 from .values import Json
 
@@ -27,3 +29,11 @@ class Pin:
     def release(self) -> None:
         with suppress(NotFound):
             self._transport.send("DELETE", f"/snapshots/{self.id}").checked()
+
+
+def release_after_block(release: Callable[[], None]) -> None:
+    """An error from here would be taken for the block's own, and say that its commits wrote nothing."""
+    try:
+        release()
+    except VardeError as error:
+        warnings.warn(f"a pin could not be released, and stays until it expires: {error}", stacklevel=3)

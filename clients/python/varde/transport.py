@@ -49,6 +49,11 @@ class Reply:
         is_barred = self.status == 401 or "WWW-Authenticate" in self.headers
         return self.status < 300 or (not is_barred and "code" in self.json)
 
+    @property
+    def settles(self) -> bool:
+        """Whether it holds for every try with its key. A 410 may stand in for a result that has landed."""
+        return self.was_let_in and (self.status != 410 or bool(self.json.get("final")))
+
     def checked(self) -> Json:
         if self.status >= 300:
             raise error_of(self.status, self.json)
@@ -61,6 +66,7 @@ class Tries:
 
     key: str = field(default_factory=lambda: uuid.uuid4().hex)
     in_doubt: bool = False  # One was never answered, and no later one has told what became of it.
+    was_in_doubt: bool = False  # When the last one was sent.
 
 
 class _Response(http.client.HTTPResponse):
@@ -161,6 +167,7 @@ class Transport:
         tries: Tries | None = None,
         patience: float | None = None,
         lists_nodes: bool = True,
+        settles: Callable[[Reply], bool] = lambda reply: reply.settles,
     ) -> Reply:
         """The first reply that settles the request. Pass the same `tries` to repeat an earlier call."""
         if self._process != os.getpid():
@@ -189,6 +196,7 @@ class Transport:
             aimed = {**headers, "Varde-Thread": thread} if thread else headers
             was_in_doubt = tries is not None and tries.in_doubt
             if tries:
+                tries.was_in_doubt = was_in_doubt
                 tries.in_doubt = True  # It stays so if this is interrupted.
             # Behind a balancer, a frozen node passes health checks. So a short try comes before the last.
             is_early = time.monotonic() < min(began + _REPLY_SECONDS, deadline - 2 * _REPLY_SECONDS)
@@ -207,7 +215,7 @@ class Transport:
                         raise
                     raise Unavailable("unavailable", error.detail) from error
             else:
-                if was_in_doubt and not reply.was_let_in:
+                if was_in_doubt and not settles(reply):
                     raise OutcomeUnknown("outcome-unknown", error_of(reply.status, reply.json).detail)
                 if tries:
                     tries.in_doubt = False

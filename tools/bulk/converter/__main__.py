@@ -21,6 +21,7 @@ def run(command: str, *arguments: str) -> str:
         from varde_converter import offline
 
         return offline.run(command, *arguments)
+    signal.signal(signal.SIGPIPE, signal.SIG_DFL)  # These write to no socket, and end with their reader.
     try:
         from varde_converter import library
     except ImportError as error:
@@ -44,7 +45,6 @@ def run(command: str, *arguments: str) -> str:
 
 if __name__ == "__main__":
     signal.signal(signal.SIGINT, signal.SIG_DFL)
-    signal.signal(signal.SIGPIPE, signal.SIG_DFL)
     gc.disable()  # Features make no cycles.
     if reason := run(*sys.argv[1:]):
         os.write(REASON, reason.encode(errors="replace"))

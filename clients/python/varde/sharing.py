@@ -1,0 +1,51 @@
+"""What a sync must allow for, since other programs work in its file too."""
+
+import sqlite3
+from collections.abc import Iterator
+from contextlib import contextmanager
+
+from .errors import VardeError
+from .geopackage import quoted
+
+# The spatial index's, GDAL's counters, and those of the format's extensions.
+_NEEDED_TRIGGERS = ("rtree_", "trigger_insert_feature_count_", "trigger_delete_feature_count_", "gpkg")
+
+
+def leave_wal_if_alone(db: sqlite3.Connection) -> None:
+    """Outside a transaction. SQLite refuses it while another connection uses the log."""
+    db.execute("PRAGMA schema_version").fetchall()  # A connection learns the mode by reading.
+    try:
+        db.execute("PRAGMA journal_mode = DELETE").fetchall()
+    except sqlite3.OperationalError as error:
+        if "locked" not in str(error):
+            raise
+
+
+def is_being_edited(db: sqlite3.Connection) -> bool:
+    """In a transaction after leave_wal_if_alone(). QGIS keeps a file in WAL mode just while it edits it."""
+    return bool(db.execute("PRAGMA journal_mode").fetchall() == [("wal",)])
+
+
+@contextmanager
+def without_users_rules(db: sqlite3.Connection, tables: list[str]) -> Iterator[None]:
+    """In a transaction. Their triggers are for their own edits, and their indexes judge only the result."""
+    found = db.execute(
+        "SELECT type, name, tbl_name, sql FROM sqlite_master "
+        "WHERE type = 'trigger' OR sql LIKE 'CREATE UNIQUE INDEX%' ORDER BY rowid"
+    ).fetchall()
+    rules = [
+        (kind, name, sql)
+        for kind, name, table, sql in found
+        if table.lower() in map(str.lower, tables) and not name.startswith(_NEEDED_TRIGGERS)
+    ]
+    for kind, name, _ in rules:
+        db.execute(f"DROP {kind} {quoted(name)}")
+    try:
+        yield
+        for _, _, sql in rules:
+            db.execute(sql)
+    except sqlite3.IntegrityError as error:
+        raise VardeError(
+            "invalid",
+            f"the map's features break a constraint of the file ({error}). Remove it, and sync again",
+        ) from error
