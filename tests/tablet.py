@@ -2,10 +2,11 @@
 
 import json
 import os
+import sqlite3
 import subprocess
 import sys
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import closing, contextmanager
 from pathlib import Path
 from typing import Any
 
@@ -29,6 +30,10 @@ assert layer.isValid() and layer.startEditing()
 named = {feature["name"]: feature for feature in layer.getFeatures()}
 def change(name, field, value):
     assert layer.changeAttributeValue(named[name].id(), layer.fields().indexOf(field), value)
+def merge(kept, other):
+    one, two = named[kept], named[other]
+    union = one.geometry().combine(two.geometry())
+    assert QgsVectorLayerEditUtils(layer).mergeFeatures(one.id(), [two.id()], one.attributes(), union)[0]
 exec(sys.argv[2])
 assert not layer.isEditable() or layer.commitChanges(), layer.commitErrors()
 del layer
@@ -81,6 +86,19 @@ class Tablet:
         with self.layer() as layer:
             [fid] = [row.GetFID() for row in layer if row["name"] == which]
             assert layer.DeleteFeature(fid) == 0
+
+    @contextmanager
+    def being_edited(self) -> Iterator[None]:
+        """Holds the file as QGIS does while a layer is in edit mode."""
+        with closing(sqlite3.connect(self.path)) as gis:
+            gis.executescript("PRAGMA journal_mode = WAL; SELECT * FROM gpkg_contents")
+            yield
+
+    def sql(self, statement: str, *values: Any) -> list[Any]:
+        """LAYER stands for its table."""
+        with closing(sqlite3.connect(self.path, isolation_level=None)) as db:
+            client.geopackage.add_index_functions(db)
+            return db.execute(statement.replace("LAYER", self.collection), values).fetchall()
 
     def in_qgis(self, script: str) -> None:
         """It has `layer`, its features `named`, and change(name, field, value). Its edits are then saved."""

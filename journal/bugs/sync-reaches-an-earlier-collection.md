@@ -1,0 +1,9 @@
+# After a restore, a checkout synced with an earlier collection of its name
+
+- **Found by** an independent tester (a model), who checked offline sync.
+- **It showed** as an edit on an unrelated road, and a new feature six degrees too far west.
+- **Cause.** A sync knew a collection only by its name and the time of the copy.
+- **Fix.** The file records the collection's identity, a hash of its id and of the request that made it, and the node refuses another. A file from 0.4.0 gets one at its first sync. Until then it follows a restore only if the CRS and the kind of ids agree, and it is empty or has a feature as old as the backup.
+- **Test.** `test_edits_do_not_reach_an_earlier_collection_of_that_name`, `test_after_a_restore_its_features_tell_whether_it_has_its_collection`.
+- **Cost.** A header of 17 bytes for each collection. A file from 0.4.0 whose every feature is newer than the backup is refused.
+- **Left.** A collection that the backup lacks and its replacement on the restored cluster have one identity if both were made without a retry key and got the same id.
