@@ -186,9 +186,18 @@ std::vector<Box> boxes_of(const Box& bbox) {
   return {{bbox.min_x, bbox.min_y, kFar, bbox.max_y}, {-kFar, bbox.min_y, bbox.max_x, bbox.max_y}};
 }
 
+namespace {
+
+size_t text_bytes(const cql::Value& value) {
+  const auto* text = std::get_if<std::string>(&value);
+  return text != nullptr ? text->size() : 0;
+}
+
+}  // namespace
+
 void Filter::weigh(const cql::Operand& operand) {
   cost_ += kStep + 2 * kStep * operand.numbers.size();
-  bytes_ += sizeof operand;
+  bytes_ += sizeof operand + text_bytes(operand.literal);
   if (operand.kind == cql::Operand::Kind::property) {
     cost_ += operand.strip_accents ? 500ns : 0ns;
     per_property_kilobyte_ += (operand.fold_case ? 5us : 200ns) + (operand.strip_accents ? 30us : 0ns);
@@ -209,7 +218,8 @@ void Filter::weigh(const cql::Condition& condition) {
   }
   if (condition.literals) {
     cost_ += kSearch;
-    bytes_ += 2 * sizeof(cql::Value) * condition.literals->all().size();
+    for (const cql::Value& literal : condition.literals->all())
+      bytes_ += 2 * sizeof literal + text_bytes(literal);
   }
   if (condition.geometry || condition.area) {
     cost_ += kPlace;

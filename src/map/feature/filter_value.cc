@@ -41,17 +41,33 @@ std::string fold_letters(std::string_view text) {
   return folded;
 }
 
-// The canonical decomposition, without the characters that are to go.
+// The canonical decomposition, without the characters that are to go. ICU gets one character at a time, and
+// later a text that is in order, since it sorts a run of marks by insertion: in the square of its length.
 template <class Goes>
 icu::UnicodeString decomposed_without(std::string_view text, Goes goes) {
   UErrorCode status = U_ZERO_ERROR;
-  const icu::UnicodeString all =
-      icu::Normalizer2::getNFDInstance(status)->normalize(icu::UnicodeString::fromUTF8(text), status);
-  icu::UnicodeString kept;
+  const icu::Normalizer2& canonical = *icu::Normalizer2::getNFDInstance(status);
+  const icu::UnicodeString all = icu::UnicodeString::fromUTF8(text);
+  std::vector<UChar32> kept;
+  kept.reserve(all.length());
+  icu::UnicodeString parts;
   for (int32_t at = 0; at < all.length(); at = all.moveIndex32(at, 1)) {
-    if (const UChar32 letter = all.char32At(at); !goes(letter)) kept.append(letter);
+    if (const UChar32 whole = all.char32At(at); canonical.getDecomposition(whole, parts) == 0) {
+      if (!goes(whole)) kept.push_back(whole);
+      continue;
+    }
+    for (int32_t part = 0; part < parts.length(); part = parts.moveIndex32(part, 1)) {
+      if (const UChar32 letter = parts.char32At(part); !goes(letter)) kept.push_back(letter);
+    }
   }
-  return kept;
+  const auto rank = [&](UChar32 letter) { return canonical.getCombiningClass(letter); };
+  for (auto run = kept.begin(); run != kept.end();) {
+    const auto end = std::ranges::find(run + 1, kept.end(), 0, rank);
+    if (!std::ranges::is_sorted(run, end, {}, rank)) std::ranges::stable_sort(run, end, {}, rank);
+    run = end;
+  }
+  if (kept.empty()) return {};
+  return icu::UnicodeString::fromUTF32(kept.data(), static_cast<int32_t>(kept.size()));
 }
 
 // From 2^63 on, a Number has no bits left for a fraction.

@@ -1,6 +1,12 @@
 #include "map/feature/index_keys.h"
 
+#include <unicode/uchar.h>
+#include <unicode/unistr.h>
+#include <unicode/utf8.h>
+
+#include <atomic>
 #include <boost/algorithm/string/replace.hpp>
+#include <mutex>
 
 #include "base/effort.h"
 #include "base/hash.h"
@@ -166,27 +172,60 @@ std::string coarsened(std::string_view text) {
   return coarse;
 }
 
+// What coarsened() makes of each character. A page is worked out when first needed, by any thread.
+class CoarseLetters {
+ public:
+  std::string_view of(UChar32 code) {
+    Page& page = pages_[code / kPageSize];
+    if (!page.is_filled.load(std::memory_order_acquire)) fill(page, code / kPageSize * kPageSize);
+    const uint16_t* ends = &page.ends[code % kPageSize];
+    return {page.letters.data() + ends[0], page.letters.data() + ends[1]};
+  }
+
+ private:
+  static constexpr UChar32 kPageSize = 256;
+  struct Page {
+    std::atomic<bool> is_filled;
+    std::string letters;
+    std::vector<uint16_t> ends;  // After a zero.
+  };
+
+  void fill(Page& page, UChar32 first) {
+    const std::scoped_lock lock(filling_);
+    if (page.is_filled) return;
+    page.ends.push_back(0);
+    for (UChar32 code = first; code < first + kPageSize; ++code) {
+      std::string letter;
+      icu::UnicodeString(code).toUTF8String(letter);
+      const bool has_no_meaning = (U_GET_GC_MASK(code) & (U_GC_CN_MASK | U_GC_CO_MASK)) != 0;
+      page.letters += has_no_meaning ? letter : coarsened(letter);
+      page.ends.push_back(page.letters.size());
+    }
+    page.is_filled = true;
+  }
+
+  std::mutex filling_;
+  std::array<Page, (UCHAR_MAX_VALUE + 1) / kPageSize> pages_;
+};
+
 }  // namespace
 
+// It runs on the loop, so it takes no more than one look into a table for each character.
 std::string coarse_text(std::string_view text) {
-  // Of the characters that take two bytes, which are most letters of most alphabets.
-  static const auto kLetters = [] {
-    std::vector<std::string> letters(0x800);
-    for (size_t code = 0x80; code < letters.size(); ++code)
-      letters[code] = coarsened(
-          std::string{static_cast<char>(0xc0 | code >> 6), static_cast<char>(0x80 | (code & 0x3f))});
-    return letters;
-  }();
+  constexpr size_t kLongest = 1 << 20;  // More than any filter's text comes to.
+  static CoarseLetters letters;
   std::string coarse;
-  for (size_t at = 0; at < text.size(); ++at) {
-    const auto byte = static_cast<uint8_t>(text[at]);
-    if (byte >= 0xe0) return coarse + coarsened(text.substr(at));
-    if (byte < 0x80) {
-      coarse += lower(text[at]);
-    } else if (++at < text.size()) {
-      coarse += kLetters[(byte & 0x1f) << 6 | (text[at] & 0x3f)];
+  const auto* bytes = reinterpret_cast<const uint8_t*>(text.data());
+  for (size_t at = 0; at < text.size() && coarse.size() < kLongest;) {
+    UChar32 code = 0;
+    U8_NEXT_OR_FFFD(bytes, at, text.size(), code);
+    if (code < 0x80) {
+      coarse += lower(static_cast<char>(code));
+    } else if (const std::string_view letter = letters.of(code); !letter.empty()) {
+      coarse += letter;
     }
   }
+  coarse.resize(std::min(coarse.size(), kLongest));
   return coarse;
 }
 
