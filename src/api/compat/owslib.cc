@@ -9,13 +9,12 @@
 namespace varde::api {
 namespace {
 
-// The `etag` member of a feature's text, as If-Match would give it.
-std::optional<std::vector<Timestamp>> etag_in_feature(std::string_view text) {
-  const auto read = [&](simdjson::dom::parser& parser) -> std::optional<std::vector<Timestamp>> {
+std::optional<std::string> etag_in_feature(std::string_view text) {
+  const auto read = [&](simdjson::dom::parser& parser) -> std::optional<std::string> {
     const Result<simdjson::dom::element> json = parse_json(parser, text);
     std::string_view etag;
     if (!json || (*json)["etag"].get(etag) != simdjson::SUCCESS) return std::nullopt;
-    return parse_if_match(etag);
+    return std::string(etag);
   };
   return with_json_parser(text.size(), read);
 }
@@ -26,10 +25,17 @@ class OwslibSave final : public Save {
 
   Task<Status> add(Edit& edit, Stated& stated) override {
     drop_escaped_id(call_, stated);
-    if (stated.op == Write::Op::replace && !stated.if_match) {
+    if (stated.op == Write::Op::replace) {
       Meter meter(call_.env);
-      stated.if_match =
+      const std::optional<std::string> etag =
           co_await parse_text(call_.env, meter, call_.request.body, kJsonKilobyte, etag_in_feature);
+      if (etag && etag->starts_with("W/")) {
+        co_return Error{
+            Errc::stale,
+            "this feature was read with properties= or crs=, so as an update it would lose fields "
+            "or move: read it with collection_item(), and change that"};
+      }
+      if (etag && !stated.if_match) stated.if_match = parse_if_match(*etag);
     }
     if (call_.workspace == kLiveMap && stated.op != Write::Op::insert && !stated.if_match) {
       co_return Error{

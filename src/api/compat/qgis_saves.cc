@@ -17,6 +17,7 @@ namespace {
 
 using Op = Write::Op;
 
+constexpr Timestamp kAnyVersion = kForever;  // In the note of a deed.
 constexpr uint32_t kMostNeighbours = 2000;
 // A split shortens the old feature first, so its other vertices are only in the past: before the save
 // began, but after the one before it.
@@ -65,7 +66,8 @@ Task<Status> QgisSave::add(Edit& edit, Stated& stated) {
     co_return co_await edit.add(stated);
   }
   dataset_ = edit.dataset();
-  if (stated.op == Op::erase && dataset_.succession && dataset_.succession->since > call_.opening->at)
+  // Versions cannot tell, since a collection that is undeleted or restored brings its old ones.
+  if (dataset_.succession && dataset_.succession->since > call_.opening->at)
     co_return Error{Errc::stale,
                     "the collection has been made anew since this layer was opened: add it again"};
   crs_ = CO_TRY(crs_for(call_, dataset_, call_.header("content-crs"), false));
@@ -99,8 +101,7 @@ Task<Result<Outcome>> QgisSave::commit(Edit& edit) {
   Result<Outcome> outcome = co_await edit.commit();
   if (outcome.is(Errc::outcome_unknown)) co_return std::move(outcome);
   const bool is_written = outcome && !outcome->refused;
-  if (is_written || outcome.is(Errc::stale))
-    co_await note_outcome(turn, is_written ? std::optional(outcome->at) : std::nullopt);
+  co_await note_outcome(turn, is_written ? std::optional(outcome->at) : std::nullopt);
   if (is_written && deed_ == Deed::inserted) {
     co_await tries_.note_insert();
     co_await tries_.note_reply(id_);
@@ -125,6 +126,9 @@ Task<Result<Bytes>> QgisSave::result_of(const Write& write) {
 Task<> QgisSave::note_outcome(Turn turn, std::optional<Timestamp> version) {
   const Instant deadline = call_.env.now() + kCatalogPatience;
   Keys& keys = call_.database.keys();
+  if (version && deed_ == Deed::inserted &&
+      !noted_before_writing(co_await keys.note(note_of(deed_, id_, kAnyVersion), id_.home, deadline)))
+    co_return;
   if (version && !co_await keys.note(note_of(deed_, id_, *version), id_.home, deadline)) co_return;
   std::ignore = co_await keys.note(note_of(Stage::settled, turn), id_.home, deadline);
 }
@@ -230,6 +234,13 @@ Task<Status> QgisSave::check_seen(Feature old, Timestamp version) {
                  call_.id);
 }
 
+// Of a feature that this layer has added, so that drawing it again is not taken for a repeat.
+Task<Status> QgisSave::note_deletion() {
+  if (!CO_TRY(co_await has(Deed::inserted, id_, kAnyVersion))) co_return Done{};
+  co_return noted_before_writing(
+      co_await call_.database.keys().note(note_of(Deed::deleted, id_, kAnyVersion), id_.home, deadline_));
+}
+
 Task<Status> QgisSave::prepare_change(Stated& stated) {
   id_ = dataset_.feature_id(call_.id);
   const Page page = CO_TRY(co_await read(id_));
@@ -246,6 +257,7 @@ Task<Status> QgisSave::prepare_change(Stated& stated) {
     CO_TRY(co_await check_seen(old, version));
     stated.if_match = std::vector{version};
   }
+  if (stated.op == Op::erase && version > call_.opening->at) CO_TRY(co_await note_deletion());
   if (stated.op == Op::replace) {
     CO_TRY(co_await restore_vertices(stated.feature, kScaleOfInserts, page.rows));
     const Feature sent(stated.feature);
@@ -263,7 +275,8 @@ Task<Status> QgisSave::prepare_change(Stated& stated) {
 }
 
 // QGIS repeats an insert whose reply is lost, and all of a save's inserts if one fails. So the id follows
-// from the request. Once the layer has changed that feature, the same request means another.
+// from the request. Once the layer has changed or deleted that feature, the same request means another.
+// Whatever a colleague has done to it stays, also if that is to delete it.
 Task<Status> QgisSave::choose_id(Stated& stated) {
   Hasher hasher;
   Meter meter(call_.env);
@@ -278,7 +291,12 @@ Task<Status> QgisSave::choose_id(Stated& stated) {
     id_ = dataset_.client_ids ? id_for_name(client_id) : FeatureId{home, tag};
     stated.feature = with_id(Feature(stated.feature), {}, client_id);
     const Page page = CO_TRY(co_await read(id_));
-    if (page.count == 0) co_return Done{};
+    if (page.count == 0) {
+      if (!CO_TRY(co_await has(Deed::inserted, id_, kAnyVersion))) co_return Done{};
+      if (CO_TRY(co_await has(Deed::deleted, id_, kAnyVersion))) continue;
+      done_ = page.snapshot;
+      co_return Done{};
+    }
     BytesView rows = page.rows;
     const Timestamp version = take_row(rows).second;
     if (CO_TRY(co_await has(Deed::changed, id_, version))) continue;

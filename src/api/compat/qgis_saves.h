@@ -23,7 +23,7 @@ class QgisSave final : public Save {
   Task<> note_refusal() override;
 
  private:
-  enum class Deed : uint8_t { inserted, changed };
+  enum class Deed : uint8_t { inserted, changed, deleted };
   enum class Stage : uint8_t { sent, settled };
   // One of this layer's writes that give the feature the same content.
   struct Turn {
@@ -44,6 +44,7 @@ class QgisSave final : public Save {
   Task<Result<Bytes>> as_stored(Feature sent);
   Task<Result<bool>> was_shown(Timestamp version);
   Task<Status> check_seen(Feature old, Timestamp version);
+  Task<Status> note_deletion();
   Task<Status> prepare_change(Stated& stated);
   Task<Status> choose_id(Stated& stated);
   Task<Status> prepare_insert(Stated& stated);

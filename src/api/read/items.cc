@@ -25,6 +25,14 @@ std::vector<std::pair<Feature, Timestamp>> rows_of(const Page& page) {
   return rows;
 }
 
+enum class EtagMember : uint8_t { none, strong, weak };
+
+void append_etag_member(Bytes& text, EtagMember kind, Timestamp version) {
+  if (kind == EtagMember::none) return;
+  text.append(kind == EtagMember::weak ? R"(,"etag":"W/\")" : R"(,"etag":"\")");
+  text.append(format_timestamp(version)).append(R"(\"")");
+}
+
 // How the rows of a page are to be shown.
 struct Presentation {
   std::optional<std::vector<std::string>> fields;
@@ -37,6 +45,14 @@ struct Presentation {
   }
 
   [[nodiscard]] bool as_stored() const { return !fields && conversion.changes_nothing(); }
+
+  // A client that reads no headers sends a feature back as it got it, and names no CRS. A weak tag meets no
+  // condition, so what was shown in part or in other coordinates cannot replace the feature.
+  [[nodiscard]] EtagMember etag_member(const Call& call, bool wanted) const {
+    if (!wanted) return EtagMember::none;
+    const bool is_unfit = call.profile->habits().reads_no_headers && (fields || crs != Crs{});
+    return is_unfit ? EtagMember::weak : EtagMember::strong;
+  }
 
   Task<Status> apply(Env& env, Page& page) {
     Meter meter(env);
@@ -87,7 +103,7 @@ HttpResponse in_crs(const Call& call, HttpResponse response, Crs crs) {
 
 class RowsAsGeoJson {
  public:
-  RowsAsGeoJson(Page page, bool etags)
+  RowsAsGeoJson(Page page, EtagMember etags)
       : rows_(std::move(page.rows)), distances_(std::move(page.distances)), etags_(etags) {
     if (page.compact) compact_.emplace(rows_);
   }
@@ -149,16 +165,16 @@ class RowsAsGeoJson {
  private:
   // Puts members of Varde's own at the end of a feature's text.
   void annotate(size_t index, Timestamp version, Bytes& text) const {
-    if (!etags_ && distances_.empty()) return;
+    if (etags_ == EtagMember::none && distances_.empty()) return;
     text.pop_back();
-    if (etags_) text.append(R"(,"etag":"\")").append(format_timestamp(version)).append(R"(\"")");
+    append_etag_member(text, etags_, version);
     if (!distances_.empty()) append_metres(text.append(R"(,"distance":)"), distances_[index]);
     text += '}';
   }
 
   Bytes rows_;
   std::vector<Key> distances_;
-  bool etags_;
+  EtagMember etags_;
   BytesView plain_ = rows_;
   std::optional<CompactReader> compact_;
   std::set<size_t> written_;
@@ -166,7 +182,7 @@ class RowsAsGeoJson {
 
 // A reply cannot fail once a part of it is sent. So unless it is written `at_once`, check_geometries() comes
 // first.
-Reply feature_collection(Call& call, const Dataset& dataset, Page page, bool etags, bool at_once) {
+Reply feature_collection(Call& call, const Dataset& dataset, Page page, EtagMember etags, bool at_once) {
   const std::string_view cursor = call.parameter("cursor").value_or("");
   const bool whole = cursor.empty() && page.next.empty();
   const JsonText next = page.next.empty() ? JsonText() : link("next", kGeoJson, call.page_url(page.next));
@@ -196,14 +212,14 @@ Reply feature_collection(Call& call, const Dataset& dataset, Page page, bool eta
   co_return std::move(response);
 }
 
-Task<HttpResponse> linked_feature(const Call& call, Feature feature, Timestamp version) {
+Task<HttpResponse> linked_feature(const Call& call, Feature feature, Timestamp version, EtagMember etag) {
   const std::string collection = call.collection_url(call.collection);
   JsonText links = JsonText::array({link("self", kGeoJson, collection + "/items/" + percent_encode(call.id)),
                                     link("collection", kJson, collection)});
   Bytes body = co_await geojson_of(call.env, feature);
-  body.back() = ',';
-  if (call.profile->habits().reads_no_headers) body += R"("etag":)" + json::quote(format_etag(version)) + ',';
-  body += R"("links":)" + std::move(links).text() + '}';
+  body.pop_back();
+  append_etag_member(body, etag, version);
+  body += R"(,"links":)" + std::move(links).text() + '}';
   co_return respond(200, kGeoJson, std::move(body));
 }
 
@@ -221,8 +237,9 @@ Reply search_items(Call& call) {
   const Dataset dataset = CO_TRY(co_await dataset_of(call));
   Search search = CO_TRY(parse_search(call, dataset));
   search.from = CO_TRY(read_from(call));
-  const bool etags = CO_TRY(call.flag("etags", call.profile->habits().reads_no_headers));
+  const bool wants_etags = CO_TRY(call.flag("etags", call.profile->habits().reads_no_headers));
   Presentation presentation = CO_TRY(Presentation::of(call, dataset, search.query));
+  const EtagMember etags = presentation.etag_member(call, wants_etags);
   search.compact = call.wants_compact() && presentation.as_stored();
   search.compact_from_afar = !call.wants_binary() && presentation.as_stored() && call.profile->is_plain();
   Page page = CO_TRY(co_await call.profile->search(call, search));
@@ -268,7 +285,8 @@ Reply get_item(Call& call) {
     if (call.wants_binary()) {
       response = binary_page(call, Page(page));
     } else {
-      response = in_crs(call, co_await linked_feature(call, feature, version), presentation.crs);
+      const EtagMember etag = presentation.etag_member(call, call.profile->habits().reads_no_headers);
+      response = in_crs(call, co_await linked_feature(call, feature, version, etag), presentation.crs);
     }
     response.headers.emplace_back("ETag", format_etag(version));
     response = CO_TRY(heed_preconditions(call, std::move(response), version));
