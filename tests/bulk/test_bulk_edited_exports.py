@@ -36,9 +36,6 @@ class District:
             lines[at] = json.dumps(feature, separators=(",", ":")) + "," * lines[at].endswith(",")
             self.path.write_text("\n".join(lines))
             return
-        if self.path.suffix == ".csv":  # GDAL would turn its JSON column into text, which is an edit too.
-            self.path.write_text(self.path.read_text().replace(f",{id},old,", f",{id},{values['state']},"))
-            return
         source = ogr.Open(str(self.path), 1)
         layer = source.GetLayer(0)
         [feature] = [one for one in layer if one["varde_id"] == id]
@@ -88,7 +85,7 @@ def test_other_formats_undo_nothing_with_their_base_or_without(district, ending)
     houses.delete(3)
     assert "left as the map has them: 4" in houses.send().stderr
     houses.path.with_name(f"{houses.path.name}.varde").unlink()
-    assert refusal(houses.send()).count("a clash") == 2
+    assert ".varde is missing" in refusal(houses.send())
     assert houses.states() == {1: "old", 2: "theirs", 4: "old"}
 
 
@@ -212,7 +209,8 @@ def test_a_second_copy_of_an_export_does_not_undo_the_first(district, tmp_path, 
     assert houses.states() == {1: "first", 2: "first", 3: "second", 4: "old"}
 
 
-def test_an_import_may_be_killed_while_it_writes_to_the_base(district):
+@pytest.mark.parametrize("filling", [b"", b"\0"], ids=["cut", "zeros"])
+def test_an_import_may_be_killed_while_it_writes_to_the_base(district, filling):
     houses = district("ndjson")
     base = houses.path.with_suffix(".ndjson.varde")
     before = base.stat().st_size
@@ -220,7 +218,7 @@ def test_an_import_may_be_killed_while_it_writes_to_the_base(district):
     houses.send()
     written = base.read_bytes()
     for size in range(before + 1, len(written), 23):
-        base.write_bytes(written[:size])
+        base.write_bytes(written[:size] + filling * (len(written) - size))
         assert houses.send().returncode == 0
         assert "left as the map has them: 4" in houses.send().stderr
 

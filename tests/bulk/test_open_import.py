@@ -1,8 +1,11 @@
 """Known issues of import. Only `pytest.fail` is excused."""
 
+import json
+import re
 import shutil
 
 import pytest
+from cluster import varde
 from gis_clients.test_open_qgis import known
 
 from bulk import test_bulk_edited_exports, test_bulk_repeats
@@ -26,6 +29,45 @@ def test_two_copies_of_an_export_clash_over_the_same_field(district, tmp_path):
     assert houses.path.read_bytes() == second_round
     if houses.send().returncode == 0:
         pytest.fail("the later one won")
+
+
+@known("the base does not record which batch stored an edit, so an undo looks like a colleague's correction")
+def test_the_edits_of_an_import_that_was_undone_can_be_imported_again(cluster, district):
+    houses = district("ndjson")
+    houses.edit(1, state="mine")
+    undo = re.search("varde revert (.*)", houses.send().stderr)[1].split()
+    varde(
+        "workspace",
+        "commit",
+        "--url",
+        cluster.url,
+        varde("revert", "--url", cluster.url, *undo).stdout.strip(),
+    )
+    if houses.send("--overwrite").returncode == 0 and houses.states()[1] != "mine":
+        pytest.fail("it counts as stored by an earlier import")
+
+
+@known("an etag is a commit's timestamp, and only a base ties it to an id")
+def test_a_copied_etag_replaces_no_other_feature_without_a_base(district):
+    houses = district("ndjson")
+    houses.path.with_suffix(".ndjson.varde").unlink()
+    first = json.loads(houses.path.read_text().splitlines()[0])
+    houses.path.write_text(json.dumps(first | {"id": 4, "properties": {"state": "a copy"}}))
+    houses.send()
+    if houses.states()[4] != "old":
+        pytest.fail("the copy has replaced it")
+
+
+@known("the base does not record what became of a workspace")
+def test_an_addition_through_a_workspace_stays_deleted(district, live):
+    houses, review = district("ndjson"), live.workspace()
+    houses.add(point(5, 5, id=5, properties={"state": "new"}))
+    assert houses.send("--workspace", review.get("")["id"]).returncode == 0
+    review.post("/commit")
+    houses.delete(5)
+    houses.send()
+    if 5 in houses.states():
+        pytest.fail("it is added again")
 
 
 @known("no index leads from a feature's content to it, and one that has lost its geometry may lie anywhere")

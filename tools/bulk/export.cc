@@ -170,7 +170,8 @@ class Export {
 
   Status note_change_by_format(Feature told) {
     if (told.client_id().empty()) {
-      names_ = told.properties();
+      names_ = json::find(told.properties(), R"("names")");
+      columns_ = json::find(told.properties(), R"("columns")");
       return Done{};
     }
     const std::string name = name_of_client_id(told.client_id());
@@ -182,10 +183,10 @@ class Export {
 
   [[nodiscard]] Bytes about() const {
     return fmt::format(
-        R"({{"cluster":{},"collection":{},"crs":{},"snapshot":{},"bbox":{},"filter":{},"workspace":{},"names":{}}})",
+        R"({{"cluster":{},"collection":{},"crs":{},"snapshot":{},"bbox":{},"filter":{},"workspace":{},"names":{},"columns":{}}})",
         json::quote(cluster_name_), json::quote(collection_.name), json::quote(collection_.crs),
         json::quote(snapshot_), json::quote(options_.bbox), json::quote(options_.filter),
-        json::quote(options_.workspace), names_);
+        json::quote(options_.workspace), names_, columns_);
   }
 
   Status report() {
@@ -201,7 +202,7 @@ class Export {
   CollectionShape collection_;
   std::string cluster_name_, snapshot_;
   std::optional<ExportBaseWriter> base_;
-  Bytes text_, names_ = "{}";
+  Bytes text_, names_ = "{}", columns_ = "{}";
   std::string_view separator_;  // Empty before the first feature.
 };
 

@@ -3,8 +3,6 @@
 #include <sys/file.h>
 #include <unistd.h>
 
-#include <map>
-
 #include "bulk/blocks.h"
 #include "map/feature/json.h"
 #include "map/feature/merge.h"
@@ -15,7 +13,8 @@ namespace varde {
 namespace {
 
 constexpr std::string_view kHeading = "Varde export base, format 1\n";
-constexpr char kStored = 's', kAsInFile = 'f', kAbout = 'a', kPerhaps = 'p', kLanded = 'l', kEnd = 'e';
+constexpr char kStored = 's', kAsInFile = 'f', kAbout = 'a', kPerhaps = 'p', kLanded = 'l', kInDoubt = 'd',
+               kEnd = 'e';
 constexpr size_t kBlockBytes = 1 << 20;
 
 bool starts_with_row(BytesView rows) {
@@ -30,6 +29,14 @@ Status write_rows(const Stream& stream, char kind, BytesView rows) {
     TRY(write_block(stream, Bytes(1, kind).append(rows.substr(0, rows.size() - rest.size()))));
   }
   return Done{};
+}
+
+// From the last byte that was read.
+bool has_only_zeros_left(std::FILE* file) {
+  if (fseeko(file, -1, SEEK_CUR) != 0) return false;
+  while (std::getc(file) == 0) {
+  }
+  return std::feof(file) != 0;
 }
 
 }  // namespace
@@ -84,44 +91,50 @@ bool ExportBase::Entry::is_taken_back_by(BytesView in_file) const {
   return !same_feature(Feature(with_both), Feature(in_file));
 }
 
-Result<std::unique_ptr<ExportBase>> ExportBase::open(const std::string& path, std::string_view cluster) {
+Result<std::unique_ptr<ExportBase>> ExportBase::open(const std::string& path) {
   Result<Stream> stream = open_stream(path, "r+e");
   if (!stream) return fail(Errc::io, "{}; import notes there what it has stored", stream.error().detail);
   if (flock(fileno(stream->get()), LOCK_EX) != 0) return system_failure("lock", path);
   auto base = std::make_unique<ExportBase>(*std::move(stream), path);
-  TRY(base->read(cluster));
+  TRY(base->read());
   return base;
 }
 
-Status ExportBase::read(std::string_view cluster) {
+Status ExportBase::read() {
   const Error foreign = fail(Errc::invalid, "{} was not written by this version of varde export", path_);
   std::FILE* const file = stream_.get();
   Bytes heading(kHeading.size(), '\0');
   if (std::fread(heading.data(), heading.size(), 1, file) != 1 || heading != kHeading) return foreign;
-  std::map<off_t, BytesView> blocks_of_rows;
   for (size_ = ftello(file);; size_ = ftello(file)) {
     Result<Bytes> next = read_block(stream_, path_);
-    if (!next && !about_.empty() && std::feof(file) != 0) break;
+    if (!next && !about_.empty() && (std::feof(file) != 0 || has_only_zeros_left(file))) break;
     const BytesView block = kept_.emplace_back(TRY(std::move(next)));
     if (block.starts_with(kAbout)) {
       const Result<Bytes> checked = make_feature({}, block.substr(1));
       if (!checked) return foreign;
       about_ = Feature(*checked).properties();
     } else if (block.starts_with(kEnd) && block.size() == 1 + sizeof(uint64_t)) {
-      for (auto own = blocks_of_rows.lower_bound(load_fixed<int64_t>(&block[1]));
-           own != blocks_of_rows.end();)
-        own = own->second.starts_with(kPerhaps) ? blocks_of_rows.erase(own) : std::next(own);
+      for (auto own = blocks_of_rows_.lower_bound(load_fixed<int64_t>(&block[1]));
+           own != blocks_of_rows_.end();)
+        own = own->second.starts_with(kPerhaps) ? blocks_of_rows_.erase(own) : std::next(own);
     } else {
-      blocks_of_rows[size_] = block;
+      blocks_of_rows_[size_] = block;
     }
   }
-  const bool elsewhere = about("cluster") != json::quote(cluster);
-  for (const auto& [offset, block] : blocks_of_rows) {
-    if (block.empty()) return foreign;
-    if (!index(elsewhere && block.front() == kLanded ? kPerhaps : block.front(), block.substr(1)))
-      return foreign;
-  }
+  if (!index_all(/*trusts_landed=*/true)) return foreign;
   if (ftello(file) != size_ && ftruncate(fileno(file), size_) != 0) return system_failure("write", path_);
+  return Done{};
+}
+
+Status ExportBase::doubt_what_has_landed() { return index_all(/*trusts_landed=*/false); }
+
+Status ExportBase::index_all(bool trusts_landed) {
+  entries_.clear();
+  added_.clear();
+  for (const auto& [offset, block] : blocks_of_rows_) {
+    if (block.empty()) return Error{Errc::invalid};
+    TRY(index(!trusts_landed && block.front() == kLanded ? kInDoubt : block.front(), block.substr(1)));
+  }
   return Done{};
 }
 
@@ -130,18 +143,20 @@ Status ExportBase::index(char kind, BytesView rows) {
     if (!starts_with_row(rows)) return Error{Errc::invalid};
     const auto [feature, version] = take_row(rows);
     const BytesView bytes = TRY(Feature::validate(feature.bytes())).bytes();
-    const auto found = entries_.find(feature.id());
-    Entry unknown;
-    Entry& entry = found == entries_.end() ? unknown : found->second;
+    const auto [found, is_new] = entries_.try_emplace(feature.id(), version);
+    if (is_new && kind != kStored) added_.push_back(feature.id());
+    Entry& entry = found->second;
     switch (kind) {
       case kStored:
-        entries_[feature.id()] = {version, bytes, bytes, bytes};
+        entry = {version, bytes, bytes, bytes};
         break;
       case kAsInFile:
         entry.as_in_file = entry.exported = bytes;
         break;
       case kPerhaps:
-        entry.perhaps = entry.perhaps.value_or(bytes) == bytes ? bytes : "";
+      case kInDoubt:
+        std::erase(entry.perhaps, bytes);
+        entry.perhaps.push_back(bytes);
         break;
       case kLanded:
         land(feature, version);
@@ -156,7 +171,7 @@ Status ExportBase::index(char kind, BytesView rows) {
 void ExportBase::land(Feature in_file, Timestamp version) {
   const Entry* before = find(in_file.id());
   Entry after{version, in_file.bytes(), in_file.bytes()};
-  if (before != nullptr && before->version == version) {
+  if (before != nullptr && !before->stored.empty() && before->version == version) {
     after.stored = kept_.emplace_back(before->edited_to(in_file.bytes()));
     after.exported = before->exported;
   }
@@ -169,9 +184,10 @@ Status ExportBase::note_sent(BytesView rows) {
   return append(kPerhaps, rows);
 }
 
-Status ExportBase::note_landed(BytesView rows) {
+Status ExportBase::note_end(BytesView landed, BytesView in_doubt) {
   if (!has_sent_) return Done{};
-  TRY(append(kLanded, rows));
+  TRY(append(kLanded, landed));
+  TRY(append(kInDoubt, in_doubt));
   Bytes end(1, kEnd);
   put_fixed(end, static_cast<uint64_t>(size_));
   return write_block(stream_, end);  // If a power cut loses it, the others only stay in doubt.
@@ -192,10 +208,19 @@ const ExportBase::Entry* ExportBase::find(FeatureId id) const {
 Bytes ExportBase::some_rows(size_t most) const {
   Bytes rows;
   for (const auto& [id, entry] : entries_) {
+    if (entry.exported.empty()) continue;
     if (most-- == 0) break;
     append_row(rows, Feature(entry.stored), entry.version);
   }
   return rows;
+}
+
+const ExportBase::Entry* ExportBase::newest() const {
+  const Entry* newest = nullptr;
+  for (const auto& [id, entry] : entries_) {
+    if (!entry.exported.empty() && (newest == nullptr || entry.version > newest->version)) newest = &entry;
+  }
+  return newest;
 }
 
 BytesView ExportBase::about(std::string_view member) const { return json::find(about_, json::quote(member)); }

@@ -6,19 +6,23 @@
 //   s  Rows (see append_row) as they were stored, with their versions.
 //   f  Rows as the export's format gives them back, only where that differs.
 //   a  A JSON object, which ends the export. `cluster`, `collection`, `crs`, `snapshot`, `bbox`,
-//      `filter` and `workspace` say what it was of. `names` gives the properties that the format has renamed.
+//      `filter` and `workspace` say what it was of. `names` gives the properties that the format has renamed,
+//      and `columns` the type of each of a table's columns, as the converter names it. 0.4.0 wrote no
+//      `columns`.
 //
 // Imports append rows as the file had them, with the version that was exported:
 //
 //   p  Edits that were sent, and have perhaps landed.
 //   l  Edits that have landed. Later ones count from these.
+//   d  Edits that may have landed or may still, as far as their import knew at its end.
 //   e  The end of an import, with the offset of its first block. Its other edits have not landed.
 //
-// An import that is killed may leave a part of a block, which the next one cuts off.
+// An import that is killed may leave a part of a block, and a power cut zeros. The next one cuts them off.
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <deque>
+#include <map>
 
 #include "bulk/stream.h"
 #include "map/feature/feature.h"
@@ -50,9 +54,9 @@ class ExportBase {
  public:
   struct Entry {
     Timestamp version{};
-    BytesView stored, as_in_file;
-    BytesView exported;                // `as_in_file` before any edit landed. Empty if the file added it.
-    std::optional<BytesView> perhaps;  // The edit that has perhaps landed. Empty if there are several.
+    BytesView stored, as_in_file;    // Empty if the file added it, and that has only perhaps landed.
+    BytesView exported;              // `as_in_file` before any edit landed. Empty if the file added it.
+    std::vector<BytesView> perhaps;  // The edits that have perhaps landed since, the latest last.
 
     // `stored` with the edit. What the format did to the feature is undone.
     [[nodiscard]] Bytes edited_to(BytesView in_file) const;
@@ -60,19 +64,23 @@ class ExportBase {
     [[nodiscard]] bool is_taken_back_by(BytesView in_file) const;
   };
 
-  // Another `cluster` than the export's may be a restore of that, so there no edit is sure to have landed.
-  static Result<std::unique_ptr<ExportBase>> open(const std::string& path, std::string_view cluster);
+  static Result<std::unique_ptr<ExportBase>> open(const std::string& path);
   ExportBase(Stream stream, std::string path) : stream_(std::move(stream)), path_(std::move(path)) {}
-  // Any thread may call these three.
+  Status doubt_what_has_landed();  // For a collection that has been restored.
+  // Any thread may call these five.
   [[nodiscard]] const Entry* find(FeatureId id) const;
   [[nodiscard]] BytesView about(std::string_view member) const;  // As JSON.
-  [[nodiscard]] Bytes some_rows(size_t most) const;
+  [[nodiscard]] Bytes some_rows(size_t most) const;              // Of those that were exported.
+  [[nodiscard]] const Entry* newest() const;                     // Likewise. Null if there were none.
+  [[nodiscard]] const std::vector<FeatureId>& added() const { return added_; }  // By the file.
 
   Status note_sent(BytesView rows);
-  Status note_landed(BytesView rows);  // The others that were noted as sent have not, and never will.
+  // The others that were noted as sent have not landed, and never will.
+  Status note_end(BytesView landed, BytesView in_doubt);
 
  private:
-  Status read(std::string_view cluster);
+  Status read();
+  Status index_all(bool trusts_landed);
   Status index(char kind, BytesView rows);
   void land(Feature in_file, Timestamp version);
   Status append(char kind, BytesView rows);
@@ -84,6 +92,8 @@ class ExportBase {
   Status written_ = Done{};  // Nothing may follow a part of a block.
   std::deque<Bytes> kept_;
   boost::unordered_flat_map<FeatureId, Entry, FeatureIdHash> entries_;
+  std::map<off_t, BytesView> blocks_of_rows_;
+  std::vector<FeatureId> added_;
   Bytes about_;
 };
 

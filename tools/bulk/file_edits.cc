@@ -3,7 +3,6 @@
 #include <fmt/compile.h>
 #include <fmt/format.h>
 
-#include "base/hash.h"
 #include "base/numbers.h"
 #include "map/feature/geojson.h"
 #include "map/feature/json.h"
@@ -15,10 +14,14 @@ namespace {
 constexpr size_t kVersionDigits = 16;
 constexpr Timestamp kNotExported{1};  // In the base, of a feature that the file has added. It matches none.
 
-// The base knows a feature that was added without an id by its content.
-FeatureId stand_in_id(Feature feature) {
-  const auto [home, tag] = hash128(feature.bytes());
-  return {off_map_key(home), tag};
+// In the base, of a feature that was added without an id.
+FeatureId stand_in_id(uint64_t number) { return {off_map_key(number), number}; }
+
+void add_keys(PropertyKeys& keys, Feature feature) {
+  json::Members members(feature.properties());
+  while (const std::optional<json::Member> member = members.next()) {
+    if (!keys.contains(member->key)) keys.emplace(member->key);
+  }
 }
 
 Result<std::optional<Timestamp>> version_in(simdjson::dom::element etag) {
@@ -42,6 +45,8 @@ std::string describe_clash(const EditOrigin& origin, bool exists, const std::vec
                   : "it has been deleted from the map since the export, or is new but has another's etag";
   }
   if (!exists) return "it has been deleted from the map since the export";
+  if (contested.empty() && !origin.takes_back)
+    return "an earlier import may have stored an edit of it, which the file or the map no longer has";
   if (contested.empty())
     return "the file lacks an edit that an earlier import stored, so it may be another copy of the export";
   return fmt::format("both the file and the map have changed {} since the export",
@@ -67,44 +72,133 @@ Result<std::optional<Timestamp>> etag_in(BytesView geojson) {
   });
 }
 
+void FileEdits::survey(uint64_t number, Feature in_file) {
+  const FeatureId id = id_named_by(in_file);
+  if (id != FeatureId{}) ++uses_of_ids_[id];
+  if (!base_) return;
+  Bytes named = with_own_names(in_file, base_->about("names"));
+  add_keys(columns_, Feature(named));
+  if (id == FeatureId{}) {
+    without_ids_.emplace(number, std::move(named));
+  } else if (const ExportBase::Entry* entry = base_->find(id); entry != nullptr && !entry->stored.empty()) {
+    add_keys(given_columns_, Feature(entry->as_in_file));
+  }
+}
+
+// Each feature that was added without an id accounts for one record with its content.
+void FileEdits::end_survey() {
+  if (!base_) return;
+  const auto place_of = [](Feature feature) {
+    return feature.has_geometry() ? feature.birthplace() : kOffMap;
+  };
+  std::multimap<Key, Feature> added;
+  for (const FeatureId id : base_->added()) {
+    const ExportBase::Entry& entry = *base_->find(id);
+    const Feature sent(entry.perhaps.empty() ? entry.as_in_file : entry.perhaps.back());
+    if (sent.client_id().empty() && entry.version == kNotExported) added.emplace(place_of(sent), sent);
+  }
+  uint64_t last_id = 0;
+  for (auto& [number, feature] : without_ids_) {
+    const auto [first, end] = added.equal_range(place_of(Feature(feature)));
+    const auto found = std::find_if(first, end, [&, saved = Feature(feature)](const auto& sent) {
+      return same_feature(Feature(with_untouched_as_given(saved, sent.second, columns_)), sent.second);
+    });
+    if (found != end) {
+      feature = found->second.bytes();
+      added.erase(found);
+      continue;
+    }
+    while (base_->find(stand_in_id(++last_id)) != nullptr) {
+    }
+    feature = with_id(Feature(feature), stand_in_id(last_id), {});
+  }
+  lacks_an_addition_ = !added.empty();
+}
+
+PropertyKeys FileEdits::dropped_columns() const {
+  PropertyKeys dropped;
+  std::ranges::set_difference(given_columns_, columns_, std::inserter(dropped, dropped.end()));
+  return dropped;
+}
+
 Result<std::optional<FileEdit>> FileEdits::edit_of(uint64_t number, Feature in_file,
                                                    std::optional<Timestamp> etag) {
   const FeatureId id = id_named_by(in_file);
-  if (const std::scoped_lock lock(mutex_); id != FeatureId{} && !seen_.insert(id).second) {
-    return Error{Errc::unprocessable,
-                 "another feature of the file has its id; if this one is a copy or a part of that, clear its "
-                 "id and etag"};
+  if (const auto uses = uses_of_ids_.find(id); uses != uses_of_ids_.end() && uses->second > 1) {
+    return Error{
+        Errc::unprocessable,
+        "another feature of the file has its id; clear the id and etag of the one that is a copy or a "
+        "new part"};
   }
   if (!base_) return std::optional(FileEdit{Bytes(in_file.bytes()), {etag}});
-  if (id == FeatureId{}) etag.reset();  // It was copied with the feature.
+  if (id == FeatureId{}) return addition_of(number);
   Bytes named = with_own_names(in_file, base_->about("names"));
-  const Bytes mine =
-      with_id(Feature(named), id == FeatureId{} ? stand_in_id(in_file) : id, in_file.client_id());
-  const ExportBase::Entry* entry = base_->find(Feature(mine).id());
-  // With another version, the base is that of another export to the same name.
-  if (entry == nullptr || etag.value_or(entry->version) != entry->version) {
-    note_edit(number, Feature(mine), etag.value_or(kNotExported));
-    return std::optional(FileEdit{std::move(named), {etag}});
+  Bytes mine = with_id(Feature(named), id, in_file.client_id());
+  const ExportBase::Entry* entry = base_->find(id);
+  // All the features of a commit have one version, so an etag vouches for no other id than it came with.
+  if (etag && (entry == nullptr || *etag != entry->version)) {
+    return Error{
+        Errc::unprocessable,
+        "a clash: the .varde file has no feature with this id and etag. If it is new, clear its etag. "
+        "Otherwise the .varde file is that of another export"};
   }
-  if (!entry->perhaps && same_feature(Feature(mine), Feature(entry->as_in_file)))
+  if (entry == nullptr || entry->stored.empty()) {
+    note_edit(number, Feature(mine), kNotExported);
+    FileEdit edit{std::move(named)};
+    if (entry != nullptr) edit.origin.perhaps = {entry->perhaps.begin(), entry->perhaps.end()};
+    return std::optional(std::move(edit));
+  }
+  mine = with_untouched_as_given(Feature(mine), Feature(entry->as_in_file), columns_);
+  const bool is_outdated = entry->as_in_file != entry->exported;
+  if (entry->perhaps.empty() && same_feature(Feature(mine), Feature(entry->as_in_file))) {
+    ++unedited_;
+    if (is_outdated) ++imported_before_;
     return std::optional<FileEdit>();
+  }
+  // The converter has checked the columns' types if the base has them.
+  if (options_.is_table && base_->about("columns").empty()) {
+    if (const BytesView key = first_retyped(Feature(mine), Feature(entry->as_in_file)); !key.empty())
+      return fail(Errc::unprocessable,
+                  "{} has changed type since the export; give the column its type and place back", key);
+  }
   note_edit(number, Feature(mine), entry->version);
-  FileEdit edit{entry->edited_to(mine), {entry->version}};
-  if (entry->perhaps.value_or(mine) == mine) edit.origin.feature = entry->stored;
-  edit.origin.is_outdated = entry->as_in_file != entry->exported;
-  edit.origin.takes_back = entry->is_taken_back_by(mine);
+  FileEdit edit{entry->edited_to(mine),
+                {entry->version, Bytes(entry->stored), entry->is_taken_back_by(mine), is_outdated}};
+  for (const BytesView sent : entry->perhaps) edit.origin.perhaps.push_back(entry->edited_to(sent));
   return std::optional(std::move(edit));
 }
 
-bool FileEdits::was_added(Feature without_id) const {
-  return base_ && base_->find(stand_in_id(without_id)) != nullptr;
+Result<std::optional<FileEdit>> FileEdits::addition_of(uint64_t number) {
+  const auto found = without_ids_.find(number);
+  if (found == without_ids_.end()) return Error{Errc::unprocessable, "it has changed during the import"};
+  if (was_added(number)) {
+    ++unedited_;
+    ++imported_before_;
+    return std::optional<FileEdit>();
+  }
+  const Feature mine(found->second);
+  if (lacks_an_addition_ && !options_.all_are_new && base_->find(mine.id()) == nullptr) {
+    return Error{
+        Errc::unprocessable,
+        "it has no id, and may be an edit of a feature that an earlier import added. To edit that, export "
+        "again. If this one is new, pass --allow-duplicates"};
+  }
+  note_edit(number, mine, kNotExported);
+  return std::optional(FileEdit{with_id(mine, {}, {})});
+}
+
+bool FileEdits::was_added(uint64_t number) const {
+  const auto found = without_ids_.find(number);
+  if (found == without_ids_.end()) return false;
+  const ExportBase::Entry* entry = base_->find(Feature(found->second).id());
+  return entry != nullptr && !entry->stored.empty();
 }
 
 void FileEdits::note_edit(uint64_t number, Feature in_file, Timestamp version) {
   const std::scoped_lock lock(mutex_);
-  Bytes& row = edited_[number];
-  append_row(row, in_file, version);
-  unsent_ += row;
+  Sent& sent = edited_[number] = {.has_id = !without_ids_.contains(number)};
+  append_row(sent.row, in_file, version);
+  unsent_ += sent.row;
 }
 
 Status FileEdits::note_sending() {
@@ -112,28 +206,37 @@ Status FileEdits::note_sending() {
   return base_ ? base_->note_sent(std::exchange(unsent_, {})) : Done{};
 }
 
-void FileEdits::note_refused(uint64_t number) {
+void FileEdits::note_outcome(uint64_t number, Landed landed) {
   const std::scoped_lock lock(mutex_);
-  edited_.erase(number);
+  if (const auto found = edited_.find(number); found != edited_.end()) found->second.landed = landed;
 }
 
-Status FileEdits::note_landed() {
+Status FileEdits::note_end(Landed at_most, bool finished) {
   const std::scoped_lock lock(mutex_);
-  Bytes rows;
-  for (const auto& [number, row] : edited_) rows += row;
-  return base_ ? base_->note_landed(rows) : Done{};
-}
-
-Status FileEdits::note_none_landed() {
-  const std::scoped_lock lock(mutex_);
-  return base_ ? base_->note_landed({}) : Done{};
+  Bytes landed, in_doubt;
+  for (const auto& [number, sent] : edited_) {
+    const Landed known =
+        std::min({sent.landed, at_most, finished || sent.has_id ? Landed::yes : Landed::perhaps});
+    if (known != Landed::no) (known == Landed::yes ? landed : in_doubt) += sent.row;
+  }
+  return base_ ? base_->note_end(landed, in_doubt) : Done{};
 }
 
 Result<Bytes> merge_edit(BytesView mine, const EditOrigin& origin, const std::optional<Bytes>& theirs,
                          OnClash on_clash) {
-  Merged merged{Bytes(mine), {""}};
-  if (origin.feature && theirs) merged = merge_changes(origin.feature, merged.feature, theirs);
-  if ((merged.contested.empty() && !origin.takes_back) || on_clash == OnClash::overwrite)
+  const std::optional<Bytes> edited(mine);
+  Merged merged{edited, {""}};
+  bool is_in_doubt = origin.takes_back || !origin.feature;
+  if (theirs && (origin.feature || !origin.perhaps.empty())) {
+    merged = merge_changes(origin.feature, edited, theirs);
+    // The result must be the same whether an earlier edit has landed or not.
+    for (const Bytes& earlier : origin.perhaps) {
+      const Bytes if_landed = *merge_changes(earlier, edited, theirs).feature;
+      is_in_doubt |= !same_feature(Feature(if_landed), Feature(*merged.feature));
+      merged.feature = merge_changes(earlier, edited, merged.feature).feature;
+    }
+  }
+  if ((merged.contested.empty() && !is_in_doubt) || on_clash == OnClash::overwrite)
     return *std::move(merged.feature);
   return fail(Errc::conflict, "a clash: {}", describe_clash(origin, theirs.has_value(), merged.contested));
 }

@@ -1,11 +1,12 @@
 // What was edited in an exported file, and how that is laid over what colleagues have done since.
 #pragma once
 
-#include <boost/unordered/unordered_flat_set.hpp>
+#include <atomic>
 #include <map>
 #include <mutex>
 
 #include "bulk/export_base.h"
+#include "bulk/untouched.h"
 
 namespace varde {
 
@@ -15,7 +16,8 @@ struct EditOrigin {
   std::optional<Bytes> feature;      // Absent also if only the version is known.
   // It undoes an earlier import's edit. Another copy of the export, which never had that, looks the same.
   bool takes_back = false;
-  bool is_outdated = false;  // An earlier import has replaced that version.
+  bool is_outdated = false;    // An earlier import has replaced that version.
+  std::vector<Bytes> perhaps;  // What earlier imports have perhaps made of it.
 };
 
 struct FileEdit {
@@ -28,32 +30,60 @@ enum class EtagForm : uint8_t { http, table };
 void append_etag(Bytes& out, Timestamp version, EtagForm form);
 Result<std::optional<Timestamp>> etag_in(BytesView geojson);  // In either form.
 
-// Any thread may call it.
+enum class Landed : uint8_t { no, perhaps, yes };
+
+// One thread shows it the whole file, since what a record means depends on the others. Then any may call it.
 class FileEdits {
  public:
+  struct Options {
+    bool all_are_new = false;  // No feature without an id is suspected of being one that was added before.
+    bool is_table = false;
+  };
+
   // Without a base, every feature counts as edited.
-  explicit FileEdits(std::unique_ptr<ExportBase> base) : base_(std::move(base)) {}
+  FileEdits(std::unique_ptr<ExportBase> base, Options options) : base_(std::move(base)), options_(options) {}
+
+  void survey(uint64_t number, Feature in_file);
+  void end_survey();
 
   [[nodiscard]] bool has_base() const { return base_ != nullptr; }
-  // Of the record with that number. Nothing if it is as it was exported, or last imported. Fails if its id
-  // has come before.
+  [[nodiscard]] PropertyKeys dropped_columns() const;
+  // Of the record with that number. Nothing if it is as it was exported, or last imported. Fails if it is in
+  // doubt which feature it stands for.
   Result<std::optional<FileEdit>> edit_of(uint64_t number, Feature in_file, std::optional<Timestamp> etag);
-  [[nodiscard]] bool was_added(Feature without_id) const;  // By an earlier import.
+  [[nodiscard]] bool was_added(uint64_t number) const;  // Without an id, by an earlier import.
+  // The records for which edit_of() has given nothing, and those of them that are not as exported.
+  [[nodiscard]] uint64_t unedited() const { return unedited_; }
+  [[nodiscard]] uint64_t imported_before() const { return imported_before_; }
 
   // These keep the base up to date for the next import.
   Status note_sending();  // Before any edit that edit_of() has given is sent.
-  void note_refused(uint64_t number);
-  Status note_landed();  // All the others.
-  Status note_none_landed();
+  void note_outcome(uint64_t number, Landed landed);
+  // No edit has landed more surely than `at_most`. If the import is not `finished`, its new features stay in
+  // doubt, so that the next run gives them the same ids.
+  Status note_end(Landed at_most, bool finished);
 
  private:
+  struct Sent {
+    Bytes row;
+    bool has_id = false;
+    Landed landed = Landed::no;
+  };
+
+  Result<std::optional<FileEdit>> addition_of(uint64_t number);
   void note_edit(uint64_t number, Feature in_file, Timestamp version);
 
   std::unique_ptr<ExportBase> base_;
-  std::mutex mutex_;
-  boost::unordered_flat_set<FeatureId, FeatureIdHash> seen_;
-  std::map<uint64_t, Bytes> edited_;  // A row for each, by its number.
-  Bytes unsent_;                      // Rows.
+  Options options_;
+  boost::unordered_flat_map<FeatureId, uint32_t, FeatureIdHash> uses_of_ids_;
+  PropertyKeys columns_, given_columns_;
+  std::map<uint64_t, Bytes> without_ids_;  // By number. After the survey, each has an id for the base.
+  bool lacks_an_addition_ = false;         // Of those that earlier imports have sent without an id.
+  std::atomic<uint64_t> unedited_ = 0, imported_before_ = 0;
+
+  std::mutex mutex_;                 // Guards the rest.
+  std::map<uint64_t, Sent> edited_;  // By number.
+  Bytes unsent_;                     // Rows.
 };
 
 enum class OnClash : uint8_t { refuse, overwrite };

@@ -10,6 +10,7 @@
 #include "base/hash.h"
 #include "bulk/content_ids.h"
 #include "bulk/converter.h"
+#include "bulk/export_source.h"
 #include "bulk/input_file.h"
 #include "bulk/input_records.h"
 #include "bulk/loader.h"
@@ -38,13 +39,15 @@ struct Reading : ImportOptions {
   std::optional<FileEdits>* edits = nullptr;  // Filled if the input is an export with edits to store.
   std::vector<std::string> conversion;        // The converter's arguments, if it is used.
 
+  [[nodiscard]] bool seeks_edits() const { return upsert && !overwrite_all; }
   [[nodiscard]] RecordForm form() const { return {id_property, !conversion.empty()}; }
 };
 
 class Import {
  public:
-  Import(const Reading& options, std::FILE* file)
+  Import(const Reading& options, std::FILE* file, std::unique_ptr<ExportBase> base)
       : options_(options),
+        base_(std::move(base)),
         file_(file),
         file_bytes_(size_of(file)),
         reader_(file, /*piped=*/file_bytes_ == 0) {}
@@ -66,7 +69,7 @@ class Import {
     // Without this advice, a second try would store the features again.
     print_when_interrupted(
         options_.own == nullptr
-            ? how_to_resume()
+            ? (batch().empty() ? "" : how_to_undo() + '\n') + how_to_resume()
             : "nothing was put on the map; to free the space, run: varde workspace discard " + workspace_);
     Status loaded = run_in_threads(options_.threads, [this](unsigned) {
       Status status = load_chunks();
@@ -77,14 +80,13 @@ class Import {
       }
       return status;
     });
-    if (!batch().empty())
-      progress_.note(fmt::format("to undo this import: varde revert {:016x} --batch {}",
-                                 raw(logbook_->opened()), batch()));
+    if (!batch().empty()) progress_.note(how_to_undo());
     progress_.finish();
     tell_of_edits();
     if (passed_over_ > 0)
       progress_.note(
           fmt::format("stored by another import meanwhile, and so not added again: {}", passed_over_.load()));
+    const Status noted = note_end_of_edits(/*finished=*/static_cast<bool>(loaded));
     if (!loaded) {
       if (options_.own != nullptr) return loaded;
       if (loaded.is(Errc::outcome_unknown))
@@ -94,7 +96,11 @@ class Import {
     }
     TRY(logbook_->end_input(chunks_read_));
     TRY(logbook_->check_collection(options_.collection));
-    if (edits_ && workspace_.empty()) TRY(edits_->note_landed());
+    TRY(noted);
+    if (source_ == ExportSource::diverged_node)
+      return fail(Errc::unprocessable,
+                  "the export has writes that this cluster never had, and they are no edits of the file. {}",
+                  kOverwriteAllAdvice);
     if (refused_ > 0)
       return fail(Errc::unprocessable, "{} of the records could not be stored", refused_.load());
     return Done{};
@@ -102,6 +108,7 @@ class Import {
 
  private:
   using Ids = ImportOptions::Ids;
+  using Visit = FunctionRef<void(uint64_t number, Feature feature)>;
   struct NumberedChunk {
     uint64_t index = 0;
     RecordChunk chunk;
@@ -134,11 +141,12 @@ class Import {
                   "the coordinates are not longitude and latitude, and the file gives no EPSG code; name one "
                   "with --crs");
     }
-    TRY(read_base(io, client, look));
+    TRY(recognise_export(io, client, look));
     takes_given_ids_ = TRY(block_on(io, takes_given_ids(client)));
     TRY(logbook_.emplace(cluster_).open(
         options_.resume, fmt::format("{} {} {}", options_.collection, workspace_, options_.upsert),
         takes_given_ids_ && !options_.duplicates));
+    is_one_batch_ = TRY(logbook_->is_one_batch(takes_given_ids_));
     collection_ = TRY(block_on(io, options_.resume.empty() ? ensure_collection(client, wanted)
                                                            : describe_collection(client, wanted.name)));
     TRY(logbook_->check_collection(wanted.name));
@@ -151,6 +159,7 @@ class Import {
       return fail(Errc::unprocessable,
                   "the collection makes its own ids; pass --ids server to drop the file's");
     }
+    if (edits_) TRY(survey_edits());
     TRY(check_not_stored(io, client));
     const uint64_t features = file_bytes_ * first_chunk_->records.size() / (first_chunk_->text.size() + 1);
     const LoadEstimate estimate{sample_keys(file_), features, file_bytes_ / 2};
@@ -170,48 +179,52 @@ class Import {
     if (!spread) progress_.note("shards will split as the data arrives: " + spread.error().detail);
   }
 
-  Status read_base(boost::asio::io_context& io, Client& client, const FirstLook& look) {
-    if (!options_.upsert || options_.overwrite_all) return Done{};
-    constexpr const char* kAdvice = "To write all its features as they are, pass --overwrite-all";
-    std::error_code error;
-    const std::string path = base_path_of(std::filesystem::canonical(options_.path, error));
-    std::unique_ptr<ExportBase> base;
-    if (!error && std::filesystem::exists(path, error)) base = TRY(ExportBase::open(path, cluster_.cluster));
-    if (!base && !look.has_etags) return Done{};
-    if (base && !TRY(is_of_this_collection(*base)))
-      return fail(Errc::unprocessable,
-                  "{} says that the file is an export of another collection or cluster. {}", path, kAdvice);
+  Status recognise_export(boost::asio::io_context& io, Client& client, const FirstLook& look) {
+    if (!options_.seeks_edits() || (!base_ && !look.has_etags)) return Done{};
+    if (!base_ && !options_.conversion.empty()) {
+      return fail(
+          Errc::unprocessable,
+          "the input is an export, but {} is missing, so edits cannot be told from what the format has "
+          "changed. Copy the export's .varde file to that name. {}",
+          base_path_of(options_.path), kOverwriteAllAdvice);
+    }
     if (block_on(io, describe_collection(client, options_.collection)).is(Errc::not_found))
       return fail(Errc::unprocessable,
                   "the input is an export, but there is no such collection to store its edits in. {}",
-                  kAdvice);
-    if (base && is_another_open_workspace(io, client, json::unquote(base->about("workspace"))))
-      return fail(Errc::unprocessable,
-                  "the file is an export of the open workspace {}, so pass that as --workspace, or commit it "
-                  "first. {}",
-                  base->about("workspace"), kAdvice);
-    edits_.emplace(std::move(base));
+                  kOverwriteAllAdvice);
+    if (base_) source_ = TRY(block_on(io, source_of(*base_, client, cluster_.cluster, options_)));
+    if (source_ == ExportSource::before_a_restore) TRY(base_->doubt_what_has_landed());
+    edits_.emplace(std::move(base_), FileEdits::Options{options_.duplicates, !options_.conversion.empty()});
     return Done{};
   }
 
-  Result<bool> is_of_this_collection(const ExportBase& base) const {
-    if (base.about("collection") != json::quote(options_.collection)) return false;
-    if (base.about("cluster") == json::quote(cluster_.cluster)) return true;
-    // Only a restore brings versions to another cluster.
-    return Loader(cluster_, options_.collection, {}, {}).has_any_of(base.some_rows(100));
+  Status survey_edits() {
+    const auto survey = [&](uint64_t number, Feature feature) { edits_->survey(number, feature); };
+    visit_features(*first_chunk_, survey);
+    TRY(visit_later_features(survey));
+    edits_->end_survey();
+    return Done{};
   }
 
-  // Its changes are in the file, but are no edits.
-  bool is_another_open_workspace(boost::asio::io_context& io, Client& client, const std::string& id) const {
-    if (id.empty() || id == workspace_) return false;
-    const Result<Bytes> body = block_on(io, client.fetch(json_request("GET", "/workspaces/" + id)));
-    return body && body->find(R"("state":"open")") != Bytes::npos;
+  Status note_end_of_edits(bool finished) {
+    if (!edits_ || options_.own != nullptr) return Done{};
+    // Without ids from content, a resumed run must find the same edits, to send the same requests.
+    const bool is_final = workspace_.empty() && (finished || logbook_->has_content_ids());
+    return edits_->note_end(is_final ? Landed::yes : Landed::perhaps, finished);
   }
 
   void tell_of_edits() {
-    if (unedited_ > 0)
+    if (!edits_) return;
+    if (const PropertyKeys dropped = edits_->dropped_columns(); !dropped.empty())
       progress_.note(
-          fmt::format("not edited since the export, and so left as the map has them: {}", unedited_.load()));
+          fmt::format("fields that the file no longer has stay on the map; null would clear them: {}",
+                      fmt::join(dropped, ", ")));
+    if (edits_->unedited() > 0)
+      progress_.note(
+          fmt::format("not edited since the export or the last import, and so left as the map has them: {}",
+                      edits_->unedited()));
+    if (edits_->imported_before() > 0)
+      progress_.note(fmt::format("of those, stored by an earlier import: {}", edits_->imported_before()));
     if (!clashed_) return;
     progress_.note(
         edits_->has_base()
@@ -224,10 +237,13 @@ class Import {
     if (collection_.client_ids || !options_.resume.empty() || options_.duplicates) return Done{};
     RepeatFinder finder(client, workspace_, options_.collection);
     if (TRY(block_on(io, finder.is_collection_empty()))) return Done{};
-    add_new_records(*first_chunk_, finder);
+    const auto add_if_new = [&](uint64_t number, Feature feature) {
+      if (is_new(feature) && !(edits_ && edits_->was_added(number))) finder.add(number, feature);
+    };
+    visit_features(*first_chunk_, add_if_new);
     TRY(refuse_repeat(TRY(block_on(io, finder.find()))));
     if (first_chunk_->text.size() < kChunkBytes) return Done{};
-    TRY(add_later_chunks(finder));
+    TRY(visit_later_features(add_if_new));
     return refuse_repeat(TRY(block_on(io, finder.find())));
   }
 
@@ -242,22 +258,23 @@ class Import {
 
   // Whether the server is to make its id.
   [[nodiscard]] bool is_new(Feature feature) const {
-    return !collection_.client_ids && feature.id() == FeatureId{} && !(edits_ && edits_->was_added(feature));
+    return !collection_.client_ids && feature.id() == FeatureId{};
   }
 
-  void add_new_records(const RecordChunk& chunk, RepeatFinder& finder) const {
+  void visit_features(const RecordChunk& chunk, Visit visit) const {
     for (const RecordChunk::Record& record : chunk.records) {
       const Result<Bytes> feature = parse_record(chunk.text_of(record));
-      if (feature && is_new(Feature(*feature))) finder.add(record.number, Feature(*feature));
+      if (feature) visit(record.number, Feature(*feature));
     }
   }
 
   // It reads the input once more, and so keeps a copy of a pipe. The import itself tells of any damage.
-  Status add_later_chunks(RepeatFinder& finder) {
+  Status visit_later_features(Visit visit) {
+    if (first_chunk_->text.size() < kChunkBytes) return Done{};
     const auto add_rest = [&](RecordReader reader) {
       for (Result<RecordChunk> chunk = reader.next(kChunkBytes); chunk && !chunk->records.empty();
            chunk = reader.next(kChunkBytes))
-        add_new_records(*chunk, finder);
+        visit_features(*chunk, visit);
     };
     if (!options_.conversion.empty()) {
       const Converter again = TRY(Converter::start(options_.conversion));
@@ -266,8 +283,9 @@ class Import {
       add_rest(std::move(reader));
       return Done{};
     }
-    if (file_bytes_ == 0) {
-      print_note("copying the input to check that its features are new, which --allow-duplicates skips");
+    if (file_bytes_ == 0 && !rest_of_pipe_) {
+      if (!edits_)
+        print_note("copying the input to check that its features are new, which --allow-duplicates skips");
       rest_of_pipe_ = TRY(copy_to_temporary_file(file_));
       reader_.go_on_in(rest_of_pipe_->get());
     }
@@ -294,16 +312,15 @@ class Import {
     bool whole = true;  // Whether the cluster took all of the chunk's features.
     const auto on_refusal = [&](uint64_t number, const Error& reason) {
       whole = false;
-      if (edits_) edits_->note_refused(number);
       if (edits_ && reason.code == Errc::stale) clashed_ = true;
       return refuse(number, reason);
     };
-    Loader loader(cluster_, options_.collection, on_refusal,
-                  [&](uint64_t count) { progress_.add(count, share_read); },
-                  {workspace_, options_.upsert, logbook_->earlier_runs(),
-                   options_.upsert && !options_.resume.empty() ? &late_ : nullptr,
-                   options_.overwrite ? OnClash::overwrite : OnClash::refuse, &passed_over_, takes_given_ids_,
-                   batch(), logbook_->session()});
+    Loader loader(
+        cluster_, options_.collection, on_refusal, [&](uint64_t count) { progress_.add(count, share_read); },
+        {workspace_, options_.upsert, logbook_->earlier_runs(),
+         options_.upsert && !options_.resume.empty() ? &late_ : nullptr,
+         options_.overwrite ? OnClash::overwrite : OnClash::refuse, &passed_over_, takes_given_ids_, batch(),
+         logbook_->session(), edits_ ? &*edits_ : nullptr, options_.overwrite_all && takes_given_ids_});
     while (!stopped_) {
       const NumberedChunk taken = TRY(take_chunk());
       if (taken.chunk.records.empty()) break;
@@ -385,8 +402,6 @@ class Import {
                    TRY(edits_->edit_of(number, Feature(feature), TRY(etag_in(text))))) {
       LoadRecord& record = records.emplace_back(number, std::move(edit->feature));
       if (!is_new(Feature(feature))) record.origin = std::make_shared<EditOrigin>(std::move(edit->origin));
-    } else {
-      ++unedited_;
     }
     return Done{};
   }
@@ -424,7 +439,12 @@ class Import {
 
   // A workspace is reverted as the one commit that it makes.
   [[nodiscard]] std::string batch() const {
-    return workspace_.empty() && takes_given_ids_ ? logbook_->name() : "";
+    return workspace_.empty() && is_one_batch_ ? logbook_->name() : "";
+  }
+
+  [[nodiscard]] std::string how_to_undo() const {
+    return fmt::format("to undo this import: varde revert {:016x} --batch {}", raw(logbook_->opened()),
+                       batch());
   }
 
   [[nodiscard]] std::string how_to_resume() const {
@@ -433,12 +453,14 @@ class Import {
   }
 
   const Reading& options_;
+  std::unique_ptr<ExportBase> base_;  // Until `edits_` has it.
+  ExportSource source_ = ExportSource::this_collection;
   std::FILE* file_;
   uint64_t file_bytes_;
   CollectionShape collection_;
   std::string workspace_ = options_.workspace;
   ClientOptions cluster_;
-  bool takes_given_ids_ = false;
+  bool takes_given_ids_ = false, is_one_batch_ = false;
   std::optional<Logbook> logbook_;
   Procession admission_, procession_;  // To the logbook, and to the cluster.
   LateUpserts late_;
@@ -446,7 +468,6 @@ class Import {
   ContentIds content_ids_;  // Only for the chunk that is being admitted.
   std::atomic<uint64_t> refused_ = 0, passed_over_ = 0;
   std::optional<FileEdits>& edits_ = *options_.edits;
-  std::atomic<uint64_t> unedited_ = 0;
   std::atomic<bool> stopped_ = false, clashed_ = false;
 
   std::mutex mutex_;  // Guards the rest.
@@ -461,6 +482,15 @@ class Import {
   std::shared_future<void> shards_ready_;
 };
 
+// Null if the input has none.
+Result<std::unique_ptr<ExportBase>> base_of(const Reading& options) {
+  std::error_code error;
+  const std::string path = base_path_of(std::filesystem::canonical(options.path, error));
+  if (!options.seeks_edits() || error || !std::filesystem::exists(path, error))
+    return std::unique_ptr<ExportBase>();
+  return ExportBase::open(path);
+}
+
 Status read_and_store(Reading options) {
   if (options.ids == ImportOptions::Ids::server && !options.id_property.empty())
     return fail(Errc::invalid, "--ids server would drop the values of --id-property; pass only one of them");
@@ -472,18 +502,24 @@ Status read_and_store(Reading options) {
   if (options.path.ends_with("json") && !options.path.ends_with(".ndjson") &&
       std::filesystem::file_size(options.path, ignored) == 0)
     return fail(Errc::invalid, "{} is empty, and so is no GeoJSON document", options.path);
+  std::unique_ptr<ExportBase> base = TRY(base_of(options));
   if (!Converter::is_needed_for(options.path) && !std::filesystem::is_directory(options.path, ignored))
-    return Import(options, file.get()).run();
+    return Import(options, file.get(), std::move(base)).run();
 
   Bytes head(2, '\0');
   if (pread(fileno(file.get()), head.data(), head.size(), 0) > 0) TRY(check_first_bytes(head));
   const std::string crs = short_crs_name(options.crs);
   options.conversion = {"read", options.path, options.layer,
                         crs.empty() && !options.crs.empty() ? "EPSG:4326" : crs, options.id_property};
+  if (base) {
+    options.conversion.emplace_back("export");
+    for (const auto& [name, type] : json::members(base->about("columns")))
+      options.conversion.push_back(fmt::format("[{},{}]", name, type));
+  }
   Converter converter = TRY(Converter::start(options.conversion));
   // An empty input would be valid, and create the collection.
   if (std::ungetc(std::getc(converter.output()), converter.output()) == EOF) return converter.finish();
-  Status imported = Import(options, converter.output()).run();
+  Status imported = Import(options, converter.output(), std::move(base)).run();
   // If the converter failed, the import saw only that its input ended early.
   if (std::feof(converter.output()) != 0) TRY(converter.finish());
   return imported;
@@ -498,14 +534,15 @@ Status import_features(const ImportOptions& options) {
   Status stored = read_and_store({options, &own, &edits});
   if (!stored) {
     own.discard();
-    if (edits) std::ignore = edits->note_none_landed();  // If that fails, they stay in doubt.
+    if (edits)
+      std::ignore = edits->note_end(Landed::no, /*finished=*/false);  // If that fails, they stay in doubt.
     return stored;
   }
   if (own.id().empty()) return stored;
   print_when_interrupted("the import may have landed; to be sure that it has, run: varde workspace commit " +
                          own.id());
   TRY(own.commit());
-  return edits ? edits->note_landed() : Done{};
+  return edits ? edits->note_end(Landed::yes, /*finished=*/true) : Done{};
 }
 
 }  // namespace varde

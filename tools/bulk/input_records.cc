@@ -8,6 +8,16 @@
 #include "map/feature/json.h"
 
 namespace varde {
+namespace {
+
+// JSON-FG keeps a projected geometry there.
+bool has_only_a_place(Feature feature, BytesView text) {
+  if (feature.has_geometry() || text.find(R"("place")") == BytesView::npos) return false;
+  simdjson::dom::parser parser;
+  return parser.parse(text.data(), text.size())["place"]["type"].is_string();
+}
+
+}  // namespace
 
 Result<Bytes> read_feature(BytesView text, RecordForm form) {
   // The converter puts the reason in place of a record that it cannot read.
@@ -15,6 +25,9 @@ Result<Bytes> read_feature(BytesView text, RecordForm form) {
   Result<Bytes> parsed = parse_feature(text);
   if (!parsed && !simdjson::validate_utf8(text))
     return Error{Errc::invalid, "its text is not UTF-8: save the file as that, or convert it with iconv"};
+  if (parsed && has_only_a_place(Feature(*parsed), text))
+    return Error{Errc::invalid,
+                 R"(its geometry is in JSON-FG's "place": convert the file with ogr2ogr 3.8 or later)"};
   if (!parsed || form.id_property.empty()) return parsed;
   const Bytes bytes = *std::move(parsed);
   const Feature feature(bytes);

@@ -14,10 +14,6 @@ constexpr size_t kBatchBytes = 2 << 20;
 constexpr size_t kBatchFeatures = 8192;
 constexpr int kMostMerges = 20;  // Of one edit, with a feature that goes on changing.
 
-std::string name_of(Feature feature) {
-  return feature.client_id().empty() ? format_id(feature.id()) : name_of_client_id(feature.client_id());
-}
-
 bool has_new_id(const LoadRecord& record) { return record.new_id != FeatureId{}; }
 
 Key key_of_record(const LoadRecord& record, const LoadMode& mode) {
@@ -70,6 +66,10 @@ bool blames_the_records(const HttpResponse& reply) {
 }
 
 }  // namespace
+
+std::string name_of(Feature feature) {
+  return feature.client_id().empty() ? format_id(feature.id()) : name_of_client_id(feature.client_id());
+}
 
 HttpRequest transaction_request(const std::string& workspace, std::string retry_key,
                                 const binary::Transaction& transaction) {
@@ -137,12 +137,9 @@ Result<bool> Loader::store_in_turn(std::string_view chunk_name, std::vector<Load
   return true;
 }
 
-Result<bool> Loader::has_any_of(BytesView rows) {
-  while (!rows.empty()) {
-    const auto [feature, version] = take_row(rows);
-    if (TRY(block_on(io_, read_present(name_of(feature)))).version == version) return true;
-  }
-  return false;
+void Loader::note_outcome(std::span<const LoadRecord> records, Landed landed) const {
+  if (mode_.edits == nullptr) return;
+  for (const LoadRecord& record : records) mode_.edits->note_outcome(record.number, landed);
 }
 
 // A refused batch is halved until the records at fault stand alone. A key is used only once the one before it
@@ -153,6 +150,7 @@ Async<Status> Loader::send(std::string retry_key, std::span<const LoadRecord> ba
   const size_t half = batch.size() / 2;
   HttpResponse reply;
   size_t run = 0;
+  note_outcome(batch, Landed::perhaps);
   for (;; ++run) {
     const std::string key = run == 0 ? retry_key : fmt::format("{}r{}", retry_key, run);
     reply = CO_TRY(co_await client_.send(request_for(key, transaction),
@@ -162,6 +160,7 @@ Async<Status> Loader::send(std::string retry_key, std::span<const LoadRecord> ba
     if (!may_have_ended || run == mode_.earlier_runs) break;
   }
   if (reply.status == 200) {
+    note_outcome(batch, Landed::yes);
     on_stored_(batch.size());
     co_return co_await keep_last_on_top(retry_key, batch, /*late=*/run > 0 && half == 0);
   }
@@ -170,6 +169,7 @@ Async<Status> Loader::send(std::string retry_key, std::span<const LoadRecord> ba
     if (reply.status == 413) reason.detail += "; a proxy must let requests of 20 MB through";
     co_return reason;
   }
+  note_outcome(batch, Landed::no);
   if (reply.status == 409 && std::ranges::any_of(batch, has_new_id)) {
     if (batch.size() == 1) co_return co_await pass_over(batch.front());
     const Result<std::vector<LoadRecord>> rest = co_await without_stored(batch);
@@ -182,6 +182,10 @@ Async<Status> Loader::send(std::string retry_key, std::span<const LoadRecord> ba
   if (batch.size() == 1) {
     if (batch.front().origin && (reply.status == 409 || reply.status == 412) && merges < kMostMerges)
       co_return co_await merge_with_present(batch, merges);
+    if (reply.status == 404 && mode_.adds_missing && !batch.front().origin) {
+      const LoadRecord missing{batch.front().number, batch.front().feature, std::make_shared<EditOrigin>()};
+      co_return co_await send(retry_key + "n", {&missing, 1});
+    }
     // The cluster's reason starts with the write's place in the request, which means nothing in the file.
     if (reason.detail.starts_with("write")) reason.detail.erase(0, reason.detail.find(": ") + 2);
     co_return on_refusal_(batch.front().number, reason);
@@ -204,7 +208,7 @@ Async<Status> Loader::send_or_merge(std::string retry_key, std::span<const LoadR
   co_return co_await send(std::move(retry_key), others);
 }
 
-// It needs no lasting retry key, since a repeat finds that the map has the edits already.
+// It needs no lasting retry key, since the export's base tells a later run that the edits may have landed.
 Async<Status> Loader::merge_with_present(std::span<const LoadRecord> edits, int merges) {
   std::vector<LoadRecord> again;
   for (const LoadRecord& record : edits) {
@@ -220,6 +224,7 @@ Async<Status> Loader::merge_with_present(std::span<const LoadRecord> edits, int 
       const Error clash = fail(Errc::stale, "{} (id {})", merged.error().detail, name_of(mine));
       if (Status goes_on = on_refusal_(record.number, clash); !goes_on) co_return goes_on;
     } else if (is_stored()) {
+      note_outcome({&record, 1}, Landed::yes);
       on_stored_(1);
     } else {
       again.push_back({record.number, *std::move(merged), std::make_shared<EditOrigin>(*std::move(theirs))});
@@ -237,8 +242,13 @@ Async<Result<std::vector<LoadRecord>>> Loader::without_stored(std::span<const Lo
   const Result<std::set<FeatureId>> stored = co_await finder.find_all();
   if (!stored) co_return stored.error();
   std::vector<LoadRecord> rest;
-  std::ranges::copy_if(batch, std::back_inserter(rest),
-                       [&](const LoadRecord& record) { return !stored->contains(record.new_id); });
+  for (const LoadRecord& record : batch) {
+    if (stored->contains(record.new_id)) {
+      note_outcome({&record, 1}, Landed::yes);
+    } else {
+      rest.push_back(record);
+    }
+  }
   co_return rest;
 }
 
@@ -254,18 +264,21 @@ Async<Status> Loader::pass_over(const LoadRecord& record) {
              "an import has added it as {}, which has been edited since; --allow-duplicates adds it again",
              id));
   }
+  note_outcome({&record, 1}, Landed::yes);
   ++*mode_.passed_over;
   co_return Done{};
 }
 
-Async<Result<EditOrigin>> Loader::read_present(std::string name) {
+Async<Result<EditOrigin>> read_stored(Client& client, std::string workspace, std::string collection,
+                                      std::string name, std::string snapshot) {
   HttpRequest request{"GET",
                       fmt::format("{}/collections/{}/items/{}?track=false",
-                                  mode_.workspace.empty() ? "" : "/workspaces/" + mode_.workspace,
-                                  api::percent_encode(collection_), api::percent_encode(name)),
+                                  workspace.empty() ? "" : "/workspaces/" + workspace,
+                                  api::percent_encode(collection), api::percent_encode(name)),
                       {{"accept", std::string(binary::kMediaType)}}};
+  if (!snapshot.empty()) request.target += "&snapshot=" + api::percent_encode(snapshot);
   std::string no_session;  // So it sees every commit.
-  const Result<Bytes> body = co_await client_.fetch(std::move(request), {.token = &no_session});
+  const Result<Bytes> body = co_await client.fetch(std::move(request), {.token = &no_session});
   if (body.is(Errc::not_found)) co_return EditOrigin{};
   if (!body) co_return body.error();
   EditOrigin present;

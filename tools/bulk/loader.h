@@ -39,7 +39,14 @@ struct LoadMode {
   bool takes_given_ids = false;  // Whether the cluster does.
   std::string batch;             // Unless empty, the transactions' Varde-Batch,
   std::string session;           // and a token from its beginning.
+  FileEdits* edits = nullptr;    // Is told what becomes of each record.
+  bool adds_missing = false;     // An upsert with a FeatureId that no feature has is added with that.
 };
+
+std::string name_of(Feature feature);  // Its id, as a URL has it.
+// After every commit so far, or else at that snapshot. Empty if there is no such feature.
+Async<Result<EditOrigin>> read_stored(Client& client, std::string workspace, std::string collection,
+                                      std::string name, std::string snapshot = {});
 
 // One per thread. Its calls block.
 class Loader {
@@ -62,17 +69,18 @@ class Loader {
   Result<bool> store_in_turn(std::string_view chunk_name, std::vector<LoadRecord> records,
                              AwaitTurn await_turn);
   [[nodiscard]] const std::string& session() const { return session_; }  // Has seen all that it stored.
-  // Whether the collection has one of the rows' features in just that version.
-  Result<bool> has_any_of(BytesView rows);
 
  private:
   [[nodiscard]] HttpRequest request_for(std::string retry_key, const binary::Transaction& transaction);
+  void note_outcome(std::span<const LoadRecord> records, Landed landed) const;
   Async<Status> send(std::string retry_key, std::span<const LoadRecord> batch, int merges = 0);
   Async<Status> send_or_merge(std::string retry_key, std::span<const LoadRecord> batch);
   Async<Status> merge_with_present(std::span<const LoadRecord> edits, int merges);
   Async<Result<std::vector<LoadRecord>>> without_stored(std::span<const LoadRecord> batch);
   Async<Status> pass_over(const LoadRecord& record);
-  Async<Result<EditOrigin>> read_present(std::string name);
+  Async<Result<EditOrigin>> read_present(std::string name) {
+    return read_stored(client_, mode_.workspace, collection_, std::move(name));
+  }
   Async<Status> keep_last_on_top(const std::string& retry_key, std::span<const LoadRecord> stored, bool late);
 
   boost::asio::io_context io_{1};

@@ -75,6 +75,15 @@ Status Logbook::check_age() {
               "that import began too long ago to be resumed: the cluster keeps retry keys for {} s", window);
 }
 
+// A cluster that takes ids from content takes batches too.
+Result<bool> Logbook::is_one_batch(bool can_mark) {
+  if (!can_mark || content_ids_) return can_mark;
+  const std::scoped_lock lock(mutex_);
+  if (earlier_runs() > 0) return noted_by(0, "batch");
+  TRY(note_in(0, "batch"));
+  return true;
+}
+
 // A write that cannot succeed leaves its refusal under the key, and a successor answers the repeat with 410.
 Status Logbook::check_collection(std::string_view collection) {
   const std::scoped_lock lock(mutex_);

@@ -5,11 +5,13 @@ import io
 import re
 from collections.abc import Iterable, Iterator
 from contextlib import suppress
+from dataclasses import replace
 from itertools import islice
 
 from osgeo import osr
 
 from .archives import open_file
+from .exported import Columns
 from .fields import without_nan
 from .layers import Contents
 from .library import Refusal, beside, check, from_json, note
@@ -17,12 +19,23 @@ from .tables import TOP_ROWS, Parser, Row, filled, find_header, header_without_g
 
 SEPARATORS = ",;\t|"
 _BOOLEANS = {"1": True, "true": True, "0": False, "false": False}
+_DAY, _ZONE = r"\d{4}-\d\d-\d\d", r"(Z|[-+]\d\d:\d\d)?"
 
 
-def _date(text: str) -> str:
+def _date(text: str, form: str = rf"{_DAY}(T\d\d:\d\d(:\d\d(\.\d+)?)?{_ZONE})?") -> str:
     """GDAL writes dates as 2020/01/31 12:00:00+01."""
     text = re.sub(r"^(\d{4})/(\d\d)/(\d\d)", r"\1-\2-\3", text.strip()).replace(" ", "T", 1)
-    return re.sub(r"(:.*[-+]\d\d):?(\d\d)?$", lambda zone: f"{zone[1]}:{zone[2] or '00'}", text)
+    text = re.sub(r"(:.*[-+]\d\d):?(\d\d)?$", lambda zone: f"{zone[1]}:{zone[2] or '00'}", text)
+    if not re.fullmatch(form, text):
+        raise ValueError(text)
+    return text
+
+
+# An export's dates have one spelling. Any that says less or more has been through another program.
+_EXPORTED_DATES: dict[str, Parser] = {
+    "Date": lambda text: _date(text, _DAY),
+    "DateTime": lambda text: _date(text, rf"{_DAY}T\d\d:\d\d:\d\d(\.\d+)?{_ZONE}").replace("+00:00", "Z"),
+}
 
 
 def _parser(kind: str) -> Parser | None:
@@ -110,13 +123,28 @@ def _declared_crs(path: str) -> osr.SpatialReference | None:
     return declared
 
 
-def read_csv(path: str, given: int | None) -> Contents:
+def _exported_kinds(names: list[str], stated: list[str], exported: Columns) -> list[str]:
+    """A .csvt file goes by position, so it counts only if it was rewritten with the table. Even then it only
+    types new columns, and lets those of small integers take fractions."""
+    if len(stated) != len(names) or stated == list(exported.values()):
+        stated = ["String"] * len(names)
+    return [
+        "Real" if exported.get(name) == "Integer" and kind.startswith("Real") else exported.get(name, kind)
+        for name, kind in zip(names, stated, strict=True)
+    ]
+
+
+def read_csv(path: str, given: int | None, exported: Columns | None = None) -> Contents:
     csv.field_size_limit(1 << 30)
     types = _text_beside(path, ".csvt")
+    if exported == {} and not types:
+        raise Refusal("the export's .csvt file, which has the columns' types, is missing")
 
     def lines() -> Iterator[str]:
         # A program wrote a table that has types, so the line breaks in its values are as they were meant.
-        with io.TextIOWrapper(open_file(path), "utf-8-sig", newline="" if types else None) as file:
+        with io.TextIOWrapper(
+            open_file(path), "utf-8-sig", newline="" if types or exported else None
+        ) as file:
             try:
                 yield from file
             except UnicodeDecodeError:
@@ -140,6 +168,11 @@ def read_csv(path: str, given: int | None) -> Contents:
         if len(cells) > len(header) and filled(cells[len(header) :]):
             raise Refusal(f"line {line} has more values than the header; quote those that hold a separator")
     kinds = re.split(f"[{SEPARATORS}]", types.replace('"', "")) if types else []
+    names = [name.strip() for name in header]
+    if exported:
+        kinds = _exported_kinds(names, kinds, exported)
     if kinds and len(kinds) != len(header):
         raise Refusal(f"the .csvt file gives {len(kinds)} types, but the table has {len(header)} columns")
-    return read_table(header, islice(rows(), 1, None), _declared_crs(path), given, list(map(_parser, kinds)))
+    parsers = [(exported is not None and _EXPORTED_DATES.get(kind)) or _parser(kind) for kind in kinds]
+    contents = read_table(header, islice(rows(), 1, None), _declared_crs(path), given, parsers)
+    return replace(contents, columns=contents.columns | dict(zip(names, kinds, strict=False)))

@@ -2,7 +2,7 @@
 
 from osgeo import gdal
 
-from . import booleans, gml, gpx, kml, mapinfo, osm, shapefile_parts, sqlite
+from . import booleans, gml, gpx, kml, mapinfo, osm, shapefile_parts, sqlite, topojson
 from .library import trying
 from .opened import Opened, open_dataset
 
@@ -32,7 +32,10 @@ def open_layer(path: str, name: str, given: int | None) -> Opened:
             return osm.open_layer(path, name)
         case "GPX":
             return gpx.open_layer(path, name)
+        case "TopoJSON":
+            return topojson.open_layer(dataset, path, name)
         case "MapInfo File":
             mapinfo.check(path, dataset.GetLayerByName(name))
     layer = dataset.GetLayerByName(name)
-    return Opened(dataset, layer, getters=booleans.getters(driver, path, layer))
+    amend = mapinfo.empty_numbers(path, layer) if path.lower().endswith(".mif") else None
+    return Opened(dataset, layer, getters=booleans.getters(driver, path, layer), amend=amend)

@@ -7,6 +7,7 @@ from dataclasses import dataclass
 from osgeo import _ogr, ogr, osr
 
 from . import geometry
+from .exported import Columns
 from .fields import fields_of, getter
 from .formats import open_layer
 from .library import ETAG_FIELD, ID_FIELD, NAMES_ITEM, Json, Refusal, check, excerpt, from_json, note
@@ -22,6 +23,7 @@ COUNTED = ("FlatGeobuf",)
 class Contents:
     crs: osr.SpatialReference | None
     records: Iterator[Json | Refusal]  # Each a GeoJSON feature, or why there is none.
+    columns: Columns
 
 
 def read_layer(path: str, name: str, given: int | None, id_property: str) -> Contents:
@@ -30,7 +32,13 @@ def read_layer(path: str, name: str, given: int | None, id_property: str) -> Con
     if opened.layer.GetGeomType() == ogr.wkbNone:
         note("the layer has no geometry")
     check(DAMAGED)
-    return Contents(crs, _features(opened, id_property))
+    columns = {field.GetName(): _type_of(field) for field in fields_of(opened.layer)}
+    return Contents(crs, _features(opened, id_property), columns)
+
+
+def _type_of(field: ogr.FieldDefn) -> str:
+    name: str = field.GetTypeName()
+    return f"{name}({ogr.GetFieldSubTypeName(field.GetSubType())})" if field.GetSubType() else name
 
 
 def take_identity(properties: Json, other_id: Json = None) -> Json:
@@ -70,7 +78,7 @@ def _features(opened: Opened, id_property: str) -> Iterator[Json | Refusal]:
     columns = [(i, own[i], opened.getters.get(own[i], getter(one))) for i, one in enumerate(fields_of(layer))]
     shapes = [(i, definition.GetGeomFieldDefn(i).GetName()) for i in range(1, definition.GetGeomFieldCount())]
     key = _key_property(opened, own, id_property)
-    keyed = driver == "GPKG" and ID_FIELD not in own
+    keyed = driver == "GPKG" and not {ID_FIELD, ETAG_FIELD} & set(own)
     has_value, is_null = _ogr.Feature_IsFieldSetAndNotNull, _ogr.Feature_IsFieldNull
 
     def record_of(feature: ogr.Feature) -> Json:

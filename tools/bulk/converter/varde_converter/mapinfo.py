@@ -1,11 +1,17 @@
 """Checks that MapInfo's files are there and agree. GDAL gives nulls for what they lack, and no error."""
 
+import csv
+import io
+import re
 import struct
+from collections.abc import Callable
+from itertools import takewhile
 
 from osgeo import gdal, ogr
 
 from .archives import open_file
-from .library import Refusal, beside
+from .fields import fields_of
+from .library import Json, Refusal, beside
 
 _COUNTS, _COUNTS_AT = struct.Struct("<4i"), 0x13C  # Of points, lines, regions and texts, in the .map file.
 
@@ -31,6 +37,24 @@ def _check_shapes(shapes: str, index: str, layer: ogr.Layer) -> None:
             f"the .map file counts {count} shapes but the .id file has {rows - shapeless}, so it is damaged; "
             "if it was only edited, pack the table or copy it with ogr2ogr"
         )
+
+
+def empty_numbers(path: str, layer: ogr.Layer) -> Callable[[ogr.Feature, Json], None]:
+    """Makes them null in each feature of a .mif file in turn. GDAL reads them as 0."""
+    with open_file(path) as file:
+        header = b"".join(takewhile(lambda line: bytes(line).strip().lower() != b"data", file))
+    stated = re.search(r'^\s*delimiter\s+"(.)"', header.decode("latin-1"), re.IGNORECASE | re.MULTILINE)
+    table = io.TextIOWrapper(open_file(beside(path, ".mid") or path), "latin-1", newline="")
+    csv.field_size_limit(1 << 30)
+    rows = csv.reader(table, delimiter=stated[1] if stated else "\t")
+    names = [field.GetName() for field in fields_of(layer)]
+
+    def amend(_feature: ogr.Feature, properties: Json) -> None:
+        for name, cell in zip(names, next(rows, []) or [""], strict=False):
+            if not cell.strip() and properties.get(name) == 0:
+                properties[name] = None
+
+    return amend
 
 
 def check(path: str, layer: ogr.Layer) -> None:

@@ -1,8 +1,8 @@
 """Reads an exported file back, because GDAL leaves out what a format or the disk cannot hold, often without
 a word.
 
-It prints GeoJSON lines for the export's base: a feature without an id, whose properties give the own names of
-renamed fields, and then each feature that comes back changed, as it comes back.
+It prints GeoJSON lines for the export's base: a feature without an id, whose properties give the own `names`
+of renamed fields and the types of the `columns`, and then each feature that comes back changed, as it does.
 """
 
 import sys
@@ -67,7 +67,8 @@ def _changes(path: Path, survey: Survey, fields: list[Field], code: int, driver:
         return []
     contents = contents_of(source)
     knows_names = driver == "GPKG"
-    _print({"type": "Feature", "geometry": None, "properties": {} if knows_names else renamed(fields)})
+    about = {"names": {} if knows_names else renamed(fields), "columns": contents.columns}
+    _print({"type": "Feature", "geometry": None, "properties": about})
     own = [field for field in fields if field.key is None]
     named = [(one, one.key, one.key if knows_names else one.name) for one in fields if one.key is not None]
     names = {name for _, _, name in named}

@@ -11,8 +11,9 @@ from xml.parsers.expat import ExpatError
 from . import crs
 from .archives import check_sums, open_file
 from .csv_reader import read_csv
+from .exported import Columns, check_columns
 from .layers import Contents, read_layer
-from .library import Json, Refusal, distrust_warnings, to_json
+from .library import Json, Refusal, distrust_warnings, from_json, to_json
 from .opened import DAMAGED
 from .sheets import read_sheet
 from .sources import SPREADSHEETS, TEXT_TABLES, Source, choose, ending_of
@@ -28,20 +29,24 @@ def _encoded(record: Json | Refusal) -> bytes:
     return to_json(reason).encode()
 
 
-def contents_of(source: Source, given: int | None = None, id_property: str = "") -> Contents:
+def contents_of(
+    source: Source, given: int | None = None, id_property: str = "", exported: Columns | None = None
+) -> Contents:
     if ending_of(source.path) in TEXT_TABLES:
-        return read_csv(source.path, given)
+        return read_csv(source.path, given, exported)
     if ending_of(source.path) in SPREADSHEETS:
         return read_sheet(source.path, source.layer, given)
     return read_layer(source.path, source.layer, given, id_property)
 
 
-def _print(source: Source, given: int | None, id_property: str) -> None:
+def _print(source: Source, given: int | None, id_property: str, exported: Columns | None) -> None:
     with open(sys.stdout.fileno(), "wb", buffering=1 << 16) as output:
         if source.is_geojson:
             shutil.copyfileobj(open_file(source.path), output)
             return
-        contents = contents_of(source, given, id_property)
+        contents = contents_of(source, given, id_property, exported)
+        if exported is not None:
+            check_columns(contents.columns, exported, numbers_rows=ending_of(source.path) == ".gpkg")
         code = crs.resolve(contents.crs, given)
         member = {"type": "name", "properties": {"name": f"EPSG:{code}"}} if code else None
         output.write(f'{{"type":"FeatureCollection","crs":{to_json(member)},"features":[\n'.encode())
@@ -52,12 +57,14 @@ def _print(source: Source, given: int | None, id_property: str) -> None:
         output.write(b"]}\n")
 
 
-def read(path: str, layer: str, crs_name: str, id_property: str) -> None:
+def read(path: str, layer: str, crs_name: str, id_property: str, *export: str) -> None:
+    """For an edited export, `export` is that word, and then the name and type of each column as JSON."""
+    exported = dict(map(from_json, export[1:])) if export else None
     distrust_warnings()
     try:
         # GDAL cannot mistake an absolute path for a connection string.
         source = choose(os.path.abspath(path), layer)
         check_sums(source.path)
-        _print(source, crs.code_in(crs_name), id_property)
+        _print(source, crs.code_in(crs_name), id_property, exported)
     except (zipfile.BadZipFile, zlib.error, EOFError, ParseError, ExpatError) as error:
         raise Refusal(f"{DAMAGED}: {error}") from None

@@ -78,7 +78,7 @@ def read_table(
     system = crs.system(given) if given else declared
     places = Places(names, projected=bool(system and system.IsProjected()))
     places.code = code
-    return Contents(declared, _features(names, chain(first, body), places, parsers))
+    return Contents(declared, _features(names, chain(first, body), places, parsers), dict.fromkeys(names, ""))
 
 
 def _features(

@@ -1,0 +1,8 @@
+# An export's edits reached another collection of its name
+
+- **Found by:** an independent tester (a model) of files and GIS clients.
+- **How it showed:** After a collection was deleted and made anew, an edit was merged into an unrelated feature with the same id.
+- **Cause:** Import compared only the names of the collection and the cluster.
+- **Fix:** It reads at the export's snapshot, which a successor refuses. A successor must then have one of the exported versions, as after an undeletion or a restore.
+- **Test:** `test_edits_reach_an_undeleted_collection_and_no_other_of_its_name`.
+- **Cost:** One request.

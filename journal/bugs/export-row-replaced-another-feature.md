@@ -1,0 +1,9 @@
+# A row of an export replaced a feature outside it
+
+- **Found by:** an independent tester (a model) of files and GIS clients.
+- **How it showed:** The new part of a split parcel, given a free id, replaced a parcel of another district. Without `varde_id`, a GeoPackage's rows replaced the features 1, 2 and 3.
+- **Cause:** For an id that the base lacked, import trusted the row's etag. That is a commit's timestamp, which all its features share.
+- **Fix:** With a base, an etag counts only beside the id that it was exported with. An export without `varde_id` is refused.
+- **Test:** `test_a_copied_etag_replaces_no_feature_outside_the_export` and `test_the_numbers_of_an_exports_rows_are_not_taken_for_ids`.
+- **Cost:** A file beside the base of an older export has its newer features refused. GeoJSON without any base still has the bug.
+- **Rejected:** Taking such a row for a new feature. Beside the base of a later export, it would bring back what a colleague has deleted.

@@ -1,0 +1,167 @@
+"""What a program does to an export's untouched values never reaches the map."""
+
+import csv
+import json
+import shutil
+
+import pytest
+from gis_clients import test_api_qgis
+from osgeo import gdal, ogr
+from service import line
+
+from bulk.test_bulk import exported, load
+from bulk.test_bulk_export_identity import drop_columns
+from bulk.test_bulk_formats import export, refusal
+
+VALUES = {
+    "postcode": "0301",
+    "depth": 12,
+    "flow": 1 / 7,
+    "dry": True,
+    "pumps": [1, 2],
+    "drilled": "2021-03-04",
+    "checked": "2021-03-24T08:30:00Z",
+}
+
+
+class Wells:
+    def __init__(self, cluster, live, path, ids=(1, 2, 3)):
+        self.cluster, self.path, self.name = cluster, path, live.collection(ids="client")
+        rows = zip(
+            ids, ("Mill", "Farm", "Hill"), (VALUES | {"flow": 3}, VALUES, {"owner": "town"}), strict=True
+        )
+        shape = (10 + 1 / 7, 0.1 + 0.2), (11, 60 + 1 / 3)
+        live.add(self.name, *(line(*shape, name=name, **more) | {"id": id} for id, name, more in rows))
+        self.before = self.text()
+        export(cluster, self.name, path)
+
+    def text(self):
+        return json.dumps(exported(self.cluster, self.name))
+
+    def send(self, path=None):
+        return load(self.cluster, self.name, path or self.path, "--upsert", check=False)
+
+    def save_table(self, change):
+        with self.path.open(newline="") as file:
+            rows = [
+                change(row | {"name": row["name"].replace("Mill", "Dam")}) for row in csv.DictReader(file)
+            ]
+        with self.path.open("w", newline="") as file:
+            csv.writer(file).writerows([rows[0], *(row.values() for row in rows)])
+
+    def rename_in_gdal(self):
+        source = ogr.Open(str(self.path), 1)
+        layer = source.GetLayer(0)
+        [mill] = [one for one in layer if one["name"] == "Mill"]
+        mill["name"] = "Dam"
+        layer.SetFeature(mill)
+
+    def check_only_the_name_is_stored(self):
+        done = self.send()
+        assert done.returncode == 0, done.stderr
+        assert self.text() == self.before.replace("Mill", "Dam")
+        return done.stderr
+
+
+@pytest.fixture
+def wells_in(cluster, live, tmp_path):
+    (tmp_path / "job").mkdir()
+    return lambda ending, **more: Wells(cluster, live, tmp_path / f"job/wells.{ending}", **more)
+
+
+CHANGES = {
+    "moved": lambda row: dict(reversed(row.items())),
+    "added": lambda row: {"remark": ""} | row,
+    "dropped": lambda row: {key: value for key, value in row.items() if key != "postcode"},
+    "rounded": lambda row: row | {"flow": row["flow"] and f"{float(row['flow']):.15g}"},
+    "as GDAL spells": lambda row: (
+        row
+        | {
+            "WKT": ogr.CreateGeometryFromWkt(row["WKT"]).ExportToWkt(),
+            "checked": row["checked"] and "2021/03/24 08:30:00+00",
+        }
+    ),
+}
+
+
+@pytest.mark.parametrize("change", CHANGES)
+def test_a_tables_columns_keep_their_types_and_values(wells_in, change):
+    wells = wells_in("csv")
+    wells.save_table(CHANGES[change])
+    wells.check_only_the_name_is_stored()
+
+
+@pytest.mark.parametrize("is_lost", [False, True])
+def test_the_types_beside_an_exported_table_are_not_needed(wells_in, is_lost):
+    wells = wells_in("csv", ids=(1, "12B", "7/3"))
+    types = wells.path.with_suffix(".csvt")
+    types.write_text(types.read_text().replace("String(JSON)", "String"))  # As QGIS does.
+    if is_lost:
+        types.unlink()
+    wells.save_table(dict)
+    wells.check_only_the_name_is_stored()
+
+
+@pytest.mark.parametrize("cells", [{"drilled": "4 Mar 2021"}, {"checked": "2021-03-24 08:30"}])
+def test_dates_in_a_spreadsheets_spelling_are_refused(wells_in, cells):
+    wells = wells_in("csv")
+    wells.save_table(lambda row: row | cells)
+    assert "not of its type" in refusal(wells.send())
+    assert wells.text() == wells.before
+
+
+@pytest.mark.parametrize("ending", ["gpkg", "shp"])
+def test_a_dropped_column_changes_nothing(wells_in, ending):
+    wells = wells_in(ending)
+    drop_columns(wells.path, "depth")
+    wells.rename_in_gdal()
+    assert '"depth"' in wells.check_only_the_name_is_stored()
+
+
+def test_a_retyped_column_is_refused_until_it_is_dropped(wells_in, tmp_path):
+    wells = wells_in("gpkg")
+    gdal.VectorTranslate(str(tmp_path / "new.gpkg"), str(wells.path), options="-mapFieldType Date=DateTime")
+    shutil.move(tmp_path / "new.gpkg", wells.path)
+    wells.rename_in_gdal()
+    assert '"drilled" from Date to DateTime' in refusal(wells.send())
+    assert wells.text() == wells.before
+    drop_columns(wells.path, "drilled")
+    wells.check_only_the_name_is_stored()
+
+
+@pytest.mark.parametrize("ending", ["csv", "shp"])
+def test_a_table_is_not_imported_apart_from_its_base(wells_in, tmp_path, ending):
+    wells, job = wells_in(ending), tmp_path / "job"
+    for part in job.iterdir():
+        shutil.copy(part, tmp_path / f"edited{part.suffix}")
+    for path in (tmp_path / f"edited.{ending}", job, shutil.make_archive(job, "zip", job)):
+        assert ".varde is missing" in refusal(wells.send(path))
+    assert wells.text() == wells.before
+
+
+def test_a_moved_vertex_leaves_the_others_unrounded(wells_in):
+    wells = wells_in("csv")
+    drawn = "LINESTRING (9 0,10.1428571428571 0.3,11.000000001 60.3333333333333)"
+    wells.save_table(lambda row: row | {"WKT": drawn})
+    assert wells.send().returncode == 0
+    shape = json.loads(wells.text())[0]["geometry"]
+    assert shape["coordinates"] == [[9, 0], [10 + 1 / 7, 0.1 + 0.2], [11.000000001, 60.3333333333333]]
+
+
+@test_api_qgis.pytestmark
+@pytest.mark.parametrize("ending", ["csv", "geojson", "gpkg", "shp"])
+def test_real_qgis_changes_only_what_its_user_does(wells_in, tmp_path, ending):
+    wells = wells_in(ending)
+    script = f"""
+from qgis.core import QgsApplication, QgsVectorLayer
+application = QgsApplication([], False)
+application.initQgis()
+layer = QgsVectorLayer({str(wells.path)!r}, "wells", "ogr")
+[mill] = [one.id() for one in layer.getFeatures() if one["name"] == "Mill"]
+assert layer.startEditing() and layer.changeAttributeValue(mill, layer.fields().indexOf("name"), "Dam")
+assert layer.commitChanges(), layer.commitErrors()
+del layer
+application.exitQgis()
+"""
+    test_api_qgis.python(tmp_path, "-c", script)
+    wells.check_only_the_name_is_stored()

@@ -1,0 +1,19 @@
+// A program that saves a file respells what nobody has edited. This undoes that, by what the file was given.
+#pragma once
+
+#include <set>
+
+#include "map/feature/feature.h"
+
+namespace varde {
+
+using PropertyKeys = std::set<Bytes, std::less<>>;  // With their quotes.
+
+// `saved`, with each value and vertex as `given` has it wherever they differ only in spelling, in null for
+// absent, or by a rounding to the 15 digits that GDAL and spreadsheets write. A property that is not among
+// the file's `columns` is put back too.
+Bytes with_untouched_as_given(Feature saved, Feature given, const PropertyKeys& columns);
+// The key of a property that is text in just one of the two, and null in neither. Empty if there is none.
+BytesView first_retyped(Feature saved, Feature given);
+
+}  // namespace varde
