@@ -33,9 +33,6 @@ void find_lines(const CatalogView& view, std::span<const Collection> backed_up, 
   }
 }
 
-// So that they list it without the catalogue.
-Task<> tell_the_hosts(Call& call) { std::ignore = co_await call.catalog.compare_copies(call.deadline()); }
-
 JsonText describe(const CatalogView& view, const Shelved& shelved) {
   const bool has_a_date = !shelved.is_arriving() && shelved.at != kNever;
   return JsonText::object(
@@ -52,6 +49,7 @@ JsonText describe(const CatalogView& view, const Shelved& shelved) {
 
 // The manifest has the collection, and then those that its rules are to name.
 Reply begin_arrival(Call& call) {
+  const Instant deadline = call.deadline();
   const uint64_t run = CO_TRY(named_restore(call));
   Manifest manifest = CO_TRY(binary::read<Manifest>(call.request.body));
   if (manifest.collections.empty()) co_return Error{Errc::invalid, "the manifest must have a collection"};
@@ -61,13 +59,13 @@ Reply begin_arrival(Call& call) {
   CO_TRY(check_collection_name(collection.name));
   CO_TRY(check_collection(collection));
   CO_TRY(co_await fix_conversions(call.env, call.catalog, manifest.collections));
-  CO_TRY(harmless(co_await call.catalog.refresh(call.deadline())));
+  CO_TRY(harmless(co_await call.catalog.refresh(deadline)));
   if (collection.rules) find_lines(call.catalog.view(), lines, *collection.rules);
   if (collection.proposal) find_lines(call.catalog.view(), lines, collection.proposal->rules);
   const Timestamp whole_from =
       manifest.history.horizons.try_emplace(collection.id, manifest.at).first->second;
   const uint64_t number = CO_TRY(co_await arrivals_of(call).begin_restore(
-      {.collection = collection, .at = manifest.at, .restore = run}, whole_from, call.deadline()));
+      {.collection = collection, .at = manifest.at, .restore = run}, whole_from, deadline));
   co_return respond(200, binary::kMediaType, binary::write(number));
 }
 
@@ -75,7 +73,6 @@ Reply finish_arrival(Call& call) {
   const uint64_t number = CO_TRY(named_restore(call));
   const auto features = CO_TRY(binary::read<uint64_t>(call.request.body));
   CO_TRY(co_await arrivals_of(call).finish(number, features));
-  co_await tell_the_hosts(call);
   co_return no_content();
 }
 
@@ -105,7 +102,8 @@ Reply undelete_collection(Call& call) {
   } else if (CO_TRY(co_await arrivals_of(call).begin_undeleting(id, name, errand))) {
     is_back = CO_TRY(co_await arrivals_of(call).await_undeletion(id, name, errand.request, until));
   }
-  if (is_back) co_await tell_the_hosts(call);
+  // So that the hosts list it without the catalogue. The finish may not have got so far.
+  if (is_back) std::ignore = co_await call.catalog.compare_copies(deadline);
   call.database.catch_up(call.session);
   const JsonText reply = JsonText::object({{"id", name}});
   co_return is_back ? created(call.collection_url(name), reply) : respond(202, reply);

@@ -74,16 +74,15 @@ Task<Result<uint64_t>> Arrivals::begin_restore(Shelved copy, Timestamp whole_fro
 }
 
 // A shard whose override the catalogue has yet to hear of answers no count.
-Task<Status> Arrivals::check_whole(uint64_t number, CollectionId copy, uint64_t features) {
+Task<Status> Arrivals::check_whole(Reader& reader, uint64_t number, CollectionId copy, uint64_t features) {
   const Predicate all = *Predicate::compile({.collection = copy, .ids_only = true});
-  Reader reader(context_, context_.deadline());
   reader.allow_time_for(all);
   const auto found = CO_TRY(harmless(co_await count_matches(reader, all, {{ReadTime::Mode::fresh}}))).count;
   if (found == static_cast<decltype(Answer::count)>(features)) co_return Done{};
   const Error why = fail(Errc::conflict, "the copy had {} features instead of {}, and was dropped: try again",
                          found, features);
   const Status abandoned =
-      co_await context_.catalog.safekeep({command::AbandonArrival{number, why}}, context_.deadline());
+      co_await context_.catalog.safekeep({command::AbandonArrival{number, why}}, reader.deadline());
   if (abandoned.is(Errc::stale)) co_return Done{};  // It has arrived or ended since, as the finish will tell.
   CO_TRY(abandoned);
   spdlog::error("collection number {}: {}", copy, why.detail);
@@ -91,17 +90,20 @@ Task<Status> Arrivals::check_whole(uint64_t number, CollectionId copy, uint64_t 
 }
 
 Task<Status> Arrivals::finish(uint64_t number, uint64_t features) {
-  CO_TRY(co_await prepare(context_.deadline()));
+  Reader reader(context_, context_.deadline());  // A large count earns it more time.
+  CO_TRY(co_await prepare(reader.deadline()));
   // No try gets a number that a client already has, so one that is not found now cannot be finished below.
   if (const Shelved* copy = context_.catalog.view().arrival_by(number))
-    CO_TRY(co_await check_whole(number, copy->collection.id, features));
-  const Instant deadline = context_.deadline();
+    CO_TRY(co_await check_whole(reader, number, copy->collection.id, features));
+  const Instant deadline = reader.deadline();
   CO_TRY(co_await fence_shards(context_, deadline));  // For a predecessor.
   const Timestamp now = CO_TRY(co_await Reader(context_, deadline).settled_time());
   const Status named = co_await context_.catalog.safekeep({command::FinishArrival{number, now}}, deadline);
   if (named.is(Errc::stale))
     co_return Error{Errc::unavailable, "the deletion of its predecessor has yet to reach every shard"};
   CO_TRY(named);
+  // So that the hosts list it without the catalogue.
+  std::ignore = co_await context_.catalog.compare_copies(deadline);
   co_return co_await fence_shards(context_, deadline);
 }
 

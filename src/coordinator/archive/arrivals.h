@@ -6,6 +6,8 @@
 
 namespace varde {
 
+class Reader;
+
 class Arrivals {
  public:
   Arrivals(const Context& context, archive::Scribe& scribe);
@@ -26,7 +28,7 @@ class Arrivals {
  private:
   Task<Status> prepare(Instant deadline);
   Task<Status> begin(Shelved copy, Timestamp whole_from, Errand errand);
-  Task<Status> check_whole(uint64_t number, CollectionId copy, uint64_t features);
+  Task<Status> check_whole(Reader& reader, uint64_t number, CollectionId copy, uint64_t features);
   Task<> keep_undeleting();
 
   const Context& context_;
