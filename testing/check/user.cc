@@ -19,6 +19,12 @@ Duration extra_time(const HttpRequest& request, const WorkloadOptions& options) 
                                                            : options.time_for_shards;
 }
 
+// Format 3 could not keep the collection.
+bool is_a_deletion_in_an_upgrade(std::string_view summary, const Error& refusal) {
+  return summary.starts_with("DELETE /collections/") && std::ranges::count(summary, '/') == 2 &&
+         refusal.detail.find("needs every node to be upgraded") != std::string::npos;
+}
+
 }  // namespace
 
 HttpRequest get(std::string target) { return {"GET", std::move(target)}; }
@@ -100,6 +106,7 @@ Task<Result<HttpResponse>> User::try_once(HttpRequest request, Repeat repeat) {
   const Error error =
       response ? Error{response->status == 504 ? Errc::outcome_unknown : Errc::unavailable, response->body}
                : response.error();
+  if (is_a_deletion_in_an_upgrade(summary, error)) co_return error;
   // A node may always turn a connection away.
   const bool may_shed = !recorder_.options.has_room || gateway.now() - sent >= kShortestCrowdedWait;
   if (calm && (response ? response->status != 429 || !may_shed : response.is(Errc::outcome_unknown)))

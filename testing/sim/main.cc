@@ -37,7 +37,7 @@ bool passes(uint64_t seed, const Options& options, Totals& totals) {
     });
   }
   scenario.destruction = options.destroy;
-  if (options.side_shows) scenario.zoning = scenario.succession = true;
+  if (options.side_shows) scenario.zoning = scenario.succession = scenario.revival = true;
   scenario.indexes |= options.indexes;
   if (options.archive) scenario.add_archive();
   if (options.destroy && !scenario.survives_destruction()) return true;

@@ -4,6 +4,7 @@
 
 #include <boost/algorithm/string/replace.hpp>
 
+#include "api/collection/dataset.h"
 #include "api/read/binary.h"
 #include "check/draw.h"
 #include "coordinator/backup/manifest.h"
@@ -192,7 +193,9 @@ class Revival final : public SideShow {
 
     // So long ago that clean-up would drop what has ended.
     const Timestamp at = page.header.snapshot - 1h;
-    Saved saved{{.at = at, .collections = {{.id = 1, .name = std::string(kName)}}}};
+    Saved saved{{.at = at,
+                 .collections = {
+                     {.id = 1, .name = std::string(kName), .description = api::Description{}.encoded()}}}};
     const Bytes rows = *page.plain_rows();
     std::array<std::vector<LayerVersion>, 3> base;
     JoinedPages link;

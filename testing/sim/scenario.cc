@@ -9,6 +9,7 @@
 #include "check/workload.h"
 #include "sim/backup.h"
 #include "sim/catalogue_copies.h"
+#include "sim/revival.h"
 #include "sim/rolling_upgrade.h"
 #include "sim/zone_outages.h"
 
@@ -138,6 +139,7 @@ Scenario Scenario::draw(uint64_t seed) {
   scenario.workload.accounts = scenario.cluster.accounts = random.chance(0.25);
   if (random.chance(0.2)) scenario.add_archive();
   scenario.indexes = random.chance(0.12);
+  scenario.revival = Random(hash64("revival", seed)).chance(0.12);
   return scenario;
 }
 
@@ -176,6 +178,7 @@ std::string Scenario::describe() const {
   if (archive) names.emplace_back("archive");
   if (zoning) names.emplace_back("zoning");
   if (succession) names.emplace_back("succession");
+  if (revival) names.emplace_back("revival");
   if (indexes) names.emplace_back("indexes");
   if (has_a_large_catalogue(*this)) names.emplace_back("large-catalogue");
   if (cluster.accounts) names.emplace_back("approval");
@@ -204,6 +207,7 @@ Verdict play(const Scenario& scenario) {
   if (scenario.zoning) side_shows.push_back(check::make_zoning(cluster, options));
   if (scenario.succession) side_shows.push_back(check::make_succession(cluster, options));
   if (scenario.indexes && !upgrades) side_shows.push_back(check::make_register(cluster, options));
+  if (scenario.revival && !upgrades) side_shows.push_back(make_revival(cluster, options));
   std::vector<check::Violation> aside;
   Nemesis nemesis(cluster, world.random().next());
 
