@@ -244,3 +244,25 @@ def test_what_lies_beside_a_seam_between_the_tiles_below_is_shown(live, kind):
     load(live, collection, features)
     tile = Tile(live, collection, REGION)
     assert tile.is_overview and [at for at in wanted if not shows(tile, at)] == []
+
+
+@pytest.mark.parametrize("storage", ["CRS84", "EPSG:25833"])
+def test_parts_that_lie_far_apart_are_all_drawn(live, storage):
+    collection = live.collection(storageCrs=storage)
+    load(live, collection, [point(*at) for at in spots(60000, 3, spread=0.9)])
+    mainland, islet = box(10.7, 59.65, 11.1, 59.85), box(10, 60.1, 10.03, 60.115)
+    stretches = [[[10.6, 59.9], [10.9, 59.93], [11.15, 59.9]], [[10, 60.06], [10.05, 60.07]]]
+    river = {"type": "MultiLineString", "coordinates": stretches}
+    live.add(collection, feature(mainland.union(islet).__geo_interface__), feature(river))
+    parts = {
+        "MultiPolygon": [(10.9, 59.75), (10.015, 60.107)],
+        river["type"]: [(10.9, 59.93), (10.025, 60.065)],
+    }
+    for zoom in (4, 6, 8):
+        for kind, positions in parts.items():
+            for position in positions:
+                tile = Tile(live, collection, place_of(*position, zoom))
+                at = Point(units(tile.place, *position))
+                assert any(
+                    one.shape.geom_type == kind and one.shape.distance(at) < 2 * CELL for one in tile.drawn
+                )

@@ -187,7 +187,7 @@ void Canvas::place(Shape shape, Dots dots) {
 void Canvas::add(FeatureId id, Figure figure, BytesView properties) {
   const Box tile{0, 0, double(extent_), double(extent_)};
   const Shape shape{{hash_of(id, figure.kind()), figure.kind(), tag_of(properties)},
-                    !tile.grown(extent_ - kCell).contains(figure.bounds())};
+                    figure.is_clipped || !tile.grown(extent_ - kCell).contains(figure.bounds())};
   if (shape.is_cut && shape.source.kind == Kind::line) clip(figure, tile);
   scratch_.clear();
   append_dots(scratch_, figure);

@@ -11,6 +11,7 @@ enum class Kind : uint8_t { point = 1, line, area };
 // Points, lines or polygons. It is empty, or else no part is.
 struct Figure {
   std::vector<Geometry> parts;
+  bool is_clipped = false;  // Its feature may have more of this kind, however far away.
 
   [[nodiscard]] bool empty() const { return parts.empty(); }
   [[nodiscard]] Kind kind() const { return static_cast<Kind>(parts.front().type); }

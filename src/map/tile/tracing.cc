@@ -89,7 +89,9 @@ void Tracing::follow(const Point& from, Point to, int halvings_left, Path& path)
     to.units = turned(to.units, middle->units.x);
     const double bend = side_of(envelope(midpoint(start, to.units), middle->units));
     const Box reach = envelope(start, to.units).grown(2 * bend);
-    if (bend > 1 && !turns_touching(reach).empty()) {
+    // Wherever it lies, only its halves tell on which turn so long an edge ends.
+    const bool is_long = std::abs(middle->units.x - start.x) > world_ / 4;
+    if (is_long || (bend > 1 && !turns_touching(reach).empty())) {
       follow(from, *middle, halvings_left - 1, path);
       return follow({middle->stored, path.back()}, to, halvings_left - 1, path);
     }
@@ -131,7 +133,9 @@ Figure Tracing::projected(const Figure& stored) const {
       if (const Box box = bounds_of(path); shown.paths.empty()) beside = std::midpoint(box.min_x, box.max_x);
       shown.paths.push_back(std::move(path));
     }
-    for (const double turn : turns_touching(bounds_of(shown.paths.front())))
+    const Box bounds = bounds_of(shown.paths.front());
+    figure.is_clipped |= !units_.contains(bounds);
+    for (const double turn : turns_touching(bounds))
       for_each_vertex(figure.parts.emplace_back(shown), [&](Vertex& vertex) { vertex.x += turn; });
   }
   return figure;
@@ -146,8 +150,8 @@ void Tracing::trace(Feature feature, std::vector<Figure>& figures) const {
   const bool is_inside = inside_.min_x < box.min_x && box.max_x < inside_.max_x &&
                          inside_.min_y < box.min_y && box.max_y < inside_.max_y;
   for (Figure& figure : figures) {
-    if (in_degrees && !is_inside)
-      clip(figure, degrees_);  // Where its edges are straight. That also spares work.
+    bool is_clipped = in_degrees && !is_inside;
+    if (is_clipped) clip(figure, degrees_);  // Where its edges are straight. That also spares work.
     if (in_degrees && !has_a_long_slope(figure)) {
       for (Geometry& part : figure.parts) {
         for (Path& path : part.paths) {
@@ -156,10 +160,12 @@ void Tracing::trace(Feature feature, std::vector<Figure>& figures) const {
       }
     } else {
       figure = projected(figure);
+      is_clipped |= figure.is_clipped;
       clip(figure, units_);
     }
     simplify(figure, tolerance_);
     if (fits_) fit_to_units(figure);
+    figure.is_clipped = is_clipped;
   }
   std::erase_if(figures, std::mem_fn(&Figure::empty));
 }
