@@ -81,7 +81,9 @@ struct AccessChange {
     std::optional<Issuer> issuer;
   };
   struct SetKeys {
-    std::string url, keys;  // Errc::stale unless that is still the issuer's URL.
+    std::string url, keys;             // Errc::stale unless that is still the issuer's URL,
+    std::optional<uint64_t> replaces;  // and this the hash of its keys.
+    static constexpr std::tuple kAdded{Added{5, &SetKeys::replaces}};
   };
   std::variant<SetGroup, SetIssuer, SetKeys> change;
 };

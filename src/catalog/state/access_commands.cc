@@ -1,5 +1,7 @@
 #include "catalog/state/access_commands.h"
 
+#include "base/hash.h"
+
 namespace varde::catalog {
 namespace {
 
@@ -21,6 +23,7 @@ Status change(AccessPolicy& policy, const AccessChange::SetIssuer& set) {
 
 Status change(AccessPolicy& policy, const AccessChange::SetKeys& set) {
   if (!policy.issuer || policy.issuer->url != set.url) return Error{Errc::stale};
+  if (set.replaces && set.replaces != hash64(policy.issuer->keys)) return Error{Errc::stale};
   policy.issuer->keys = set.keys;
   return Done{};
 }
