@@ -27,6 +27,15 @@ def drop_columns(path, *names):
         assert layer.DeleteField(layer.GetLayerDefn().GetFieldIndex(name)) == 0
 
 
+def send_and_die(houses):
+    """Leaves the base with the first block of notes, as an import does that is killed at its last reply."""
+    base = houses.path.with_name(f"{houses.path.name}.varde")
+    start = base.stat().st_size
+    assert houses.send().returncode == 0
+    notes = base.read_bytes()
+    base.write_bytes(notes[: start + 8 + int.from_bytes(notes[start : start + 4], "little")])
+
+
 def test_a_copied_etag_replaces_no_feature_outside_the_export(cluster, district):
     houses = district("ndjson")
     export(cluster, houses.name, houses.path, "--bbox", "0,0,0.3,2")
@@ -71,10 +80,9 @@ def test_edits_reach_an_undeleted_collection_and_no_other_of_its_name(district, 
 
 
 def test_overwriting_an_edit_in_doubt_keeps_a_colleagues_other_changes(district, live):
-    houses, review = district("ndjson"), live.workspace()
+    houses = district("ndjson")
     houses.edit(1, state="first", note="check")
-    assert houses.send("--workspace", review.get("")["id"]).returncode == 0
-    review.post("/commit")
+    send_and_die(houses)
     moved = point(9, 9, floors=2)
     live.call("PATCH", f"/collections/{houses.name}/items/1", 204, json=moved)
     houses.edit(1, state="second", note=None)
@@ -99,14 +107,30 @@ def test_a_resumed_import_does_not_repeat_a_merged_edit(cluster, live, roads, tm
     assert [live.item(roads, id)["properties"]["depth"] for id in (merged, clashing, waiting)] == [1, 99, 99]
 
 
-def test_an_edit_that_may_have_been_undone_is_not_stored_again_in_silence(district, live):
-    houses, review = district("ndjson"), live.workspace()
+def test_an_edit_that_may_have_been_undone_is_not_stored_again_in_silence(district):
+    houses = district("ndjson")
     houses.edit(1, state="mine")
-    houses.send("--workspace", review.get("")["id"])
-    review.post("/commit")
+    send_and_die(houses)
     houses.colleague(1, state="old")
     assert "an earlier import may have stored" in refusal(houses.send())
     assert houses.states()[1] == "old"
+
+
+def test_what_has_landed_through_a_workspace_is_not_sent_again(district, live):
+    houses, review = district("ndjson"), live.workspace()
+    for id in (1, 2):
+        houses.edit(id, state="first")
+    houses.add(point(5, 5, state="new") | {"id": 5})
+    assert houses.send("--workspace", review.get("")["id"]).returncode == 0
+    review.post("/commit")
+    houses.colleague(1, floors=2)
+    houses.colleague(2, state="old")
+    houses.delete(5)
+    houses.edit(1, state="second")
+    for options in ([], ["--overwrite"]):
+        assert houses.send(*options).returncode == 0
+        assert houses.states() == {1: "second", 2: "old", 3: "old", 4: "old"}
+        assert live.item(houses.name, 1)["properties"]["floors"] == 2
 
 
 class Signs:

@@ -25,10 +25,13 @@ VALUES = {
 
 
 class Wells:
-    def __init__(self, cluster, live, path, ids=(1, 2, 3)):
+    def __init__(self, cluster, live, path, ids=(1, 2, 3), first=None):
         self.cluster, self.path, self.name = cluster, path, live.collection(ids="client")
         rows = zip(
-            ids, ("Mill", "Farm", "Hill"), (VALUES | {"flow": 3}, VALUES, {"owner": "town"}), strict=True
+            ids,
+            ("Mill", "Farm", "Hill"),
+            (VALUES | (first or {"flow": 3}), VALUES, {"owner": "town"}),
+            strict=True,
         )
         shape = (10 + 1 / 7, 0.1 + 0.2), (11, 60 + 1 / 3)
         live.add(self.name, *(line(*shape, name=name, **more) | {"id": id} for id, name, more in rows))
@@ -148,20 +151,58 @@ def test_a_moved_vertex_leaves_the_others_unrounded(wells_in):
     assert shape["coordinates"] == [[9, 0], [10 + 1 / 7, 0.1 + 0.2], [11.000000001, 60.3333333333333]]
 
 
-@test_api_qgis.pytestmark
-@pytest.mark.parametrize("ending", ["csv", "geojson", "gpkg", "shp"])
-def test_real_qgis_changes_only_what_its_user_does(wells_in, tmp_path, ending):
-    wells = wells_in(ending)
+AWKWARD = {
+    "flow": 2**53 + 1,
+    "depth": True,
+    "filed": "2020/01/02",
+    "opens": "08:30",
+    "logged": "2021-03-24T08:30:00.123456Z",
+    "local": "2024-03-01T00:30:00",
+    "zoned": "2024-03-01T00:30:00+02:00",
+    "signs": [{"speed": 50}],
+}
+
+
+def test_what_gdal_retypes_in_geojson_is_no_edit_unless_the_user_types_it(wells_in):
+    wells = wells_in("geojson", first=AWKWARD)
+    typed = wells.path.read_text().replace("Mill", "Dam").replace("2020/01/02", "2020-01-02")
+    wells.rename_in_gdal()
+    wells.check_only_the_name_is_stored()
+    wells.path.write_text(typed)
+    assert wells.send().returncode == 0 and "2020-01-02" in wells.text()
+
+
+def test_a_geopackage_has_no_columns_that_qgis_spoils(wells_in):
+    wells = wells_in("gpkg", first=AWKWARD)
+    source = ogr.Open(str(wells.path), 1)
+    fields = {one.GetName(): (one.GetType(), one.GetSubType()) for one in source.GetLayer(0).schema}
+    assert {fields[name] for name in ("depth", "local", "zoned")} == {(ogr.OFTString, ogr.OFSTNone)}
+    source.ExecuteSQL(f"UPDATE {wells.name} SET name = 'Dam', signs = json_quote(signs) WHERE name = 'Mill'")
+    del source
+    wells.check_only_the_name_is_stored()
+
+
+def merge_in_qgis(wells, folder):
     script = f"""
-from qgis.core import QgsApplication, QgsVectorLayer
+from qgis.core import QgsApplication, QgsVectorLayer, QgsVectorLayerEditUtils
 application = QgsApplication([], False)
 application.initQgis()
 layer = QgsVectorLayer({str(wells.path)!r}, "wells", "ogr")
-[mill] = [one.id() for one in layer.getFeatures() if one["name"] == "Mill"]
-assert layer.startEditing() and layer.changeAttributeValue(mill, layer.fields().indexOf("name"), "Dam")
+farm, _, mill = sorted(layer.getFeatures(), key=lambda one: one["name"])
+mill["name"] = "Dam"
+assert layer.startEditing()
+QgsVectorLayerEditUtils(layer).mergeFeatures(mill.id(), [farm.id()], mill.attributes(), mill.geometry())
 assert layer.commitChanges(), layer.commitErrors()
 del layer
 application.exitQgis()
 """
-    test_api_qgis.python(tmp_path, "-c", script)
+    test_api_qgis.python(folder, "-c", script)
+
+
+@test_api_qgis.pytestmark
+@pytest.mark.parametrize("ending", ["csv", "geojson", "gpkg", "shp"])
+def test_real_qgis_changes_only_what_its_user_does(wells_in, tmp_path, monkeypatch, ending):
+    wells = wells_in(ending, first=AWKWARD)
+    monkeypatch.setenv("TZ", "Europe/Oslo")
+    merge_in_qgis(wells, tmp_path)
     wells.check_only_the_name_is_stored()

@@ -6,10 +6,13 @@ import shutil
 
 import pytest
 from cluster import varde
+from gis_clients import test_api_qgis
 from gis_clients.test_open_qgis import known
 
 from bulk import test_bulk_edited_exports, test_bulk_repeats
 from bulk.test_bulk import load, point
+from bulk.test_bulk_export_identity import send_and_die
+from bulk.test_bulk_export_values import Wells, merge_in_qgis
 from bulk.test_bulk_markup import gml, line
 
 crowded = test_bulk_repeats.crowded
@@ -58,16 +61,32 @@ def test_a_copied_etag_replaces_no_other_feature_without_a_base(district):
         pytest.fail("the copy has replaced it")
 
 
-@known("the base does not record what became of a workspace")
-def test_an_addition_through_a_workspace_stays_deleted(district, live):
-    houses, review = district("ndjson"), live.workspace()
+@known("nothing says whether a request that was in flight has landed, once its feature is gone")
+def test_an_addition_of_a_killed_import_stays_deleted(district):
+    houses = district("ndjson")
     houses.add(point(5, 5, id=5, properties={"state": "new"}))
-    assert houses.send("--workspace", review.get("")["id"]).returncode == 0
-    review.post("/commit")
+    send_and_die(houses)
     houses.delete(5)
     houses.send()
     if 5 in houses.states():
         pytest.fail("it is added again")
+
+
+@test_api_qgis.pytestmark
+@known("QGIS saves a null, just as when its user clears the field")
+def test_a_merge_in_geojson_keeps_a_number_among_text(cluster, live, tmp_path):
+    wells = Wells(cluster, live, tmp_path / "wells.geojson", first={"postcode": 12})
+    merge_in_qgis(wells, tmp_path)
+    if wells.send().returncode == 0 and '"postcode": 12' not in wells.text():
+        pytest.fail("it is cleared")
+
+
+@known("the file is the one that typing the number would give")
+def test_a_zero_that_a_spreadsheet_drops_from_a_csv_file_is_no_edit(cluster, live, tmp_path):
+    wells = Wells(cluster, live, tmp_path / "wells.csv")
+    wells.save_table(lambda row: row | {"postcode": row["postcode"].lstrip("0")})
+    if wells.send().returncode == 0 and "0301" not in wells.text():
+        pytest.fail("the postcodes have changed")
 
 
 @known("no index leads from a feature's content to it, and one that has lost its geometry may lie anywhere")

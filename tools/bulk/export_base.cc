@@ -15,6 +15,7 @@ namespace {
 constexpr std::string_view kHeading = "Varde export base, format 1\n";
 constexpr char kStored = 's', kAsInFile = 'f', kAbout = 'a', kPerhaps = 'p', kLanded = 'l', kInDoubt = 'd',
                kEnd = 'e';
+constexpr char kCommitted = 'c';
 constexpr size_t kBlockBytes = 1 << 20;
 
 bool starts_with_row(BytesView rows) {
@@ -113,10 +114,10 @@ Status ExportBase::read() {
       const Result<Bytes> checked = make_feature({}, block.substr(1));
       if (!checked) return foreign;
       about_ = Feature(*checked).properties();
-    } else if (block.starts_with(kEnd) && block.size() == 1 + sizeof(uint64_t)) {
-      for (auto own = blocks_of_rows_.lower_bound(load_fixed<int64_t>(&block[1]));
-           own != blocks_of_rows_.end();)
-        own = own->second.starts_with(kPerhaps) ? blocks_of_rows_.erase(own) : std::next(own);
+    } else if (block.starts_with(kEnd) && block.size() > sizeof(uint64_t)) {
+      end_import(block.substr(1));
+    } else if (block.starts_with(kCommitted)) {
+      committed_.emplace(block.substr(1));
     } else {
       blocks_of_rows_[size_] = block;
     }
@@ -126,6 +127,31 @@ Status ExportBase::read() {
   return Done{};
 }
 
+void ExportBase::end_import(BytesView block) {
+  const BytesView workspace = block.substr(sizeof(uint64_t));
+  for (auto own = blocks_of_rows_.lower_bound(load_fixed<int64_t>(block.data()));
+       own != blocks_of_rows_.end();) {
+    if (own->second.starts_with(kInDoubt) && !workspace.empty()) workspaces_[own->first] = workspace;
+    own = own->second.starts_with(kPerhaps) ? blocks_of_rows_.erase(own) : std::next(own);
+  }
+}
+
+std::vector<std::string> ExportBase::awaited_workspaces() const {
+  std::set<std::string> awaited;
+  for (const auto& [offset, workspace] : workspaces_) {
+    if (!committed_.contains(workspace)) awaited.insert(workspace);
+  }
+  return {awaited.begin(), awaited.end()};
+}
+
+// The cluster forgets a workspace in time.
+Status ExportBase::note_committed(const std::string& workspace) {
+  if (fseeko(stream_.get(), 0, SEEK_END) != 0) return system_failure("write", path_);
+  TRY(write_block(stream_, kCommitted + workspace));
+  committed_.insert(workspace);
+  return index_all(/*trusts_landed=*/true);
+}
+
 Status ExportBase::doubt_what_has_landed() { return index_all(/*trusts_landed=*/false); }
 
 Status ExportBase::index_all(bool trusts_landed) {
@@ -133,7 +159,10 @@ Status ExportBase::index_all(bool trusts_landed) {
   added_.clear();
   for (const auto& [offset, block] : blocks_of_rows_) {
     if (block.empty()) return Error{Errc::invalid};
-    TRY(index(!trusts_landed && block.front() == kLanded ? kInDoubt : block.front(), block.substr(1)));
+    const bool has_landed = block.front() == kLanded ||
+                            (workspaces_.contains(offset) && committed_.contains(workspaces_[offset]));
+    const char landed = trusts_landed ? kLanded : kInDoubt;
+    TRY(index(has_landed ? landed : block.front(), block.substr(1)));
   }
   return Done{};
 }
@@ -184,12 +213,13 @@ Status ExportBase::note_sent(BytesView rows) {
   return append(kPerhaps, rows);
 }
 
-Status ExportBase::note_end(BytesView landed, BytesView in_doubt) {
+Status ExportBase::note_end(BytesView landed, BytesView in_doubt, std::string_view workspace) {
   if (!has_sent_) return Done{};
   TRY(append(kLanded, landed));
   TRY(append(kInDoubt, in_doubt));
   Bytes end(1, kEnd);
   put_fixed(end, static_cast<uint64_t>(size_));
+  end += workspace;
   return write_block(stream_, end);  // If a power cut loses it, the others only stay in doubt.
 }
 

@@ -15,7 +15,9 @@
 //   p  Edits that were sent, and have perhaps landed.
 //   l  Edits that have landed. Later ones count from these.
 //   d  Edits that may have landed or may still, as far as their import knew at its end.
-//   e  The end of an import, with the offset of its first block. Its other edits have not landed.
+//   e  The end of an import, with the offset of its first block. Its other edits have not landed. The
+//      id of a workspace may follow, which has all those that are in doubt.
+//   c  The id of such a workspace, once that has been committed.
 //
 // An import that is killed may leave a part of a block, and a power cut zeros. The next one cuts them off.
 #pragma once
@@ -23,6 +25,7 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <deque>
 #include <map>
+#include <set>
 
 #include "bulk/stream.h"
 #include "map/feature/feature.h"
@@ -66,6 +69,8 @@ class ExportBase {
 
   static Result<std::unique_ptr<ExportBase>> open(const std::string& path);
   ExportBase(Stream stream, std::string path) : stream_(std::move(stream)), path_(std::move(path)) {}
+  [[nodiscard]] std::vector<std::string> awaited_workspaces() const;
+  Status note_committed(const std::string& workspace);
   Status doubt_what_has_landed();  // For a collection that has been restored.
   // Any thread may call these five.
   [[nodiscard]] const Entry* find(FeatureId id) const;
@@ -76,10 +81,11 @@ class ExportBase {
 
   Status note_sent(BytesView rows);
   // The others that were noted as sent have not landed, and never will.
-  Status note_end(BytesView landed, BytesView in_doubt);
+  Status note_end(BytesView landed, BytesView in_doubt, std::string_view workspace);
 
  private:
   Status read();
+  void end_import(BytesView block);
   Status index_all(bool trusts_landed);
   Status index(char kind, BytesView rows);
   void land(Feature in_file, Timestamp version);
@@ -93,6 +99,8 @@ class ExportBase {
   std::deque<Bytes> kept_;
   boost::unordered_flat_map<FeatureId, Entry, FeatureIdHash> entries_;
   std::map<off_t, BytesView> blocks_of_rows_;
+  std::map<off_t, std::string> workspaces_;  // Of the blocks whose edits went into one.
+  std::set<std::string> committed_;
   std::vector<FeatureId> added_;
   Bytes about_;
 };

@@ -9,12 +9,11 @@ namespace {
 
 constexpr size_t kRowsToRecognise = 100;
 
-// Its changes are in the file, but are no edits.
-Async<Result<bool>> is_open(Client& client, std::string workspace) {
+Async<Result<bool>> has_state(Client& client, std::string workspace, std::string state) {
   const Result<HttpResponse> reply = co_await client.send(json_request("GET", "/workspaces/" + workspace));
   if (!reply) co_return reply.error();
   if (reply->status >= 500) co_return error_of(*reply);
-  co_return reply->status == 200 && reply->body.find(R"("state":"open")") != Bytes::npos;
+  co_return reply->status == 200 && reply->body.find(fmt::format(R"("state":"{}")", state)) != Bytes::npos;
 }
 
 Async<Result<bool>> is_made_anew(Client& client, std::string collection, std::string since) {
@@ -22,8 +21,9 @@ Async<Result<bool>> is_made_anew(Client& client, std::string collection, std::st
                                          api::percent_encode(collection), api::percent_encode(since));
   const Result<HttpResponse> reply = co_await client.send(json_request("GET", target));
   if (!reply) co_return reply.error();
-  if (reply->status >= 500 || !was_let_in(*reply)) co_return error_of(*reply);
-  co_return reply->status == 410 && reply->body.find(R"("collection-deleted")") != Bytes::npos;
+  if (reply->status == 410) co_return reply->body.find(R"("collection-deleted")") != Bytes::npos;
+  if (reply->status != 200 && reply->status != 404) co_return error_of(*reply);
+  co_return false;
 }
 
 // Only a restore or an undeletion brings versions into another collection.
@@ -52,6 +52,14 @@ Async<Result<bool>> never_had(const ExportBase::Entry& entry, Client& client, st
 
 }  // namespace
 
+Async<Status> follow_workspaces(ExportBase& base, Client& client) {
+  for (const std::string& workspace : base.awaited_workspaces()) {
+    const Result<bool> has_landed = co_await has_state(client, workspace, "committed");
+    if (CO_TRY(has_landed)) CO_TRY(base.note_committed(workspace));
+  }
+  co_return Done{};
+}
+
 Async<Result<ExportSource>> source_of(const ExportBase& base, Client& client, std::string cluster,
                                       const ImportOptions& options) {
   const auto export_of = [](std::string_view what) {
@@ -62,7 +70,8 @@ Async<Result<ExportSource>> source_of(const ExportBase& base, Client& client, st
   const std::string workspace = json::unquote(base.about("workspace")),
                     snapshot = json::unquote(base.about("snapshot"));
   if (!workspace.empty() && workspace != options.workspace) {
-    const Result<bool> open = co_await is_open(client, workspace);
+    // Its changes are in the file, but are no edits.
+    const Result<bool> open = co_await has_state(client, workspace, "open");
     if (CO_TRY(open))
       co_return export_of(
           fmt::format("the open workspace {}, so pass that as --workspace, or commit it first", workspace));

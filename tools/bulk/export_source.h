@@ -20,4 +20,7 @@ enum class ExportSource : uint8_t {
 Async<Result<ExportSource>> source_of(const ExportBase& base, Client& client, std::string cluster,
                                       const ImportOptions& options);
 
+// Notes in the base which of the workspaces that earlier imports loaded have been committed.
+Async<Status> follow_workspaces(ExportBase& base, Client& client);
+
 }  // namespace varde

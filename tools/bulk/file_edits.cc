@@ -101,7 +101,10 @@ void FileEdits::end_survey() {
   for (auto& [number, feature] : without_ids_) {
     const auto [first, end] = added.equal_range(place_of(Feature(feature)));
     const auto found = std::find_if(first, end, [&, saved = Feature(feature)](const auto& sent) {
-      return same_feature(Feature(with_untouched_as_given(saved, sent.second, columns_)), sent.second);
+      return same_feature(
+          Feature(with_untouched_as_given(saved, sent.second, columns_,
+                                          options_.is_table ? SavedAs::table : SavedAs::geojson)),
+          sent.second);
     });
     if (found != end) {
       feature = found->second.bytes();
@@ -121,8 +124,8 @@ PropertyKeys FileEdits::dropped_columns() const {
   return dropped;
 }
 
-Result<std::optional<FileEdit>> FileEdits::edit_of(uint64_t number, Feature in_file,
-                                                   std::optional<Timestamp> etag) {
+Result<std::optional<FileEdit>> FileEdits::edit_of(uint64_t number, Feature in_file, BytesView text) {
+  const std::optional<Timestamp> etag = TRY(etag_in(text));
   const FeatureId id = id_named_by(in_file);
   if (const auto uses = uses_of_ids_.find(id); uses != uses_of_ids_.end() && uses->second > 1) {
     return Error{
@@ -148,7 +151,8 @@ Result<std::optional<FileEdit>> FileEdits::edit_of(uint64_t number, Feature in_f
     if (entry != nullptr) edit.origin.perhaps = {entry->perhaps.begin(), entry->perhaps.end()};
     return std::optional(std::move(edit));
   }
-  mine = with_untouched_as_given(Feature(mine), Feature(entry->as_in_file), columns_);
+  mine = with_untouched_as_given(Feature(mine), Feature(entry->as_in_file), columns_,
+                                 options_.is_table ? SavedAs::table : form_of_geojson(text));
   const bool is_outdated = entry->as_in_file != entry->exported;
   if (entry->perhaps.empty() && same_feature(Feature(mine), Feature(entry->as_in_file))) {
     ++unedited_;
@@ -211,7 +215,7 @@ void FileEdits::note_outcome(uint64_t number, Landed landed) {
   if (const auto found = edited_.find(number); found != edited_.end()) found->second.landed = landed;
 }
 
-Status FileEdits::note_end(Landed at_most, bool finished) {
+Status FileEdits::note_end(Landed at_most, bool finished, std::string_view workspace) {
   const std::scoped_lock lock(mutex_);
   Bytes landed, in_doubt;
   for (const auto& [number, sent] : edited_) {
@@ -219,7 +223,7 @@ Status FileEdits::note_end(Landed at_most, bool finished) {
         std::min({sent.landed, at_most, finished || sent.has_id ? Landed::yes : Landed::perhaps});
     if (known != Landed::no) (known == Landed::yes ? landed : in_doubt) += sent.row;
   }
-  return base_ ? base_->note_end(landed, in_doubt) : Done{};
+  return base_ ? base_->note_end(landed, in_doubt, finished ? workspace : "") : Done{};
 }
 
 Result<Bytes> merge_edit(BytesView mine, const EditOrigin& origin, const std::optional<Bytes>& theirs,

@@ -50,7 +50,7 @@ class FileEdits {
   [[nodiscard]] PropertyKeys dropped_columns() const;
   // Of the record with that number. Nothing if it is as it was exported, or last imported. Fails if it is in
   // doubt which feature it stands for.
-  Result<std::optional<FileEdit>> edit_of(uint64_t number, Feature in_file, std::optional<Timestamp> etag);
+  Result<std::optional<FileEdit>> edit_of(uint64_t number, Feature in_file, BytesView text);
   [[nodiscard]] bool was_added(uint64_t number) const;  // Without an id, by an earlier import.
   // The records for which edit_of() has given nothing, and those of them that are not as exported.
   [[nodiscard]] uint64_t unedited() const { return unedited_; }
@@ -60,8 +60,8 @@ class FileEdits {
   Status note_sending();  // Before any edit that edit_of() has given is sent.
   void note_outcome(uint64_t number, Landed landed);
   // No edit has landed more surely than `at_most`. If the import is not `finished`, its new features stay in
-  // doubt, so that the next run gives them the same ids.
-  Status note_end(Landed at_most, bool finished);
+  // doubt, so that the next run gives them the same ids. A finished one may have loaded a `workspace`.
+  Status note_end(Landed at_most, bool finished, std::string_view workspace = {});
 
  private:
   struct Sent {

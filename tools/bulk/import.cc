@@ -193,6 +193,7 @@ class Import {
                   "the input is an export, but there is no such collection to store its edits in. {}",
                   kOverwriteAllAdvice);
     if (base_) source_ = TRY(block_on(io, source_of(*base_, client, cluster_.cluster, options_)));
+    if (base_) TRY(block_on(io, follow_workspaces(*base_, client)));
     if (source_ == ExportSource::before_a_restore) TRY(base_->doubt_what_has_landed());
     edits_.emplace(std::move(base_), FileEdits::Options{options_.duplicates, !options_.conversion.empty()});
     return Done{};
@@ -210,7 +211,7 @@ class Import {
     if (!edits_ || options_.own != nullptr) return Done{};
     // Without ids from content, a resumed run must find the same edits, to send the same requests.
     const bool is_final = workspace_.empty() && (finished || logbook_->has_content_ids());
-    return edits_->note_end(is_final ? Landed::yes : Landed::perhaps, finished);
+    return edits_->note_end(is_final ? Landed::yes : Landed::perhaps, finished, workspace_);
   }
 
   void tell_of_edits() {
@@ -398,8 +399,7 @@ class Import {
     Bytes feature = TRY(parse_record(text));
     if (!edits_) {
       records.push_back({number, std::move(feature)});
-    } else if (std::optional<FileEdit> edit =
-                   TRY(edits_->edit_of(number, Feature(feature), TRY(etag_in(text))))) {
+    } else if (std::optional<FileEdit> edit = TRY(edits_->edit_of(number, Feature(feature), text))) {
       LoadRecord& record = records.emplace_back(number, std::move(edit->feature));
       if (!is_new(Feature(feature))) record.origin = std::make_shared<EditOrigin>(std::move(edit->origin));
     }
@@ -541,7 +541,10 @@ Status import_features(const ImportOptions& options) {
   if (own.id().empty()) return stored;
   print_when_interrupted("the import may have landed; to be sure that it has, run: varde workspace commit " +
                          own.id());
-  TRY(own.commit());
+  if (Status committed = own.commit(); !committed) {
+    if (edits) std::ignore = edits->note_end(Landed::perhaps, /*finished=*/true, own.id());
+    return committed;
+  }
   return edits ? edits->note_end(Landed::yes, /*finished=*/true) : Done{};
 }
 

@@ -2,6 +2,7 @@
 
 #include <cmath>
 #include <map>
+#include <regex>
 
 #include "base/numbers.h"
 #include "map/feature/json.h"
@@ -14,11 +15,9 @@ namespace {
 // Shares of a number. GDAL also drops the last digits of a coordinate where they follow a run of 0 or 9.
 constexpr double kRoundingOfValues = 1e-14, kRoundingOfCoordinates = 1e-13;
 
-bool is_untouched(BytesView saved, BytesView given) {
-  if (saved == given) return true;
-  if (const auto was = parse_number<double>(given), is = parse_number<double>(saved);
-      was && is && given.find_first_of(".eE") != BytesView::npos)
-    return std::abs(*is - *was) <= kRoundingOfValues * std::abs(*was);
+constexpr size_t kLongestTime = 48;
+
+bool is_same_value(BytesView saved, BytesView given) {
   const auto holding = [](BytesView value) {
     static const Bytes blank = *make_feature({}, "null");
     return with_properties(Feature(blank), fmt::format(R"({{"":{}}})", value));
@@ -26,13 +25,55 @@ bool is_untouched(BytesView saved, BytesView given) {
   return same_feature(Feature(holding(saved)), Feature(holding(given)));
 }
 
-Bytes properties_as_given(BytesView saved, BytesView given, const PropertyKeys& columns) {
+// A date, a time or both, to the millisecond, as GDAL holds it.
+std::optional<std::string> time_in(BytesView value) {
+  static const std::regex form(R"re("(?:(\d{4})[-/](\d\d?)[-/](\d\d?))?[T ]?)re"
+                               R"re((?:(\d\d?):(\d\d)(?::(\d\d(?:\.\d+)?))? ?(Z|([-+]\d\d):?(\d\d)?)?)?")re");
+  std::match_results<BytesView::const_iterator> parts;
+  if (value.size() > kLongestTime || !std::regex_match(value.begin(), value.end(), parts, form) ||
+      (!parts[1].matched && !parts[4].matched))
+    return std::nullopt;
+  std::string time = parts[7].matched ? "zoned" : "local";
+  for (const int part : {1, 2, 3, 4, 5, 6, 8, 9})
+    time += fmt::format(" {:.3f}", parts[part].matched ? std::stof(parts[part]) : 0);
+  return time;
+}
+
+bool is_retyped_by_gdal(BytesView saved, BytesView given) {
+  const std::optional<double> number = parse_number<double>(saved);
+  if (given == "true" || given == "false") return number == (given == "true" ? 1 : 0);
+  if (number) return saved.find_first_of(".eE") != BytesView::npos && number == parse_number<double>(given);
+  const std::optional<std::string> time = time_in(saved);
+  return time && time == time_in(given);
+}
+
+bool is_text_of_list(Bytes saved, BytesView given) {
+  if (!given.starts_with('[')) return false;
+  while (saved.starts_with('"')) {
+    const Result<Bytes> parsed = make_feature({}, fmt::format(R"({{"":{}}})", json::unquote(saved)));
+    if (!parsed) return false;
+    saved = json::find(Feature(*parsed).properties(), R"("")");
+  }
+  return is_same_value(saved, given);
+}
+
+bool is_untouched(BytesView saved, BytesView given, SavedAs form) {
+  if (saved == given) return true;
+  if (form >= SavedAs::table && is_text_of_list(Bytes(saved), given)) return true;
+  if (form >= SavedAs::geojson_of_gdal && is_retyped_by_gdal(saved, given)) return true;
+  if (const auto was = parse_number<double>(given), is = parse_number<double>(saved);
+      was && is && given.find_first_of(".eE") != BytesView::npos)
+    return std::abs(*is - *was) <= kRoundingOfValues * std::abs(*was);
+  return is_same_value(saved, given);
+}
+
+Bytes properties_as_given(BytesView saved, BytesView given, const PropertyKeys& columns, SavedAs form) {
   std::map<BytesView, BytesView> rest;
   for (const auto& [key, value] : json::members(saved)) rest.emplace(key, value);
   json::ObjectWriter properties;
   for (const auto& [key, value] : json::members(given)) {
     const auto found = rest.extract(key);
-    if (found ? is_untouched(found.mapped(), value) : value == "null" || !columns.contains(key)) {
+    if (found ? is_untouched(found.mapped(), value, form) : value == "null" || !columns.contains(key)) {
       properties.add({key, value});
     } else if (found) {
       properties.add({key, found.mapped()});
@@ -81,6 +122,11 @@ Geometry vertices_as_given(Geometry saved, const Geometry& given) {
 
 }  // namespace
 
+// GDAL puts a space inside each brace, which JSON libraries do not.
+SavedAs form_of_geojson(BytesView record) {
+  return record.starts_with(R"({ "type": "Feature", )") ? SavedAs::geojson_of_gdal : SavedAs::geojson;
+}
+
 BytesView first_retyped(Feature saved, Feature given) {
   std::map<BytesView, bool> was_text;
   for (const auto& [key, value] : json::members(given.properties())) {
@@ -92,9 +138,10 @@ BytesView first_retyped(Feature saved, Feature given) {
   return {};
 }
 
-Bytes with_untouched_as_given(Feature saved, Feature given, const PropertyKeys& columns) {
+Bytes with_untouched_as_given(Feature saved, Feature given, const PropertyKeys& columns, SavedAs form) {
   if (saved.bytes() == given.bytes()) return Bytes(saved.bytes());
-  Bytes result = with_properties(saved, properties_as_given(saved.properties(), given.properties(), columns));
+  Bytes result =
+      with_properties(saved, properties_as_given(saved.properties(), given.properties(), columns, form));
   const Geometry shape = saved.geometry(), was = given.geometry();
   if (shape == was) return result;
   // If the digits take it past the limit on size, the cluster says so.

@@ -9,10 +9,15 @@ namespace varde {
 
 using PropertyKeys = std::set<Bytes, std::less<>>;  // With their quotes.
 
+// Each may respell more than the one before. QGIS can save a list as its text. GDAL gives each property of
+// GeoJSON one type, so its user never sees the spelling of a date, or a truth value among numbers.
+enum class SavedAs : uint8_t { geojson, table, geojson_of_gdal };
+SavedAs form_of_geojson(BytesView record);
+
 // `saved`, with each value and vertex as `given` has it wherever they differ only in spelling, in null for
 // absent, or by a rounding to the 15 digits that GDAL and spreadsheets write. A property that is not among
 // the file's `columns` is put back too.
-Bytes with_untouched_as_given(Feature saved, Feature given, const PropertyKeys& columns);
+Bytes with_untouched_as_given(Feature saved, Feature given, const PropertyKeys& columns, SavedAs form);
 // The key of a property that is text in just one of the two, and null in neither. Empty if there is none.
 BytesView first_retyped(Feature saved, Feature given);
 

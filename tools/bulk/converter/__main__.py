@@ -1,6 +1,6 @@
 """Turns files of GDAL's formats into GeoJSON and back. `varde` carries this program and runs it.
 
-    read PATH LAYER CRS ID_PROPERTY    prints a GeoJSON document
+    read PATH LAYER CRS ID_PROPERTY    prints a GeoJSON document; reader.py has what follows for an export
     write LINES PATH LAYER CRS         takes a file of one GeoJSON feature a line; see proof.py
     checkout|sync PATH OPTIONS         need no GDAL, and take a JSON object; see offline.py
 

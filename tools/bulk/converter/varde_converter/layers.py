@@ -5,12 +5,24 @@ from collections.abc import Iterator
 from dataclasses import dataclass
 
 from osgeo import _ogr, ogr, osr
+from varde.columns import json_or_text
 
 from . import geometry
 from .exported import Columns
 from .fields import fields_of, getter
 from .formats import open_layer
-from .library import ETAG_FIELD, ID_FIELD, NAMES_ITEM, Json, Refusal, check, excerpt, from_json, note
+from .library import (
+    ETAG_FIELD,
+    ID_FIELD,
+    MIXED_ITEM,
+    NAMES_ITEM,
+    Json,
+    Refusal,
+    check,
+    excerpt,
+    from_json,
+    note,
+)
 from .opened import DAMAGED, Opened
 
 # What programs call a key column that only numbers the rows.
@@ -33,6 +45,10 @@ def read_layer(path: str, name: str, given: int | None, id_property: str) -> Con
         note("the layer has no geometry")
     check(DAMAGED)
     columns = {field.GetName(): _type_of(field) for field in fields_of(opened.layer)}
+    for mixed in from_json(opened.layer.GetMetadataItem(MIXED_ITEM) or "[]"):
+        if columns.get(mixed) == "String":
+            columns[mixed] = "String(JSON)"
+            opened.getters[mixed] = lambda feature, index: json_or_text(feature.GetFieldAsString(index))
     return Contents(crs, _features(opened, id_property), columns)
 
 

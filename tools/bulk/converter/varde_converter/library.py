@@ -20,6 +20,7 @@ Json = Any
 ETAG_FIELD = "varde_etag"  # The version that was exported.
 # A layer's metadata item: the properties' names, by the names of fields that could not have them.
 NAMES_ITEM = "VARDE_NAMES"
+MIXED_ITEM = "VARDE_MIXED"  # Another: the text fields that hold values of several types, as JSON.
 
 _HARMLESS = re.compile(
     "processing may be really slow|invalid winding order"

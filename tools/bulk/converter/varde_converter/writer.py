@@ -13,7 +13,7 @@ from varde.wkb import CODES, to_wkb
 from . import crs, geometry, shapefile
 from .columns import Field, note_renamed, plan_fields, renamed
 from .csv_writer import SEPARATORS, write_csv
-from .library import NAMES_ITEM, Json, Refusal, check, checked_name, errors, note, to_json
+from .library import MIXED_ITEM, NAMES_ITEM, Json, Refusal, check, checked_name, errors, note, to_json
 from .proof import compare
 from .survey import Survey
 
@@ -83,6 +83,18 @@ def _format_of(path: Path) -> Format:
     raise Refusal(f"GDAL writes no format that ends in {path.suffix}; try .gpkg, .fgb, .shp.zip or .csv")
 
 
+@dataclass
+class ZonedColumn(Column):
+    """For a GeoPackage, whose times QGIS converts to UTC when it merges or splits features."""
+
+    is_utc: bool = True
+
+    def add(self, value: Json) -> None:
+        super().add(value)
+        if self.is_utc and isinstance(value, str):
+            self.is_utc = value.endswith("Z")
+
+
 class Writer:
     def __init__(self, survey: Survey, form: Format) -> None:
         self.survey, self.form = survey, form
@@ -100,9 +112,18 @@ class Writer:
     def _type_of(self, field: Field) -> tuple[int, int, Setter]:
         if self.form.driver == "XLSX" and (field.as_text or field.kind is Kind.TEXT):
             return AS_EXCEL_TEXT
+        if self._is_mixed(field):
+            return ogr.OFTString, ogr.OFSTNone, TYPES[Kind.JSON][2]
         return AS_TEXT if field.as_text else TYPES[field.kind]
 
+    def _is_mixed(self, field: Field) -> bool:
+        """QGIS clears what is no list or object in a JSON column when it merges features."""
+        has_others = field.column.types - {list, dict, type(None)}
+        return self.form is GEOPACKAGE and field.kind is Kind.JSON and bool(has_others)
+
     def _lacks_type(self, field: Field) -> bool:
+        if isinstance(field.column, ZonedColumn) and field.kind is Kind.MOMENT:
+            return not field.column.is_utc
         too_early = self.is_sheet and field.kind is Kind.DATE and field.column.earliest < FIRST_SHEET_DATE
         return too_early or field.kind in self.form.lacks
 
@@ -157,6 +178,8 @@ class Writer:
             note_renamed(self.fields)
         elif names := renamed(self.fields):
             layer.SetMetadataItem(NAMES_ITEM, to_json(names))
+        if mixed := [field.name for field in self.fields if self._is_mixed(field)]:
+            layer.SetMetadataItem(MIXED_ITEM, to_json(mixed))
 
     def _write_features(self, layer: ogr.Layer, trouble: str) -> None:
         definition = layer.GetLayerDefn()
@@ -199,6 +222,7 @@ def write(lines: str, target: str, name: str, crs_name: str) -> None:
     # GDAL would make every ring an outline, unless all the heights are equal.
     gdal.SetConfigOption("SHAPE_REWIND_ON_WRITE", "NO")
     gdal.SetConfigOption("OGR_SQLITE_SYNCHRONOUS", "OFF")  # The caller syncs the finished file.
-    writer = Writer(Survey(lines, shapefile.SizedColumn if form is SHAPEFILE else Column), form)
+    columns: dict[Format, type[Column]] = {SHAPEFILE: shapefile.SizedColumn, GEOPACKAGE: ZonedColumn}
+    writer = Writer(Survey(lines, columns.get(form, Column)), form)
     writer.write(path, name, system)
     compare(path, writer.survey, writer.fields, code, form.driver)
