@@ -31,8 +31,9 @@ Reply delete_collection(Call& call) {
   bool recorded = call.earlier.has_value();
   if (!recorded && !was_tried(call.catalog.view(), call.collection, request)) {
     const Dataset dataset = CO_TRY(find_dataset(call, call.collection));
-    // An earlier format would not keep it.
-    CO_TRY(co_await call.database.await_format(kArchiveFormat, deadline));
+    // An earlier format would not keep it. A node that plays 0.3.0 deletes it for good, as that release does.
+    if (call.catalog.release().format >= kArchiveFormat)
+      CO_TRY(co_await call.database.await_format(kArchiveFormat, deadline));
     const Status deleted = co_await call.catalog.delete_collection(dataset.id, request, dataset.dialect(),
                                                                    call.errand(deadline));
     if (deleted.is(Errc::unprocessable) && !has_role(call.session, Account::Role::reader))
