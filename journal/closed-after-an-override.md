@@ -59,7 +59,7 @@ So in `56e0f887` the survivor first copied its replica under a new id, as a left
 **That lost confirmed commits, and was taken out.** A reviewer (a model) let the later survivor miss the split too. The copy and the parent then have the same keys and epoch, and by our reading both race to reclaim them.
 On real processes the older rows won in 6 of 12 runs, and in none of 12 without the copy. Nearly 6,000 seeds had not shown it, and nor did a script in the simulator, so `tests/failures/test_two_survivors.py` guards it.
 
-Copying only beside a higher epoch is the next thing to try, but two stale survivors could still race. Nor does it help if the parent has a majority elsewhere, and deletes the leftover before any override. Both cases are expected failures.
+Copying only beside a higher epoch is the next thing to try, but two stale survivors could still race. Nor does it help if the parent has a majority elsewhere, and deletes the leftover before any override. Both cases have [since been fixed](bugs/last-copy-deleted-on-a-tombstone.md).
 
 ## Areas that no disk has
 

@@ -28,3 +28,4 @@ So the heir's first entry leaps, as its term does. The leap also passes the shar
 
 `tests/models/override.pml` was written beside the first draft of the code, and searched before that ran. It holds for three voters with four faults and three elections (11.7 million states), and for five with three and one (5.2 million).
 It loses a commit without each of four rules. It has no changes of members, splits, or leaders that do not know that they are deposed: `LostMajority` and `OverriddenLongAgo` play those in the simulator.
+With the old override, 18 of the 60 seeds of `LostMajority` fail, and 8 of the 60 of `OverriddenLongAgo`.

@@ -255,8 +255,13 @@ Task<std::vector<KeyRange>> ClusterAdmin::ask_for_lost_areas(std::optional<KeyRa
 Task<Status> ClusterAdmin::accept_loss(KeyRange keys, Instant deadline) {
   for (bool was_listed = false; rpc_.env().now() + kRollCallTime < deadline; was_listed = true) {
     if (std::ranges::count(co_await ask_for_lost_areas(keys), keys) == 0) {
-      if (was_listed) co_return Done{};
-      co_return Error{Errc::not_found, "no lost area with exactly these keys waits to be accepted"};
+      if (!was_listed)
+        co_return Error{Errc::not_found, "no lost area with exactly these keys waits to be accepted"};
+      // The leader that listed it may merely have died.
+      const ClusterStatus cluster = co_await status(deadline);
+      for (const ShardReport& shard : cluster.shards) {
+        if (std::ranges::count(shard.lost, keys.begin, &KeyRange::begin) > 0) co_return Done{};
+      }
     }
     co_await sleep(rpc_.env(), kPollPause);
   }

@@ -11,6 +11,9 @@ namespace varde {
 
 inline constexpr Format kHostCeilingFormat = 4;
 
+// It fits a JSON number, and is none of a cluster's first groups.
+inline GroupId new_group_id(Random& random) { return (random.next() >> 11) | (GroupId{1} << 52); }
+
 // The state of one replica. Replication calls it from the event loop, never from inside a Group call, and
 // may destroy it at any such moment: to install a snapshot, or because the replica has left the group.
 // Any call may throw Damaged, and the replica is then rebuilt from a peer.
@@ -42,7 +45,9 @@ class Machine {
   virtual Future<Result<Checkpoint>> checkpoint_for(CheckpointPurpose /*purpose*/) { return checkpoint(); }
   // Memory that a checkpoint would free. Replication keeps the host's total within its budget.
   [[nodiscard]] virtual uint64_t unflushed_bytes() const { return 0; }
+  // A machine with a claim decides when its replica is deleted: see Group::is_dismissed().
   [[nodiscard]] virtual std::optional<Claim> claim() const { return std::nullopt; }
+  [[nodiscard]] virtual uint64_t end_of_claim() const { return 0; }  // The first key that it does not have.
   // Whether it has applied all that it needs after this one of Group::overrides().
   [[nodiscard]] virtual bool has_settled(uint64_t /*override_name*/) const { return true; }
 };
@@ -115,6 +120,10 @@ class Group {
   virtual void fork(GroupId child, const std::function<std::unique_ptr<Machine>(Group&)>& make) = 0;
   // A child may yet have to be made from this group's log. Until that is over, it must keep its keys.
   [[nodiscard]] virtual bool has_dependants() const = 0;
+  // The group has gone on without this replica, or has ended. But the replica may by now be the last copy of
+  // some of its keys, and stays until the machine has proof that it is not, and calls leave().
+  [[nodiscard]] virtual bool is_dismissed() const { return false; }
+  virtual void leave() {}  // Does nothing unless it is still dismissed.
   // The group's work is over for good: all its replicas are deleted. One without a leader may
   // need to be told again.
   virtual void dissolve() = 0;

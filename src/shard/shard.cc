@@ -89,6 +89,7 @@ void Shard::follow() {
 }
 
 void Shard::caught_up() {
+  if (group_.is_dismissed()) shards_.wake(*this, 1);
   if (follower_) follower_->caught_up();
   if (leader_) shards_.report_later(*this);  // Its members may have changed.
 }
@@ -104,12 +105,15 @@ Task<> Shard::prepare_handover() {
   if (const std::shared_ptr<Leader> leader = leader_) co_await leader->prepare_handover();
 }
 
-// Those who held its tombstone may all have lost it.
+// It may never be dismissed, since those who held its tombstone may all have lost it.
 Task<> Shard::go_if_replaced() {
-  if (co_await is_replaced(context_.env, context_.router, info())) group_.dissolve();
+  const bool dismissed = group_.is_dismissed();
+  if (co_await is_replaced(context_.env, context_.router, info(), dismissed))
+    dismissed ? group_.leave() : group_.dissolve();
 }
 
 void Shard::tick(Timestamp long_ago) {
+  if (group_.is_dismissed() && going_.size() == 0) going_.spawn(go_if_replaced());
   if ((leader_ ? leader_->superseded() : group_.leader() == kNoHost) && going_.size() == 0 &&
       context_.catalog.format() >= kSupersessionFormat) {
     const ShardInfo& owner = context_.router.map().at(ledger().keys.begin).shard;
@@ -131,7 +135,7 @@ void Shard::tick(Timestamp long_ago) {
 
 bool Shard::may_rest() const {
   constexpr double kNoLoad = 2e-5;
-  if (group_.leader() == kNoHost || !group_.overrides().empty()) return false;
+  if (group_.leader() == kNoHost || group_.is_dismissed() || !group_.overrides().empty()) return false;
   return !leader_ ||
          (!leader_->superseded() && ledger().prepared.empty() && leader_->demand().estimate() < kNoLoad);
 }

@@ -29,6 +29,7 @@ class Shard : public Machine {
   [[nodiscard]] std::optional<Claim> claim() const override {
     return Claim{ledger().keys.begin, ledger().epoch};
   }
+  [[nodiscard]] uint64_t end_of_claim() const override { return ledger().keys.end; }
   [[nodiscard]] bool has_settled(uint64_t override_name) const override;
   // An override may have cost it commits, and its rows have yet to be compared with the other shards'.
   [[nodiscard]] bool awaits_mending() const;

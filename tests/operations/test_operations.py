@@ -233,7 +233,8 @@ def test_a_local_cluster_goes_on_without_a_removed_node(make_cluster):
 
 def test_removal_waits_for_a_replica_that_arrives_after_the_drain():
     def state(*replicas):
-        return 200, {"catalogue": {"replicas": [1, 2, 3]}, "shards": [{"replicas": replicas}]}
+        nodes = [{"id": 4, "draining": True}]
+        return 200, {"nodes": nodes, "catalogue": {"replicas": [1, 2, 3]}, "shards": [{"replicas": replicas}]}
 
     replies = {
         "/cluster/nodes/4/drain": [(200, {})] * 2,

@@ -21,6 +21,12 @@ struct Options {
 
 Result<uint64_t> replicas_left(const Options& options) {
   const Json cluster = TRY(options.remote.call("GET", "/cluster"));
+  for (const auto node : cluster["nodes"]) {
+    // Without the catalogue, the answer is from a cache that may be older than the drain.
+    if (uint64_t(node["id"]) == options.node && !bool(node["draining"]) &&
+        text_or_empty(cluster["catalogue"]["trouble"]).empty())
+      return fail(Errc::stale, "the drain of node {} has been cancelled", options.node);
+  }
   uint64_t count = 0;
   const auto add = [&](simdjson::dom::element group) {
     for (const auto replica : group["replicas"]) count += uint64_t(replica) == options.node ? 1 : 0;

@@ -11,16 +11,20 @@ std::string labels_of(const Release& release) {
 
 // For each shard, how many replicas it lacks on nodes that are up.
 std::vector<size_t> missing_replicas(const ClusterStatus& status) {
-  std::set<NodeId> up;
+  std::map<NodeId, const NodeStatus*> up;
   for (const NodeStatus& node : status.nodes) {
-    if (node.up) up.insert(node.info.id);
+    if (node.up) up[node.info.id] = &node;
   }
   std::vector<size_t> missing;
   missing.reserve(status.shards.size());
   for (const ShardReport& shard : status.shards) {
     std::set<NodeId> holders;
     for (const HostId host : shard.info.replicas) {
-      if (up.contains(node_of(host))) holders.insert(node_of(host));
+      if (!up.contains(node_of(host))) continue;
+      // A node says how many of its replicas wait, and not which.
+      const NodeStatus& node = *up.at(node_of(host));
+      const bool waits = node.waiting > 0 && (node.waiting >= node.replicas || shard.info.leader == kNoHost);
+      if (!waits) holders.insert(node.info.id);
     }
     missing.push_back(status.replicas_due - std::min<size_t>(holders.size(), status.replicas_due));
   }
@@ -72,7 +76,8 @@ Reply get_metrics(Call& call) {
     add("shards", status.shards.size(), "Shards.");
     add("shards_leaderless", sum(status.shards, leaderless), "Shards without a leader.");
     const std::vector<size_t> missing = missing_replicas(status);
-    add("replicas_missing", sum(missing, std::identity()), "Replicas that are down or have yet to be made.");
+    add("replicas_missing", sum(missing, std::identity()),
+        "Replicas that are down, wait after a restart, or have yet to be made.");
     add("shards_underreplicated", missing.size() - std::ranges::count(missing, 0U),
         "Shards that lack a replica.");
     add("replica_moves", status.moves, "Replicas being moved or rebuilt.");

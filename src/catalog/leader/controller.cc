@@ -125,7 +125,7 @@ Result<Heartbeat::Reply> Controller::hear(HostId from, Heartbeat heartbeat) {
 Status Controller::vet(Command& command) {
   if (auto* drain = std::get_if<command::DrainNode>(&command); drain != nullptr && drain->drain) {
     drain->down = state_.view.format >= 3 && census_.is_down(drain->node) && !keeps_five(state_);
-    return check_successors(state_, census_, drain->node);
+    return is_draining(state_, drain->node) ? Done{} : check_successors(state_, census_, drain->node);
   }
   const auto* remove = std::get_if<command::RemoveNode>(&command);
   return remove != nullptr ? check_removal(remove->node) : Done{};
@@ -135,6 +135,7 @@ Status Controller::check_removal(NodeId node) {
   if (!state_.nodes.contains(node)) return fail(Errc::not_found, "there is no node {}", node);
   if (const size_t held = replicas_on(state_, node); held > 0 || !is_draining(state_, node))
     return fail(Errc::conflict, "node {} still has {} replicas; drain it first", node, held);
+  TRY(check_successors(state_, census_, node));  // One may have died since the drain.
   const Membership& members = group_.members();
   if (is_on_node(members.voters, node) || is_on_node(members.learners, node) ||
       is_on_node(dispatcher_.catalog_target(), node))

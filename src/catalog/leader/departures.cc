@@ -31,7 +31,7 @@ uint32_t replicas_to_place(const CatalogState& state, const Census& census) {
 }
 
 Status check_successors(const CatalogState& state, const Census& census, NodeId node) {
-  if (!state.nodes.contains(node) || is_draining(state, node) || census.is_down(node)) return Done{};
+  if (!state.nodes.contains(node) || census.is_down(node)) return Done{};
   uint32_t left = 0;
   std::optional<NodeId> down;
   for (const auto& [id, info] : state.nodes) {

@@ -36,6 +36,17 @@ Status check(std::span<const Tear> tears, const PastRead& read, Near is_near) {
 
 }  // namespace
 
+Tear tear_of_lost_keys(CollectionId collection, KeyRange keys, Timestamp until) {
+  return {kLiveMap, collection, bounds_of(keys), keys, kNever, until};
+}
+
+bool has_lost_keys(std::span<const Tear> tears, std::span<const GridBox> extent, Timestamp since) {
+  return std::ranges::any_of(tears, [&](const Tear& tear) {
+    return tear.from == kNever && tear.until > since &&
+           std::ranges::any_of(extent, [&](const GridBox& box) { return tear.area.touches(box); });
+  });
+}
+
 void coarsen(std::vector<Tear>& tears) {
   for (size_t before = SIZE_MAX; tears.size() > kMostTears && tears.size() < before;) {
     before = tears.size();

@@ -26,6 +26,11 @@ struct Tear {
   }
 };
 
+// Nothing is left to compare of keys that no disk had, so all their past is torn.
+Tear tear_of_lost_keys(CollectionId collection, KeyRange keys, Timestamp until);
+// Whether keys within the extent have been lost since that time.
+bool has_lost_keys(std::span<const Tear> tears, std::span<const GridBox> extent, Timestamp since);
+
 // Joins neighbours if there are too many for the catalogue. The result covers all that they did.
 void coarsen(std::vector<Tear>& tears);
 

@@ -34,6 +34,7 @@ class Pass {
   [[nodiscard]] bool is_done() const { return begun_ && left_.empty(); }
   [[nodiscard]] size_t rewritten() const { return rewritten_; }
   [[nodiscard]] const std::vector<TearFinder::Stretch>& stretches() const { return stretches_; }
+  [[nodiscard]] const std::vector<Tear>& losses() const { return losses_; }
 
   // After a failure it is where it was, and tries less at once.
   Task<Status> step() {
@@ -88,6 +89,8 @@ class Pass {
     for (const auto& [name, collection] : context_.catalog.view().collections) {
       for (auto edge = edges.begin(); *edge != kEndKey; ++edge)
         stretches_.push_back({live_layer(collection.id), {*edge, *std::next(edge)}});
+      for (const KeyRange keys : lost_)
+        losses_.push_back(tear_of_lost_keys(collection.id, keys, context_.clock.now()));
     }
     begun_ = true;
     co_return Done{};
@@ -199,6 +202,15 @@ class Pass {
 
     Draft draft = CO_TRY(co_await read_draft({ReadTime::Mode::fresh}));
     if (layer_.kind == Layer::Kind::features) CO_TRY(co_await add_lost_edits(plan, draft.record.about.base));
+    // The map gets the feature back at its empty home. A review would take that for a new one, and pass it
+    // over.
+    for (const Torn& one : torn) {
+      const Key home = one.row.feature().id().home;
+      if (layer_.kind != Layer::Kind::features || !was_lost(home)) continue;
+      const FeatureId note{home, draft.record.rows++};
+      plan.changes.push_back({.row = {{layer_.space, Layer::Kind::revivals, layer_.collection}, note},
+                              .after = make_note(note, box_of(home), {})});
+    }
     ++draft.record.edition;
     draft.record.about.approver.clear();
     for (const Change& change : plan.changes) {
@@ -253,6 +265,7 @@ class Pass {
   Layer layer_;
   bool begun_ = false;
   std::vector<KeyRange> lost_;
+  std::vector<Tear> losses_;
   std::vector<TearFinder::Stretch> stretches_;
   std::list<Stretch> left_;  // The next is last.
   KeyRange shard_;           // That `from_` is a place in.
@@ -293,7 +306,7 @@ Task<std::optional<std::vector<Tear>>> find_tears(const Context& context, Commit
                                                   const Pass& pass, FunctionRef<bool()> is_due) {
   std::array<std::vector<TearFinder::Stretch>, kFinders> shares;
   for (size_t i = 0; i < pass.stretches().size(); ++i) shares[i % kFinders].push_back(pass.stretches()[i]);
-  std::vector<Tear> tears;
+  std::vector<Tear> tears = pass.losses();
   std::vector<Task<bool>> finders;
   finders.reserve(kFinders);
   for (auto& share : shares)

@@ -1,4 +1,6 @@
 // What a replica does when the directory is ahead of it, and in an override.
+#include <spdlog/spdlog.h>
+
 #include "replication/group/hub.h"
 
 namespace varde::replica {
@@ -12,6 +14,12 @@ uint64_t Replica::newest_known_version() const {
   return newest;
 }
 
+// A new disk that replays a parent's log makes its children again, as they were born. That is no copy of
+// them.
+bool Replica::may_be_last_copy() const {
+  return claim() && !(core_.log().last() == raft::kGenesis && core_.lost_data());
+}
+
 TakeStock::Copy Replica::describe_copy() const {
   const raft::Log& log = core_.log();
   const bool missed_members = !core_.blank() && newest_known_version() > log.members().version;
@@ -23,7 +31,11 @@ TakeStock::Copy Replica::describe_copy() const {
           // A leader that has given them up is about to outnumber them.
           .missed_members = missed_members && !(core_.leading() && newest_known_version() <= given_up_),
           .lost_keys = outdated() && !missed_members,
-          .is_heir = core_.is_heir()};
+          .is_heir = core_.is_heir(),
+          .serving = serving(),
+          .dismissed = is_dismissed(),
+          .claim = is<Staying>() && may_be_last_copy() ? claim() : std::nullopt,
+          .end_of_claim = machine_ ? machine_->end_of_claim() : 0};
 }
 
 bool Replica::become_heir(uint64_t name, const Mandate& mandate) {
@@ -41,6 +53,20 @@ bool Replica::become_heir(uint64_t name, const Mandate& mandate) {
   }
   core_.inherit(std::move(inheritance));
   return true;
+}
+
+void Replica::refound(uint64_t name) {
+  if (!is<Staying>() || !machine_ || core_.leader() != kNoHost) return;
+  if (!base_.checkpoint || !core_.log().holds(base_.at)) return request_checkpoint();
+  Replica& copy = hub_.find_or_add(new_group_id(hub_.env.random()));
+  spdlog::warn("this node has the last copy of keys of shard {}, which goes on as shard {}", id_, copy.id_);
+  copy.hear_of_overrides({name});
+  copy.adopt(base_);
+  copy.restore();
+  copy.core_.copy_entries(core_);
+  copy.flush();  // Its entries precede this one's tombstone.
+  if (!is_dismissed()) dismissal_ = Membership{core_.log().members().version};
+  leave();
 }
 
 std::set<uint64_t> Replica::overrides() const { return {overrides_.begin(), overrides_.end()}; }

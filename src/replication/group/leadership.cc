@@ -199,6 +199,18 @@ void Replica::dissolve() {
   // Its fellows' tombstones may name forks that it has missed.
   if (core_.leader() == kNoHost && !has_inquired_) return inquire();
   learn({.version = kDissolved});
+  leave();
+}
+
+bool Replica::is_dismissed() const {
+  return dismissal_ && dismissal_->version >= core_.log().members().version;
+}
+
+void Replica::leave() {
+  // What a node holds that has diverged is the only copy.
+  if (is<Leaving>() || !is_dismissed() || !hub_.lone_voters.divergence().empty()) return;
+  fate_ = Leaving{*dismissal_};
+  hub_.advance_soon(*this);
 }
 
 void Replica::learn(const Membership& roster) {
@@ -207,9 +219,13 @@ void Replica::learn(const Membership& roster) {
       roster.version > std::max(later_members_.version, core_.log().members().version))
     later_members_ = roster;
   hear_of(roster.version);
-  if (!hub_.lone_voters.divergence().empty()) return;  // What it holds is the only copy.
+  if (!hub_.lone_voters.divergence().empty()) return;
   if (!roster.has(hub_.self)) {
-    fate_ = Leaving{roster};
+    if (!dismissal_ || roster.version > dismissal_->version) dismissal_ = roster;
+    // One that has kept up with a living leader has missed no split or merge, and has that leader's word.
+    const bool has_kept_up = core_.leader() != kNoHost && !core_.leading() && core_.sound() &&
+                             !core_.wants_snapshot() && core_.log().last().term == core_.term();
+    if (has_kept_up || !may_be_last_copy()) leave();
     hub_.advance_soon(*this);
   } else if (roster.version > std::exchange(newest_roster_, std::max(newest_roster_, roster.version))) {
     // Everyone that this replica knows may have left since, so follow the trail.

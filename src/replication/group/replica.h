@@ -55,6 +55,8 @@ class Replica final : public Group {
   Future<Status> move_to(Lineup target) override;
   Future<Status> hand_over(HostId to) override;
   void fork(GroupId child, const std::function<std::unique_ptr<Machine>(Group&)>& make) override;
+  [[nodiscard]] bool is_dismissed() const override;
+  void leave() override;
   void dissolve() override;
   void report_damage(const std::string& what) override;
   void request_checkpoint() override;
@@ -97,6 +99,8 @@ class Replica final : public Group {
   bool trust();  // False if it was not in doubt.
   [[nodiscard]] TakeStock::Copy describe_copy() const;
   bool become_heir(uint64_t name, const Mandate& mandate);  // False if it has changed since it was described.
+  // Passes its state and log to a new group, and goes. It may need to be told again, after a checkpoint.
+  void refound(uint64_t name);
   void hear_of_growth(uint64_t version) { grown_to_ = std::max(grown_to_, version); }
   [[nodiscard]] bool has_been_outgrown() const { return grown_to_ > core_.log().members().version; }
   void distrust();  // What it has promised may since have been promised otherwise.
@@ -108,7 +112,7 @@ class Replica final : public Group {
 
   // Hands leadership to the fittest follower, if one is fit. False if none is.
   bool abdicate();
-  // Learns of a committed membership. One that excludes this host deletes the replica.
+  // Learns of a committed membership. One that excludes this host dismisses the replica.
   void learn(const Membership& roster);
   void inquire();
   // For a host that is about to skip them, by a snapshot or by its removal.
@@ -175,6 +179,7 @@ class Replica final : public Group {
 
   // directory.cc
   [[nodiscard]] uint64_t newest_known_version() const;  // Of the group while it had members.
+  [[nodiscard]] bool may_be_last_copy() const;          // Of some keys.
   void forget_settled_overrides();
 
   // replication/restart/doubt.cc
@@ -233,6 +238,7 @@ class Replica final : public Group {
   uint64_t given_up_ = 0;        // The newest that was known when it became an override's heir.
   Membership later_members_;     // The newest committed one that it has been shown, and that has this host.
   Membership sponsors_;          // As in BallotRecord. It has no voters once the replica has a state.
+  std::optional<Membership> dismissal_;  // The newest committed one that it has been shown without this host.
   std::vector<uint64_t> overrides_;
   Phase phase_;
   Fate fate_;

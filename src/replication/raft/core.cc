@@ -150,6 +150,16 @@ bool Core::rewind(Log longer) {
   return true;
 }
 
+void Core::copy_entries(const Core& other) {
+  VARDE_CHECK(other.log_.holds(log_.last()));
+  observe(other.term());
+  while (log_.last() != other.log_.last()) {
+    const EntryView entry = other.log_.at(log_.last().index + 1);
+    log_.append(entry.term, entry.kind, Bytes(entry.data));
+  }
+  know_committed(other.commit_);
+}
+
 void Core::set_applied(Index applied) {
   VARDE_CHECK(applied <= commit_);
   applied_ = applied;

@@ -97,6 +97,7 @@ class Core {
   // Takes back entries that were compacted, so that they are applied again. False unless `longer` reaches
   // log().start().
   bool rewind(Log longer);
+  void copy_entries(const Core& other);  // Those after its own last, which the other still holds.
   void know_committed(Index index) { commit_ = std::max(commit_, std::min(index, log_.last().index)); }
   // Entries that are applied, and that every member holds, are dropped.
   void set_applied(Index applied);

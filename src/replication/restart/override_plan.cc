@@ -2,7 +2,6 @@
 
 #include <ranges>
 
-#include "replication/group/directory.h"
 #include "replication/raft/steps.h"
 
 namespace varde::replica {
@@ -80,6 +79,11 @@ struct Remains {
     const HostId voter = newest(/*among_voters=*/true);
     return voter != kNoHost && has_whole_majority(*copies.at(voter)) ? voter : newest(/*among_voters=*/false);
   }
+  // Tombstones keep even its newest copy from ever leading.
+  [[nodiscard]] bool is_over(const Copy& newest) const {
+    return is_dissolved() ||
+           !newest.members.is_majority([&](HostId voter) { return can_vote(voter, newest.members); });
+  }
 };
 
 // One thread of a node may learn before the others that its disk is old.
@@ -121,7 +125,7 @@ void decide(const Remains& group, OverridePlan& plan) {
   Mandate mandate{.heir = heir, .last = copy.last, .gives_up_disks = !group.has_whole_majority(copy)};
   if (mandate.gives_up_disks && !group.stock.silent.empty()) return await_the_silent(group, plan);
   const auto votes = [&](HostId host) { return group.can_vote(host, copy.members); };
-  if (!copy.members.is_majority(votes)) return;  // A leftover, which their tombstones will delete.
+  if (group.is_over(copy)) return;
   const auto enrol = [&](HostId host) {
     mandate.electors[host] = {group.stock.hosts.at(host).life, group.stock.hosts.at(host).disk};
   };
@@ -130,18 +134,69 @@ void decide(const Remains& group, OverridePlan& plan) {
   plan.mandates[group.id] = std::move(mandate);
 }
 
+struct Leftover {
+  const Remains* group;
+  HostId host;
+  const Copy* copy;
+};
+
+// Whether the others, which are in the order of their first keys, have all its keys at its epoch or later.
+bool is_covered(const Copy& copy, const std::multimap<uint64_t, const Copy*>& others) {
+  uint64_t key = copy.claim->key;
+  for (const auto& [first, other] : others) {
+    if (first <= key && other->claim->epoch >= copy.claim->epoch) key = std::max(key, other->end_of_claim);
+  }
+  return key >= copy.end_of_claim;
+}
+
+// A split or a merge may have taken keys to a group that was then lost whole. Only once every other group has
+// applied its log is it known which keys those are. A copy that went on beside an equal one would race with
+// it.
+void find_last_copies(const std::vector<Remains>& groups, std::optional<NodeId> node, OverridePlan& plan) {
+  std::multimap<uint64_t, const Copy*> owners;
+  std::vector<Leftover> leftovers;
+  bool all_serve = true;
+  for (const Remains& group : groups) {
+    const HostId heir = group.heir();
+    const bool is_over = heir == kNoHost || group.is_over(*group.copies.at(heir));
+    all_serve &= is_over || std::ranges::any_of(std::views::values(group.copies), &Copy::serving);
+    for (const auto& [host, copy] : group.copies) {
+      if (copy->claim && copy->serving) owners.emplace(copy->claim->key, copy);
+      if (copy->claim && copy->leader == kNoHost && (is_over || copy->dismissed))
+        leftovers.push_back({&group, host, copy});
+    }
+  }
+  std::ranges::stable_sort(leftovers, std::greater(), [](const Leftover& each) {
+    return std::pair(each.copy->claim->epoch, each.copy->last);
+  });
+  for (const auto& [group, host, copy] : leftovers) {
+    if (is_covered(*copy, owners)) continue;
+    owners.emplace(copy->claim->key, copy);
+    if (node && !group->concerns(*node)) continue;
+    if (!all_serve) {
+      plan.recovering = true;
+    } else if (group->stock.silent.empty()) {
+      plan.last_copies.emplace(group->id, host);
+    } else {
+      await_the_silent(*group, plan);
+    }
+  }
+}
+
 }  // namespace
 
 OverridePlan plan_override(const Stock& stock, std::optional<NodeId> node) {
-  std::map<GroupId, std::map<HostId, const Copy*>> groups;
+  std::map<GroupId, std::map<HostId, const Copy*>> by_group;
   for (const auto& [host, held] : stock.hosts) {
-    for (const auto& [id, copy] : held.copies) groups[id][host] = &copy;
+    for (const auto& [id, copy] : held.copies) by_group[id][host] = &copy;
   }
   OverridePlan plan;
-  for (auto& [id, copies] : groups) {
-    const Remains group{stock, id, std::move(copies)};
+  std::vector<Remains> groups;
+  for (auto& [id, copies] : by_group) {
+    const Remains& group = groups.emplace_back(stock, id, std::move(copies));
     if (!node || group.concerns(*node)) decide(group, plan);
   }
+  find_last_copies(groups, node, plan);
   return plan;
 }
 

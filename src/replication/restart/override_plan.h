@@ -7,7 +7,7 @@
 #include <set>
 
 #include "base/rpc/rpc.h"
-#include "replication/raft/types.h"
+#include "replication/group/directory.h"
 
 namespace varde::replica {
 
@@ -28,6 +28,9 @@ struct TakeStock {
     bool missed_members = false;  // Its host knows that a later membership was committed,
     bool lost_keys = false;       // or that its keys went to another group.
     bool is_heir = false;         // Of an override whose election is still to be won.
+    bool serving = false, dismissed = false;
+    std::optional<Claim> claim;  // These two are as in Machine.
+    uint64_t end_of_claim = 0;
   };
   struct Reply {
     uint64_t life = 0;
@@ -60,10 +63,11 @@ struct Mandate {
 
 struct OverridePlan {
   std::map<GroupId, Mandate> mandates;
-  std::set<NodeId> awaited;  // Some group gets no heir because these may have a newer copy,
-  std::string objection;     // or for this reason.
-  bool undecided = false;    // Some group's election is still open, or it is too early to tell.
-  bool recovering = false;   // Some group has a leader, but no sound majority yet.
+  std::map<GroupId, HostId> last_copies;  // Of keys that their groups have left. Each is to found a new one.
+  std::set<NodeId> awaited;               // Some group gets no heir because these may have a newer copy,
+  std::string objection;                  // or for this reason.
+  bool undecided = false;                 // Some group's election is still open, or it is too early to tell.
+  bool recovering = false;                // Some group has a leader, but no sound majority yet.
 };
 
 // For the groups that `node` belongs to or has a copy of. Without a node, for all.

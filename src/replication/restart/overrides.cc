@@ -54,10 +54,12 @@ Task<Stock> take_stock(Hub& hub, std::set<NodeId> down) {
 }
 
 // Returns the groups whose heirs have taken theirs.
-Task<std::set<GroupId>> give_mandates(Hub& hub, const std::map<GroupId, Mandate>& mandates) {
+Task<std::set<GroupId>> give_mandates(Hub& hub, const OverridePlan& plan) {
   const uint64_t name = hub.env.random().next() | 1;
   std::map<HostId, GiveMandates> requests;
-  for (const auto& [group, mandate] : mandates) {
+  for (const auto& [group, host] : plan.last_copies)
+    requests.try_emplace(host, name).first->second.last_copies.push_back(group);
+  for (const auto& [group, mandate] : plan.mandates) {
     for (const auto& [host, elector] : mandate.electors)
       requests.try_emplace(host, name).first->second.mandates[group] = mandate;
   }
@@ -102,10 +104,10 @@ Task<Result<uint64_t>> Overrides::overrule(NodeId node) {
     if (stock.silent.contains(node))
       co_return fail(Errc::conflict, "node {0} does not answer: start node {0} first", node);
     const OverridePlan plan = plan_override(stock, node);
-    if (plan.undecided || !plan.mandates.empty()) {
+    if (plan.undecided || !plan.mandates.empty() || !plan.last_copies.empty()) {
       if (env.now() >= deadline)
         co_return Error{Errc::outcome_unknown, "some shards have yet to elect a leader: see `varde status`"};
-      overruled.merge(co_await give_mandates(hub_, plan.mandates));
+      overruled.merge(co_await give_mandates(hub_, plan));
       changed_at = env.now();
     } else if (!plan.recovering || env.now() >= changed_at + kForkPatience) {
       if (plan.awaited.empty() && plan.objection.empty()) co_return overruled.size();
@@ -153,6 +155,9 @@ Task<Result<GiveMandates::Reply>> Overrides::answer(GiveMandates request) {
     if (replica != nullptr) replica->reconsider();
   }
   drop_spent_mandates();
+  for (const GroupId id : request.last_copies) {
+    if (Replica* replica = hub_.find(id)) replica->refound(request.name);
+  }
   co_return taken;
 }
 

@@ -17,6 +17,7 @@ struct GiveMandates {
   using Reply = std::set<GroupId>;
   uint64_t name = 0;  // As in Group::overrides().
   std::map<GroupId, Mandate> mandates;
+  std::vector<GroupId> last_copies;  // As in OverridePlan.
 };
 
 class Overrides {

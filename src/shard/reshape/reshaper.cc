@@ -273,8 +273,7 @@ Task<> Reshaper::split(std::vector<Key> cuts, bool hot) {
 }
 
 command::Split Reshaper::split_command(Key at) {
-  const GroupId child = (env_.random().next() >> 11) | (GroupId{1} << 52);
-  return {at, child, catalog_.view().settings.copy_bytes};
+  return {at, new_group_id(env_.random()), catalog_.view().settings.copy_bytes};
 }
 
 Task<Status> Reshaper::serve(const SplitRequest& request) {

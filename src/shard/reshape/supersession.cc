@@ -40,10 +40,11 @@ Key end_of_lost_team(const ShardInfo& shard, const ShardMap& map) {
   return end;
 }
 
-// Whether some host has the shard that the map names for the key. Any other replica there may yet be deleted.
+// Whether some host has the shard that the map names for the key, or one with a leader to reclaim it. Any
+// other replica there may yet be deleted.
 bool is_settled(Key key, const Holdings& holdings, const ShardMap& map) {
   return std::ranges::any_of(holdings.replicas, [&](const ShardInfo& held) {
-    return held.keys.contains(key) && held.epoch >= map.at(key).shard.epoch;
+    return held.keys.contains(key) && (held.epoch >= map.at(key).shard.epoch || held.leader != kNoHost);
   });
 }
 
@@ -77,10 +78,13 @@ Task<> find_successors(Rpc& rpc, Router& router, Catalog& catalog, ShardInfo sha
   }
 }
 
-Task<bool> is_replaced(Env& env, Router& router, ShardInfo shard) {
+Task<bool> is_replaced(Env& env, Router& router, ShardInfo shard, bool dismissed) {
   for (Key key = shard.keys.begin; key < shard.keys.end;) {
     const Result<ShardInfo> owner = co_await router.call(OwnerRequest{key}, env.now() + kAnswerTime);
-    if (!owner || owner->id == shard.id || owner->epoch <= shard.epoch) co_return false;
+    if (!owner) co_return false;
+    const bool is_later =
+        owner->id == shard.id ? dismissed && owner->epoch >= shard.epoch : owner->epoch > shard.epoch;
+    if (!is_later) co_return false;
     key = owner->keys.end;
   }
   co_return true;

@@ -68,6 +68,9 @@ class Overridden : public testing::TestWithParam<int> {
       ASSERT_LT(round, 10) << stage_.search(at, kValley).body;
       for (const NodeId id : shuffled_nodes()) overrule(id, at);
       world_.run_for(3s);
+      simdjson::dom::parser parser;
+      for (const auto area : parser.parse(stage_.ask(at, check::get("/cluster")).body)["lostAreas"])
+        stage_.ask(at, {"DELETE", "/cluster/lost-areas/" + std::string(area["id"])});
     }
   }
   void overrule_after_a_power_cut() {
@@ -198,6 +201,34 @@ TEST_P(OverriddenThree, AreLeftAloneIfTheyCanRecover) {
 
 INSTANTIATE_TEST_SUITE_P(Moments, OverriddenThree, testing::Range(1, 5));
 
+class OverriddenAfterMerges : public Overridden {
+ protected:
+  OverriddenAfterMerges() : Overridden({.nodes = 4, .settings = {.repair_after = 24h}}) {}
+};
+
+// The fourth node has the tombstones of the shards that the first took in.
+TEST_P(OverriddenAfterMerges, TheSurvivorKeepsEveryShardThatItHeld) {
+  const std::map<std::string, Key> houses = build_houses(1);
+  const std::vector<NodeId> team = stage_.shard_of(0).replicas;
+  const NodeId survivor = team[GetParam() % 3];
+  for (const auto& [house, key] : houses) {
+    if (!holders_of(key, 1).contains(survivor)) owed_.erase(house);
+  }
+  node(survivor).crash(GetParam() % 2 == 0 ? Crash::process : Crash::power);
+  world_.run_for(10min);
+  for (const NodeId id : team) {
+    if (id != survivor) lose_disk(id);
+  }
+  node(survivor).start();
+  world_.run_for(5s);
+  for (const NodeId id : team) node(id).start();
+  world_.run_for(5s);
+  ASSERT_NO_FATAL_FAILURE(overrule_until_well(survivor));
+  expect_every_house(survivor);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, OverriddenAfterMerges, testing::Range(0, seeds() / 10));
+
 class OverriddenLongAgo : public Overridden {
  protected:
   OverriddenLongAgo() : Overridden({.nodes = 6}) { overrule_after_a_power_cut(); }
@@ -213,6 +244,7 @@ TEST_P(OverriddenLongAgo, ALeaderThatWakesDoesNotReviveItsCopy) {
   while (std::ranges::count(shard.replicas, other) > 0) ++other;
   world_.run_for(random_.between(0s, 2s));
   node(shard.leader).pause(true);
+  world_.run_for(300ms);  // It wakes to their pings, and so leads for another second.
   world_.isolate(shard.leader);
   world_.run_for(3s);
   for (const NodeId id : shard.replicas)
@@ -232,7 +264,7 @@ TEST_P(OverriddenLongAgo, ALeaderThatWakesDoesNotReviveItsCopy) {
   }
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, OverriddenLongAgo, testing::Range(0, 12));
+INSTANTIATE_TEST_SUITE_P(Seeds, OverriddenLongAgo, testing::Range(0, seeds()));
 
 }  // namespace
 }  // namespace varde::sim

@@ -185,6 +185,15 @@ class RecoveryOfThree : public Recovery {
   }
 };
 
+TEST_F(RecoveryOfThree, ADrainedNodeIsNotRemovedWhileItCouldStandInForADeadOne) {
+  node(3).crash(Crash::process);
+  world_.run_for(10s);
+  EXPECT_THAT(stage_.ask(1, {"DELETE", "/cluster/nodes/4"}).body, HasSubstr("node 3 is down"));
+  node(3).start();
+  world_.run_for(10s);
+  EXPECT_EQ(stage_.ask(1, {"DELETE", "/cluster/nodes/4"}).status, 204);
+}
+
 TEST_F(RecoveryOfThree, AnOverrideMustAcceptTheLoss) {
   for (const char* body : {"", "{}", R"({"acceptLoss":false})"}) {
     const Answered refused = stage_.ask(1, check::post("/cluster/nodes/1/trust-disk", body));
@@ -422,6 +431,58 @@ TEST_F(RecoveryOfThree, ASurvivorThatMissedMergesKeepsItsShards) {
   expect_houses(kTowns);
   build_in_every_town();
   expect_houses(size_t{2} * kTowns);
+}
+
+// The survivor's leftover of the parent is the child's only copy.
+TEST_F(RecoveryOfThree, ServesAChildWhoseParentHasMovedOffTheSurvivor) {
+  ASSERT_EQ(stage_.commit(4, {house_in({5, 5, 5, 5})}).status, 200);
+  world_.run_for(2s);
+  node(1).crash(Crash::process);
+  ASSERT_EQ(stage_.commit(4, {house_in({1, 1, 1, 1})}).status, 200);  // The parent's later copy has it.
+  const GroupId parent = stage_.shard_of(0, 2).id;
+  ASSERT_EQ(stage_.ask(2, split_request({key_at({3, 3})})).status, 204);
+  world_.run_for(2s);
+  const GroupId child = stage_.cluster.shards(2).at(1).id;
+  ASSERT_EQ(stage_.ask(2, {"DELETE", "/cluster/nodes/4/drain"}).status, 204);
+  move_alone(parent, {host_id(2, 0), host_id(3, 0), host_id(4, 0)});
+  std::set<GroupId> moved;
+  for (const Duration end = world_.now() + 1min; !moved.contains(parent); world_.run_for(100us)) {
+    ASSERT_LT(world_.now(), end);
+    node(4).for_each_group([&](const Group& group) {
+      if (group.members().votes(host_id(4, 0))) moved.insert(group.id());
+    });
+  }
+  ASSERT_FALSE(moved.contains(child));
+  lose_disks({2, 3});
+  start_and_overrule({1, 2, 3, 4});
+  expect_houses(kTowns + 2);
+}
+
+// The parent needs no override, and dismisses the survivor before any is given.
+TEST_F(RecoveryOfThree, ServesAChildWhoseParentHasAMajorityElsewhere) {
+  stage_.cluster.add_node();
+  world_.run_for(5s);
+  drain(5);
+  ASSERT_EQ(stage_.commit(4, {house_in({5, 5, 5, 5})}).status, 200);
+  world_.run_for(2s);
+  node(1).crash(Crash::process);
+  ASSERT_EQ(stage_.commit(4, {house_in({1, 1, 1, 1})}).status, 200);
+  world_.run_for(2s);
+  const GroupId parent = stage_.shard_of(0, 2).id;
+  ASSERT_EQ(stage_.ask(2, split_request({key_at({3, 3})})).status, 204);
+  world_.run_for(2s);
+  move_alone(parent, {host_id(stage_.shard_of(0, 2).leader, 0), host_id(4, 0), host_id(5, 0)});
+  const auto has_moved = [&] {
+    bool moved = false;
+    node(4).for_each_group([&](const Group& group) {
+      moved |= group.id() == parent && group.members().votes(host_id(4, 0)) && !group.members().changing();
+    });
+    return moved;
+  };
+  ASSERT_TRUE(world_.run_until(has_moved, 10s));
+  lose_disks({2, 3});
+  start_and_overrule({1, 2, 3, 4, 5});
+  expect_houses(kTowns + 2);
 }
 
 // The tombstones that would have told it went with the disks, which were replaced one at a time.
@@ -742,7 +803,11 @@ TEST_P(TornCommits, AreMendedThroughCrashesAndWrites) {
   tear();
   for (const NodeId id : team_) node(id).start();
   world_.run_for(10s);
-  for (const NodeId id : team_) ASSERT_EQ(overrule(id), 200);
+  // Its reply may come only after the mending.
+  Scope requests;
+  const std::string path = fmt::format("/cluster/nodes/{}/trust-disk", team_[1]);
+  std::ignore = start(stage_.cluster.clients(), requests,
+                      stage_.cluster.send(team_[0] - 1, check::post(path, R"({"acceptLoss":true})"), 20s));
   for (int tries = 0; !is_mending(); ++tries) {
     ASSERT_LT(tries, 1000);
     world_.run_for(20ms);
@@ -952,10 +1017,10 @@ class Override : public Recovery {
 TEST_F(Override, ALostAreaAnswersOnlyOnceItsLossIsAccepted) {
   lose_an_area();
   const std::vector<std::string> named = lost_areas();
-  ASSERT_THAT(named, testing::SizeIs(1));
+  ASSERT_THAT(named, testing::SizeIs(2));  // On both sides of a shard that the survivor has kept.
   EXPECT_EQ(stage_.ask(1, {"DELETE", "/cluster/lost-areas/0000000000000000-0000000000000001"}).status, 404);
   for (const NodeId id : team_) upgrade(id);  // Only restarts them.
-  EXPECT_EQ(lost_areas(), named);
+  EXPECT_THAT(lost_areas(), testing::UnorderedElementsAreArray(named));
   std::vector<Answered> before;
   for (int32_t index = 0; index < kTowns; ++index) before.push_back(stage_.search(team_[1], town(index)));
   EXPECT_EQ(stage_.commit(team_[1], {house_in(town(1))}).status, 503);
@@ -972,6 +1037,36 @@ TEST_F(Override, ALostAreaAnswersOnlyOnceItsLossIsAccepted) {
     ++emptied;
   }
   EXPECT_GT(emptied, 0);
+}
+
+TEST_F(Override, ALostAreaEndsThePinsAndWorkspacesThatItWouldLeaveInPart) {
+  const std::string workspace = stage_.open_workspace();
+  for (int32_t index = 0; index < kTowns; ++index) {
+    const Bytes insert = check::transaction_body({}, {house_in(town(index))});
+    for (const std::string& root : {workspace, std::string()})
+      ASSERT_EQ(stage_.ask(1, check::post(root + "/transactions", insert)).status, 200);
+  }
+  const Timestamp pin = stage_.ask(1, check::post("/snapshots", "{}")).document.snapshot.value();
+  lose_an_area();
+  accept_losses();
+  EXPECT_EQ(stage_.search(1, kValley, fmt::format("&snapshot={:016x}", raw(pin))).status, 410);
+  const Answered refused = stage_.ask(1, {"POST", workspace + "/commit"});
+  ASSERT_EQ(refused.status, 422) << refused.body;
+  EXPECT_THAT(refused.body, HasSubstr("was lost"));
+  rebase(1, workspace);
+  EXPECT_EQ(stage_.ask(1, {"POST", workspace + "/commit"}).status, 200);
+}
+
+TEST_F(Override, ALossIsNotAcceptedByALeaderThatMerelyFallsSilent) {
+  lose_an_area();
+  NodeId other = 1;
+  while (std::ranges::count(team_, other) > 0) ++other;
+  const auto pause_the_team = [&] {
+    world_.run_for(2ms);
+    for (const NodeId id : team_) node(id).pause(true);
+  };
+  EXPECT_GE(stage_.ask(other, {"DELETE", "/cluster/lost-areas/" + lost_areas().at(0)}, pause_the_team).status,
+            500);
 }
 
 class OverrideAmongMany : public Override {
@@ -1213,34 +1308,8 @@ TEST_F(OpenOverrideOfThree, LeavesADiscardedWorkspaceOutOfTheWayOfBackups) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(begun.status / 100, 2) << "status " << begun.status, "status 409");
 }
 
-// The survivor's leftover of the parent is the child's only copy.
-TEST_F(OpenOverrideOfThree, ServesAChildWhoseParentHasMovedOffTheSurvivor) {
-  ASSERT_EQ(stage_.commit(4, {house_in({5, 5, 5, 5})}).status, 200);
-  world_.run_for(2s);
-  node(1).crash(Crash::process);
-  ASSERT_EQ(stage_.commit(4, {house_in({1, 1, 1, 1})}).status, 200);  // The parent's later copy has it.
-  const GroupId parent = stage_.shard_of(0, 2).id;
-  ASSERT_EQ(stage_.ask(2, split_request({key_at({3, 3})})).status, 204);
-  world_.run_for(2s);
-  const GroupId child = stage_.cluster.shards(2).at(1).id;
-  ASSERT_EQ(stage_.ask(2, {"DELETE", "/cluster/nodes/4/drain"}).status, 204);
-  move_alone(parent, {host_id(2, 0), host_id(3, 0), host_id(4, 0)});
-  std::set<GroupId> moved;
-  for (const Duration end = world_.now() + 1min; !moved.contains(parent); world_.run_for(100us)) {
-    ASSERT_LT(world_.now(), end);
-    node(4).for_each_group([&](const Group& group) {
-      if (group.members().votes(host_id(4, 0))) moved.insert(group.id());
-    });
-  }
-  ASSERT_FALSE(moved.contains(child));
-  lose_disks({2, 3});
-  start_and_overrule({1, 2, 3, 4});
-  const int status = stage_.search(1, {5, 5, 5, 5}).status;
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status, 200), "503");
-}
-
-// The parent needs no override, and has the survivor delete its leftover before any is given.
-TEST_F(OpenOverrideOfThree, ServesAChildWhoseParentHasAMajorityElsewhere) {
+// The parent keeps a majority with the survivor, which is too far behind to replay the split.
+TEST_F(OpenOverrideOfThree, ServesAChildWhoseParentsSnapshotReachesTheSurvivor) {
   stage_.cluster.add_node();
   world_.run_for(5s);
   drain(5);
@@ -1249,7 +1318,7 @@ TEST_F(OpenOverrideOfThree, ServesAChildWhoseParentHasAMajorityElsewhere) {
   const GroupId parent = stage_.shard_of(0, 2).id;
   ASSERT_EQ(stage_.ask(2, split_request({key_at({3, 3})})).status, 204);
   world_.run_for(2s);
-  move_alone(parent, {host_id(stage_.shard_of(0, 2).leader, 0), host_id(4, 0), host_id(5, 0)});
+  move_alone(parent, {host_id(4, 0), host_id(5, 0), host_id(1, 0)});
   const auto has_moved = [&] {
     bool moved = false;
     node(4).for_each_group([&](const Group& group) {
