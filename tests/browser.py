@@ -64,9 +64,23 @@ class Page:
     def choose(self, selector: str, value: str) -> None:
         self.find(f'{selector} option[value="{value}"]').click()
 
-    def answer(self, yes: bool) -> None:
+    def answer(self, yes: bool) -> str:
+        """Gives the question."""
         question = wait_until(lambda: alert_is_present()(self.browser))
+        text = question.text
         (question.accept if yes else question.dismiss)()
+        return text
+
+    def lose_reply(self, method: str, path: str) -> None:
+        """To the next such request. Unlike the proxy, this works with TLS."""
+        script = """const [send, method, path] = [fetch, ...arguments];
+            window.fetch = async (url, options) => {
+              const reply = await send(url, options);
+              if (options.method !== method || !url.includes(path)) return reply;
+              window.fetch = send;
+              throw new TypeError("Failed to fetch");
+            }"""
+        self.browser.execute_script(script, method, path)
 
     def resists_unloading(self) -> bool:
         """The driver answers that question by itself, so this only sees whether it would be asked."""
@@ -184,8 +198,8 @@ class Fault(NamedTuple):
     method: str
     path: str  # A regular expression.
     # Never pass the request on; pass it on and hang up; or pass it on and answer as a failing proxy does.
-    # "stall" refuses it once the proxy's `release` is set.
-    how: Literal["refuse", "lose", "garble", "stall"]
+    # "stall" refuses it once the proxy's `release` is set, and "delay" passes it on then.
+    how: Literal["refuse", "lose", "garble", "stall", "delay"]
 
 
 class Proxy(ThreadingHTTPServer):
@@ -209,7 +223,7 @@ class Relay(BaseHTTPRequestHandler):
         if fault and fault.method == self.command and re.search(fault.path, self.path.split("?")[0]):
             self.server.hits += 1
             how = fault.how
-        if how == "stall":
+        if how in ("stall", "delay"):
             self.server.release.wait()
         if how in ("refuse", "stall"):
             with suppress(ConnectionError):
@@ -222,7 +236,7 @@ class Relay(BaseHTTPRequestHandler):
         content = reply.raw.read()  # Still compressed, as its headers say.
         if how == "garble":
             self.send_error(502)
-        elif how is None:
+        elif how != "lose":
             self.send_response_only(reply.status_code)
             for name, value in {**reply.headers, "Connection": "close"}.items():
                 self.send_header(name, value)

@@ -1,13 +1,21 @@
 // Who is signed in. It only chooses what to offer: the server decides what is allowed.
+//
+// A browser's tabs share one sign-in, which any of them can replace. A page belongs to the account that it began
+// with: each request names that, so that the server refuses it as anyone else's.
 
-import { get } from "./api.js";
-import { byId } from "./dom.js";
+import { byId, element } from "./dom.js";
 
-// {name, admin, reader}. There is no name on a cluster without accounts.
+// {name, admin, reader, readsAll}. There is no name on a cluster without accounts.
 export const account = {};
 
-export async function learnAccount(signal) {
-  if ("admin" in account) return;
-  Object.assign(account, await get("/map/account.json", { signal }));
-  byId("account").textContent = account.name ?? "";
+// Takes the server's word for who is signed in. If that is someone else now, all that the page shows goes.
+export function noteAccount(present) {
+  if (!("admin" in account)) {
+    Object.assign(account, present);
+    byId("account").textContent = account.name ?? "";
+  }
+  if (present.name === account.name) return;
+  account.isReplaced = true;
+  const news = `This browser is now signed in as ${present.name}, so this page has closed. Reload it to go on.`;
+  document.body.replaceChildren(element("p", { id: "replaced", role: "alert" }, news));
 }

@@ -1,5 +1,6 @@
 // Requests to the node that served the page.
 
+import { account, noteAccount } from "./account.js";
 import { parseReply } from "./json.js";
 
 const PATIENCE_MILLISECONDS = 60000;
@@ -28,15 +29,25 @@ async function inTurn(read) {
 // The last request that changes something, for as long as its outcome is unknown.
 let unsettled = null;
 
+let learning;
+
+const checkAccount = () =>
+  (learning ??= exchange("GET", "/map/account.json", {})
+    .then(({ json }) => noteAccount(json))
+    .finally(() => (learning = undefined)));
+
 // An error has a `status` and a `problem` only if Varde itself answered. A proxy's says nothing of what Varde did.
 // Whatever changes something has a retry key: the caller's, or the same as before if it repeats the last.
+// A caller that repeats an unanswered try of its own key says `isRepeat`. The outcome of a change is unknown for as
+// long as its errors are passing.
 export async function request(method, path, options = {}) {
   if (method === "GET") {
     const read = () => send(method, path, options);
     return options.isUrgent ? read() : inTurn(read);
   }
-  const text = JSON.stringify([method, path, options.body]);
-  const own = (unsettled = unsettled?.text === text ? unsettled : { text, key: newRetryKey() });
+  const text = JSON.stringify([method, path, options.body, options.headers]);
+  const isRepeat = unsettled?.text === text;
+  const own = (unsettled = isRepeat ? unsettled : { text, key: newRetryKey() });
   const settle = () => own === unsettled && (unsettled = null);
   try {
     const headers = { "Idempotency-Key": own.key, ...options.headers };
@@ -44,12 +55,26 @@ export async function request(method, path, options = {}) {
     settle();
     return reply;
   } catch (error) {
+    if ((isRepeat || options.isRepeat) && error.isAtTheDoor)
+      throw new Error(`The earlier try may have gone through, but this one was turned away: ${error.message}`);
     if (!isPassing(error)) settle();
     throw error;
   }
 }
 
-async function send(method, path, { body, headers, signal, patience = PATIENCE_MILLISECONDS, isTile }) {
+async function send(method, path, options) {
+  if (!("admin" in account)) await checkAccount();
+  const headers = { ...options.headers, ...(account.name && { "Varde-Account": encodeURIComponent(account.name) }) };
+  try {
+    if (!account.isReplaced) return await exchange(method, path, { ...options, headers });
+  } catch (error) {
+    if (error.status === 403) await checkAccount().catch(() => {});
+    if (!account.isReplaced) throw error;
+  }
+  return new Promise(() => {}); // The page has closed, so nothing is to go on.
+}
+
+async function exchange(method, path, { body, headers, signal, patience = PATIENCE_MILLISECONDS, isTile }) {
   let response, json;
   try {
     // A relative URL would inherit a password from the page's address, which fetch refuses.
@@ -65,14 +90,23 @@ async function send(method, path, { body, headers, signal, patience = PATIENCE_M
   } catch {
     signal?.throwIfAborted();
   }
-  if (json && response.ok) return { json, etag: response.headers.get("ETag") };
-  if (json?.code && json.detail)
-    throw Object.assign(new Error(json.detail), { status: response.status, problem: json });
+  const header = (name) => response.headers.get(name);
+  if (json && response.ok) return { json, etag: header("ETag"), receipt: header("Varde-Receipt") };
+  if (json?.code && json.detail) {
+    // Such a refusal is given without a look at the retry key.
+    const isAtTheDoor = Boolean(header("WWW-Authenticate")) || [401, 410, 421].includes(response.status);
+    throw Object.assign(new Error(json.detail), { status: response.status, problem: json, isAtTheDoor });
+  }
   throw new Error(`The node did not answer${response?.ok === false ? ` (HTTP ${response.status})` : ""}.`);
 }
 
 // Whether the same request may fare better later.
 export const isPassing = ({ status }) => !status || status >= 500 || status === 408 || status === 429;
+
+// For catch(): what is not there is undefined.
+export function unlessAbsent(error) {
+  if (error.status !== 404) throw error;
+}
 
 export const get = async (path, options) => (await request("GET", path, options)).json;
 

@@ -1,6 +1,6 @@
 // What a workspace would change, on the map and in a list.
 
-import { idText } from "./api.js";
+import { idText, same } from "./api.js";
 import { badge, changeShapes, changeTable, kindOf, KINDS } from "./change.js";
 import { button, byId, element, onClick, reveal } from "./dom.js";
 import { Listing } from "./listing.js";
@@ -59,12 +59,28 @@ export class Changes {
   // To be called after a write.
   refresh = persistent("The changes are not up to date", async (signal) => {
     if (!this.#isWanted) return;
-    const listing = new Listing(`${this.layers.root}/changes?limit=${PAGE}`, "changes");
-    this.#show(await listing.read(Math.max(PAGE, this.#listing?.entries.length ?? 0), signal));
+    this.#show(await this.#read(signal));
   });
+
+  // Whether the list on show is out of date, which it then says. It is not replaced while someone may be reading it.
+  async check() {
+    const listing = this.#listing;
+    if (!listing) return false;
+    const before = [[...listing.entries], listing.page.shown];
+    const { entries, page } = await this.#read();
+    const isOutdated = !same(before, [entries, page.shown]);
+    if (listing === this.#listing) byId("outdated").hidden = !isOutdated;
+    return isOutdated;
+  }
+
+  #read(signal) {
+    const listing = new Listing(`${this.layers.root}/changes?limit=${PAGE}`, "changes");
+    return listing.read(Math.max(PAGE, this.#listing?.entries.length ?? 0), signal);
+  }
 
   #show(listing) {
     this.#listing = listing;
+    byId("outdated").hidden = true;
     const entries = listing?.entries ?? [];
     byId("change-count").textContent = listing && summary(listing);
     byId("changes").replaceChildren();
@@ -75,7 +91,7 @@ export class Changes {
     reveal("change-panel", Boolean(listing));
   }
 
-  #card({ collection, id, base, mine }) {
+  #card({ collection, id, base, mine, authors }) {
     const locate = () => this.map.show([base?.geometry, mine?.geometry]);
     const title = [button(`${collection} ${idText(id)}`, locate, "link"), badge(kindOf(base, mine))];
     return element(
@@ -83,6 +99,7 @@ export class Changes {
       { className: "card" },
       element("div", { className: "title" }, ...title),
       changeTable(base, mine),
+      element("p", { className: "note" }, authors ? `by ${authors.join(", ")}` : ""),
     );
   }
 }

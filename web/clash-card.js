@@ -18,8 +18,14 @@ function shapeName(feature, { base, theirs }) {
   return same(feature.geometry, theirs?.geometry) ? "their shape" : "my shape";
 }
 
-function advice({ merged, theirs, contested }) {
-  if (same(merged, theirs)) return "Both answers give the same result.";
+function partRow({ feature, side, ...patches }) {
+  const text = (patch) => (patch ? `stays${Object.keys(patch).length ? `, and gets ${JSON.stringify(patch)}` : ""}` : "goes");
+  const title = element("i", {}, `${side === "mine" ? "my" : "their"} other part, ${idText(feature.id)}`);
+  return { title, values: ["—", text(patches.merged), text(patches.theirs)] };
+}
+
+function advice({ merged, theirs, contested, parts }) {
+  if (same(merged, theirs) && parts.length === 0) return "Both answers give the same result.";
   return contested.length ? "You both changed what is red." : "Your changes and theirs fit together.";
 }
 
@@ -43,14 +49,14 @@ export class ClashCard {
     const isContested = (pointer) =>
       clash.contested.some((one) => one === pointer || (pointer && one.startsWith(`${pointer}/`)));
     const versions = COLUMNS.map((name) => clash[name]);
-    const rows = differences(versions, (feature) => shapeName(feature, clash)).map(
-      ({ title, pointer, values }) =>
-        element(
-          "tr",
-          { className: isContested(pointer) ? "contested" : "" },
-          element("td", {}, title),
-          ...values.map((text, i) => cell("td", COLUMNS[i], text)),
-        ),
+    const own = differences(versions, (feature) => shapeName(feature, clash));
+    const rows = [...own, ...clash.parts.map(partRow)].map(({ title, pointer, values }) =>
+      element(
+        "tr",
+        { className: isContested(pointer) ? "contested" : "" },
+        element("td", {}, title),
+        ...values.map((text, i) => cell("td", COLUMNS[i], text)),
+      ),
     );
     this.#chooser = element(
       "select",
@@ -81,6 +87,14 @@ export class ClashCard {
   get resolution() {
     const { collection, id, contested } = this.clash;
     return { collection, id, keep: this.answer === "mine" && !contested.length ? "merge" : this.answer };
+  }
+
+  // What the answer does to the line's other parts.
+  get sequel() {
+    const { collection, parts } = this.clash;
+    return parts
+      .map((part) => ({ collection, feature: part.feature, properties: part[COLUMN_OF_ANSWER[this.answer]] }))
+      .filter(({ properties }) => !same(properties, {}));
   }
 
   choose(answer) {

@@ -1,10 +1,12 @@
 // A workspace's clashes, on the map and in a list, and the answers to them.
 
-import { isPassing, pages, request } from "./api.js";
+import { isPassing, pages } from "./api.js";
 import { ClashCard, VERSIONS } from "./clash-card.js";
 import { byId, onClick, reveal, say } from "./dom.js";
 import { styleOf } from "./map.js";
+import { addParts } from "./parts.js";
 import { persistent } from "./persistent.js";
+import { finishRebase, rebase } from "./rebase.js";
 
 const STYLES = Object.entries(VERSIONS).map(([name, look], zIndex) => [name, styleOf({ ...look, zIndex })]);
 
@@ -39,7 +41,16 @@ export class Clashes {
     this.#show([]);
   }
 
+  // Completes one that was cut short. False if there is none.
+  async finishRebase() {
+    if (!(await finishRebase(this.layers.root))) return false;
+    this.clear();
+    await Promise.all([this.layers.load(), this.onRebase()]);
+    return true;
+  }
+
   async load() {
+    await this.finishRebase();
     if (!(await this.#list())) return;
     const count = this.#cards.length;
     say(count ? `Clashes: ${count}. Choose what to keep, then rebase.` : "No clashes.");
@@ -63,11 +74,13 @@ export class Clashes {
 
   // False if it was overtaken.
   async #list() {
-    const [turn, listing] = [++this.#turn, []];
-    for await (const page of pages(`${this.layers.root}/conflicts`)) listing.push(page);
+    const [turn, root, listing] = [++this.#turn, this.layers.root, []];
+    for await (const page of pages(`${root}/conflicts`)) listing.push(page);
+    const clashes = listing.flatMap((page) => page.conflicts);
+    await addParts(root, clashes);
     if (turn !== this.#turn) return false;
     this.#upTo = listing.at(-1).upTo;
-    this.#show(listing.flatMap((page) => page.conflicts));
+    this.#show(clashes);
     return true;
   }
 
@@ -82,7 +95,9 @@ export class Clashes {
       byId("clashes").append(card.element);
     }
     reveal("clash-panel", clashes.length > 0);
-    this.#paint(clashes.flatMap((clash) => STYLES.map(([name, style]) => [clash[name]?.geometry, style])));
+    const shapesOf = (clash, name) => [clash[name], ...clash.parts.map((part) => part[name] && part.feature)];
+    const painted = (clash) => STYLES.flatMap(([name, style]) => shapesOf(clash, name).map((one) => [one?.geometry, style]));
+    this.#paint(clashes.flatMap(painted));
   }
 
   #locate(clash) {
@@ -90,13 +105,15 @@ export class Clashes {
   }
 
   async #rebase() {
+    if (await this.finishRebase()) return this.load();
     if (this.#outdated) throw new Error("Wait until the clashes show your last change.");
     const resolve = this.#cards.map((card) => card.resolution);
     if (resolve.some(({ keep }) => !keep)) throw new Error("Choose what to keep for every clash first.");
     const root = this.layers.root;
     // Another tab may have written in this workspace since the cards were made.
     const body = { upTo: this.#upTo, resolve, exact: true };
-    const refusal = await request("POST", `${root}/rebase`, { body }).then(
+    const sequel = this.#cards.flatMap((card) => card.sequel);
+    const refusal = await rebase(root, body, sequel).then(
       () => null,
       (error) => error,
     );

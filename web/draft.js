@@ -4,23 +4,15 @@
 // outcome is unknown all name the same version, so at most one applies, and a new one may overtake them. They
 // are repeated only once that version is gone, to learn what became of them. A new feature has no version to
 // name, so its first write is withdrawn before another is sent, which tells whether it had been applied.
+//
+// A write rests on all that it was made from: the shapes that it was snapped to, the shape that its fields were
+// meant for, and the fields that a split copies.
 
 import { isPassing, itemPath, itemsPath, newRetryKey, request, same } from "./api.js";
-import { positions } from "./geometry.js";
+import { isCollapsed, LEAST_VERTICES, positions } from "./geometry.js";
+import { readShape, receiptsOfSnaps } from "./grounds.js";
 import { parseTyped, refuseRounded } from "./json.js";
-
-const LEAST_VERTICES = { Point: 1, LineString: 2, Polygon: 3 };
-
-const isObject = (value) =>
-  typeof value === "object" && value && !Array.isArray(value) && !JSON.isRawJSON?.(value);
-
-// The merge patch that turns `before` into `after`.
-function difference(before, after) {
-  if (!isObject(before) || !isObject(after)) return after ?? null;
-  const [old, fresh] = [before, after].map((object) => new Map(Object.entries(object)));
-  const changed = [...old.keys(), ...fresh.keys()].filter((key) => !same(old.get(key), fresh.get(key)));
-  return Object.fromEntries(changed.map((key) => [key, difference(old.get(key), fresh.get(key))]));
-}
+import { difference, isObject } from "./patch.js";
 
 // As the server makes one for a single write.
 const madeUpId = () => 2 ** 52 + Number(crypto.getRandomValues(new BigUint64Array(1))[0] >> 12n);
@@ -43,9 +35,11 @@ export class Draft {
   #stored = null;
   // The writes that may or may not have been applied.
   #unsettled = [];
+  // Each is {collection, id, vertex}.
+  #snaps = [];
   #busy = false;
 
-  // `root` is "" for the live map, or a workspace's path. A draft never leaves it.
+  // `root` is "" for the live map, or a workspace's path.
   constructor(root, collection, type) {
     this.#root = root;
     this.collection = collection;
@@ -72,17 +66,31 @@ export class Draft {
 
   // The collection may be changed only while the feature is sure to be in none.
   get isPlaced() {
-    return Boolean(this.#stored) || this.isUnsettled;
+    return Boolean(this.#stored) || this.isUnsettled || this.#busy;
   }
 
   get isUnsettled() {
     return this.#unsettled.length > 0;
   }
 
+  // Whether it may or may not have been split. Nothing else is unsettled then.
+  get isMaybeSplit() {
+    return Boolean(this.#unsettled[0]?.isSplit);
+  }
+
+  // Only work of which the live map is sure to have nothing can go into a workspace.
+  get canMove() {
+    return !this.#root && !this.isUnsettled && !this.#busy;
+  }
+
   get isUnsaved() {
+    return this.isUnsettled || this.isChanged;
+  }
+
+  get isChanged() {
     const { geometry = null, properties = {} } = this.#stored ?? {};
     try {
-      return this.isUnsettled || !same(this.#content(), { geometry, properties });
+      return !same(this.#content(), { geometry, properties });
     } catch {
       return true; // Half-typed properties are work too.
     }
@@ -90,6 +98,23 @@ export class Draft {
 
   get canUndo() {
     return this.#earlier.length > 0;
+  }
+
+  moveTo(root) {
+    this.#root = root;
+  }
+
+  noteSnap(snap) {
+    if (snap) this.#snaps = [...this.#snaps.filter(({ vertex }) => !same(vertex, snap.vertex)), snap];
+  }
+
+  // "changed" or "deleted" if someone else has done that since it was read.
+  async fate() {
+    const stored = this.#stored;
+    if (!stored) return undefined;
+    const present = await readShape(this.#root, this.collection, stored.id);
+    if (stored !== this.#stored || this.isUnsettled || present?.etag === stored.etag) return undefined;
+    return present ? "changed" : "deleted";
   }
 
   // A double click adds one vertex.
@@ -107,12 +132,14 @@ export class Draft {
   }
 
   // False if there was nothing to store.
-  async save() {
+  async save(clientIds) {
     const content = this.#content();
     const least = LEAST_VERTICES[this.#type] ?? 0;
     if (this.#vertices.length < least) throw new Error(`Click at least ${least} places first.`);
-    if (!this.isUnsettled && !this.#writeFor(content)) return false;
-    await this.#become(content);
+    if (isCollapsed(content.geometry) && !isCollapsed(this.#stored?.geometry))
+      throw new Error("Not saved: a line needs two different places, and an area three.");
+    if (!this.isUnsettled && !this.#changeTo(content)) return false;
+    await this.#become(content, clientIds);
     return true;
   }
 
@@ -122,19 +149,21 @@ export class Draft {
   }
 
   // Gives the stored feature one geometry and a copy of it the other, in one commit. It names the version that
-  // was read, so no later try can split it again.
+  // was read, so no later try can split it again, and in a workspace any change to that is a clash.
   async split([kept, other], clientIds) {
-    const [{ id, etag, properties }, collection] = [this.#stored, this.collection];
-    const feature = { type: "Feature", id: clientIds ? madeUpId() : undefined, geometry: other, properties };
-    const writes = [
-      { op: "update", collection, id, ifMatch: etag, patch: { geometry: kept } },
-      { op: "insert", collection, feature },
-    ];
-    refuseRounded(writes);
-    await request("POST", `${this.#root}/transactions?track=false`, { body: { writes } }).catch(async (error) => {
-      if (error.status === 412) throw await this.#staleness();
-      if (!isPassing(error)) throw error;
-      throw new Error(`Not confirmed. Open the line again to see whether it was split. ${error.message}`);
+    await this.#alone(async () => {
+      if (await this.#settle()) return;
+      const [{ id, etag, properties }, collection] = [this.#stored, this.collection];
+      const feature = { type: "Feature", id: clientIds ? madeUpId() : undefined, geometry: other, properties };
+      const writes = [
+        { op: "update", collection, id, ifMatch: etag, patch: { geometry: kept } },
+        { op: "insert", collection, feature },
+      ];
+      refuseRounded(writes);
+      const [path, content] = [`${this.#root}/transactions`, { geometry: kept, properties }];
+      await this.#send({ method: "POST", path, key: newRetryKey(), body: { writes }, content, isSplit: true });
+    }).catch(async (error) => {
+      throw error.status === 412 ? await this.#staleness() : error;
     });
     return true;
   }
@@ -155,20 +184,29 @@ export class Draft {
     return { geometry: structuredClone(this.geometry), properties };
   }
 
-  // `content` is what the feature is to hold, or null to delete it.
-  async #become(content) {
+  async #alone(action) {
     if (this.#busy) throw new Error("The last change is still on its way.");
     this.#busy = true;
     try {
-      if (!this.#stored && !same(this.#unsettled[0]?.content, content)) await this.#settle();
-      await this.#write(content);
+      await action();
     } finally {
       this.#busy = false;
     }
   }
 
-  async #write(content) {
-    const write = this.#writeFor(content);
+  // `content` is what the feature is to hold, or null to delete it.
+  #become(content, clientIds) {
+    return this.#alone(async () => {
+      if (this.isMaybeSplit && (await this.#settle()))
+        throw new Error("The earlier Split went through, so this is now the first part. Look it over first.");
+      if (!this.#stored && !same(this.#unsettled[0]?.content, content)) await this.#settle();
+      await this.#write(content, clientIds);
+    });
+  }
+
+  async #write(content, clientIds) {
+    const earlier = this.#unsettled.find((one) => same(one.content, content));
+    const write = earlier ?? (await this.#writeFor(content, clientIds));
     if (!write) return;
     try {
       await this.#send(write);
@@ -177,28 +215,40 @@ export class Draft {
       if (!(await this.#settle())) throw error.status === 412 ? await this.#staleness() : error;
       if (content && !this.#stored)
         throw new Error("The earlier Delete went through. Save again to store this as a new feature.");
-      await this.#write(content);
+      await this.#write(content, clientIds);
     }
   }
 
-  // Undefined if none is needed.
-  #writeFor(content) {
+  // As [method, body]. Undefined if none is needed.
+  #changeTo(content) {
     const stored = this.#stored;
-    if (!content && !stored) return undefined;
-    let [method, body] = content ? ["POST", { type: "Feature", ...content }] : ["DELETE"];
-    if (content && stored) {
-      const geometry = same(content.geometry, stored.geometry) ? undefined : content.geometry;
-      const properties = difference(stored.properties, content.properties);
-      // Even an empty patch makes a new version, which shuts out a write that is still on its way.
-      if (!geometry && !Object.keys(properties).length && !this.isUnsettled) return undefined;
-      [method, body] = ["PATCH", { geometry, properties }];
+    if (!stored) return content ? ["POST", { type: "Feature", ...content }] : undefined;
+    if (!content) return ["DELETE"];
+    const geometry = same(content.geometry, stored.geometry) ? undefined : content.geometry;
+    const properties = difference(stored.properties, content.properties);
+    // Even an empty patch makes a new version, which shuts out a write that is still on its way.
+    if (!geometry && !Object.keys(properties).length && !this.isUnsettled) return undefined;
+    return ["PATCH", { geometry, properties }];
+  }
+
+  // Undefined if none is needed. Only a transaction can carry receipts.
+  async #writeFor(content, clientIds) {
+    const [method, body] = this.#changeTo(content) ?? [];
+    if (!method) return undefined;
+    const [root, collection, { id, etag } = {}] = [this.#root, this.collection, this.#stored ?? undefined];
+    refuseRounded([id, body]);
+    const reads = await receiptsOfSnaps(root, this.#snaps, body?.geometry);
+    const own = root && method === "PATCH" && !body.geometry && (await readShape(root, collection, id));
+    if (own) reads.push(own.receipt);
+    const key = newRetryKey();
+    if (reads.length === 0) {
+      const path = etag ? `${itemPath(root, collection, id)}?track=false` : itemsPath(root, collection);
+      return { method, path, key, headers: etag && { "If-Match": etag }, body, content };
     }
-    refuseRounded([stored?.id, body]);
-    const [root, collection] = [this.#root, this.collection];
-    const path = stored ? itemPath(root, collection, stored.id) : itemsPath(root, collection);
-    const headers = { "Idempotency-Key": newRetryKey(), ...(stored && { "If-Match": stored.etag }) };
-    const earlier = this.#unsettled.find((one) => same(one.body, body));
-    return earlier ?? { method, path: stored ? `${path}?track=false` : path, headers, body, content };
+    const write = etag
+      ? { op: "update", collection, id, ifMatch: etag, patch: body }
+      : { op: "insert", collection, feature: { ...body, id: clientIds ? madeUpId() : undefined } };
+    return { method: "POST", path: `${root}/transactions?track=false`, key, body: { reads, writes: [write] }, content };
   }
 
   // Withdraws the unsettled writes. True if one of them had been applied.
@@ -219,25 +269,21 @@ export class Draft {
     const isRepeat = this.#unsettled.includes(write);
     if (!isRepeat) this.#unsettled.push(write);
     try {
-      const headers = { ...write.headers, ...more };
-      const { json, etag } = await request(write.method, write.path, { ...write, headers });
-      this.#stored = write.content && { id: json.id ?? this.id, etag, ...write.content };
+      const headers = { "Idempotency-Key": write.key, ...write.headers, ...more };
+      const { json, etag } = await request(write.method, write.path, { body: write.body, headers, isRepeat });
+      const id = this.id ?? json.id ?? json.ids?.[0];
+      this.#stored = write.content && { id, etag: etag ?? `"${json.commit}"`, ...write.content };
       this.#unsettled = [];
+      if (write.isSplit) [this.geometry, this.#earlier] = [write.content.geometry, []];
     } catch (error) {
-      // Being turned away at the door says nothing of an earlier try.
-      if (isPassing(error) || (isRepeat && [401, 403].includes(error.status))) {
-        throw new Error(`Not confirmed. Try again: it will be applied only once. ${error.message}`);
-      }
+      if (isPassing(error)) throw new Error(`Not confirmed. Try again: it will be applied only once. ${error.message}`);
       this.#unsettled = this.#unsettled.filter((one) => one !== write);
       throw error;
     }
   }
 
   async #staleness() {
-    const what = await Draft.read(this.#root, this.collection, this.id).then(
-      () => "changed",
-      (error) => (error.status === 404 ? "deleted" : "changed or deleted"),
-    );
+    const what = (await this.fate().catch(() => {})) ?? "changed or deleted";
     const remedy = what === "deleted" ? "draw it anew" : "open it again";
     const advice = `Copy what you typed, close it, and ${remedy}.`;
     const error = new Error(`this feature was ${what} after you opened it. ${advice}`);

@@ -5,7 +5,9 @@ import { byId, onClick, reporting, reveal, say } from "./dom.js";
 import { Draft } from "./draft.js";
 import { isLine, rounded } from "./geometry.js";
 import { Handles } from "./handles.js";
+import { repeatedly } from "./persistent.js";
 
+const POLL_MILLISECONDS = 2000;
 const WAIT = "Wait until the workspace has opened.";
 const SAVE_FIRST = "Save or close this feature first.";
 
@@ -20,7 +22,8 @@ export class Editor {
   #awaited = 0;
   #handles;
   #isReadOnly = false;
-  #isSplitting = false;
+  // Whether a split is on its way, so that the map still shows the whole line.
+  #isCut = false;
   // Counts what has made a selection that is still loading out of date.
   #turn = 0;
 
@@ -28,13 +31,16 @@ export class Editor {
     Object.assign(this, { layers, refusals });
     const snap = ({ pixel, originalEvent }) =>
       this.#draft && !this.#isReadOnly && !originalEvent.shiftKey ? layers.snap(pixel, this.#draft) : undefined;
-    const reshape = (geometry) => {
+    const reshape = (geometry, snapped) => {
+      this.#draft?.noteSnap(snapped);
       this.#draft?.reshape(geometry);
       this.#show();
     };
     this.#handles = new Handles(map, reshape, snap);
     const click = reporting((event) => {
-      if (this.#draft?.isSketch) return this.#addVertex(snap(event) ?? rounded(event.coordinate));
+      if (this.#awaited) return say(WAIT, true);
+      if (this.#isCut) return undefined;
+      if (this.#draft?.isSketch) return this.#addVertex(snap(event), event.coordinate);
       return this.#isSplitting ? this.#split(event.pixel) : this.#select(event.pixel);
     });
     // A click with Alt removes a vertex.
@@ -42,11 +48,17 @@ export class Editor {
     for (const button of document.querySelectorAll("[data-draw]"))
       button.onclick = () => this.#draw(button.dataset.draw);
     byId("target").onchange = () => this.#retarget();
-    onClick("save", () => this.#write((draft) => draft.save(), "Saved.", "Not saved"));
+    onClick("save", () => this.#write((draft) => draft.save(this.#hasClientIds), "Saved.", "Not saved"));
     onClick("delete", () => this.#delete());
     onClick("split", () => {
-      this.#isSplitting = !this.isUnsaved;
-      say(this.#isSplitting ? "Click the line where it is to be split." : SAVE_FIRST);
+      if (!this.#canSplit) return say(SAVE_FIRST);
+      this.#isSplitting = !this.#isSplitting;
+      say(this.#isSplitting ? "Click the line where it is to be split." : "");
+    });
+    addEventListener("keydown", ({ key }) => {
+      if (key !== "Escape" || !this.#isSplitting) return;
+      this.#isSplitting = false;
+      say("");
     });
     onClick("show-history", () => this.onHistory(this.#draft.collection, this.#draft.id));
     byId("undo").onclick = () => {
@@ -54,6 +66,11 @@ export class Editor {
       this.#show();
     };
     onClick("close", () => this.askToClose());
+    repeatedly(POLL_MILLISECONDS, async () => {
+      const draft = this.#draft;
+      const fate = !byId("fate").textContent && (await draft?.fate());
+      if (fate && draft === this.#draft) byId("fate").textContent = `This feature was ${fate} after you opened it.`;
+    });
   }
 
   set isReadOnly(isReadOnly) {
@@ -70,25 +87,64 @@ export class Editor {
     return Boolean(this.#typed()?.isUnsaved);
   }
 
+  // Whether there is unsaved work on the live map that can go into a workspace instead.
+  get canMove() {
+    return this.isUnsaved && this.#draft.canMove;
+  }
+
+  moveTo(root) {
+    this.#draft.moveTo(root);
+  }
+
   // False if there is unsaved work, and the user wants to keep it.
-  askToClose() {
+  mayClose() {
     const question = this.#draft?.isUnsettled
       ? "The last change to this feature may or may not have been saved. Close it anyway?"
       : "Drop the unsaved changes to this feature?";
-    if (this.isUnsaved && !confirm(question)) return false;
+    return !this.isUnsaved || confirm(question);
+  }
+
+  close() {
     this.#open(null);
+  }
+
+  askToClose() {
+    if (!this.mayClose()) return false;
+    this.close();
     return true;
   }
 
-  // Opens no feature until `opening` has settled.
+  // Opens and changes no feature until `opening` has settled.
   async waitFor(opening) {
-    this.#awaited++;
-    byId("waiting").hidden = false;
+    const count = (step) => {
+      this.#awaited += step;
+      byId("waiting").hidden = !this.#awaited;
+      byId("feature").inert = this.#awaited > 0;
+      this.#show();
+    };
+    count(1);
     try {
       return await opening;
     } finally {
-      byId("waiting").hidden = --this.#awaited === 0;
+      count(-1);
     }
+  }
+
+  // Whether the next click splits the line. The panel says so for as long.
+  get #isSplitting() {
+    return !byId("splitting").hidden;
+  }
+
+  set #isSplitting(isSplitting) {
+    byId("splitting").hidden = !isSplitting;
+  }
+
+  get #canSplit() {
+    return !this.isUnsaved || (this.#draft.isMaybeSplit && !this.#draft.isChanged);
+  }
+
+  get #hasClientIds() {
+    return this.layers.collections.find(({ id }) => id === this.#draft.collection)?.ids === "client";
   }
 
   // The draft, with the text that the panel holds now.
@@ -103,6 +159,7 @@ export class Editor {
     if (this.#draft) this.refusals.forget(this.#draft);
     this.#draft = draft;
     byId("properties").value = draft?.text ?? "";
+    byId("fate").textContent = "";
     say(hint);
     this.#show();
   }
@@ -117,7 +174,7 @@ export class Editor {
     byId("delete").hidden = byId("show-history").hidden = isNew;
     byId("split").hidden = isNew || draft.isSketch || !isLine(draft.geometry);
     byId("target").disabled = Boolean(draft?.isSketch && draft.isPlaced);
-    this.#handles.show(draft?.geometry, this.#isReadOnly);
+    this.#handles.show(draft?.geometry, this.#isReadOnly || this.#awaited > 0);
   }
 
   #draw(type) {
@@ -133,13 +190,13 @@ export class Editor {
     this.#show();
   }
 
-  #addVertex(position) {
-    this.#draft.addVertex(position);
+  #addVertex(snapped, pointer) {
+    this.#draft.noteSnap(snapped);
+    this.#draft.addVertex(snapped?.vertex ?? rounded(pointer));
     this.#show();
   }
 
   async #select(pixel) {
-    if (this.#awaited) return say(WAIT, true);
     if (this.isUnsaved) return say(SAVE_FIRST);
     this.#open(null);
     const turn = this.#turn;
@@ -151,12 +208,13 @@ export class Editor {
   }
 
   async #split(pixel) {
-    if (this.isUnsaved) return say(SAVE_FIRST);
+    if (!this.#canSplit) return say(SAVE_FIRST);
     const halves = this.#handles.cutAt(pixel);
     if (!halves) return say("Click on the line, between its ends.");
     this.#isSplitting = false;
-    const { ids } = this.layers.collections.find(({ id }) => id === this.#draft.collection) ?? {};
-    await this.#write((draft) => draft.split(halves, ids === "client"), "Split in two.", "Not split");
+    this.#isCut = true;
+    const split = (draft) => draft.split(halves, this.#hasClientIds);
+    await this.#write(split, "Split in two.", "Not split").finally(() => (this.#isCut = false));
   }
 
   // On the live map, the history is the way back.
@@ -176,7 +234,8 @@ export class Editor {
     const isWritten = await this.refusals
       .of(writing, draft, undone)
       .catch((error) => {
-        throw error.status ? new Error(`${undone}: ${error.message.replace(/^write 0: /, "")}`) : error;
+        if (error.status === 409) this.layers.load(); // It shows a vertex that has moved.
+        throw error.status ? new Error(`${undone}: ${error.message.replace(/^write(s\[0]| 0): /, "")}`) : error;
       })
       .finally(() => this.#show());
     if (!isWritten) {

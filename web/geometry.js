@@ -2,6 +2,8 @@
 
 import { getDistance } from "./ol.js";
 
+export const LEAST_VERTICES = { Point: 1, LineString: 2, Polygon: 3 };
+
 // The lines and rings within a geometry, and each point as a line of one vertex.
 function pathsOf(geometry) {
   if (!geometry) return [];
@@ -18,7 +20,7 @@ export const positions = (geometry) => pathsOf(geometry).flat();
 export const rounded = ([longitude, latitude]) =>
   [Math.min(Math.max(longitude, -180), 180), latitude].map((degrees) => Number(degrees.toFixed(7)));
 
-const coincide = (a, b) => a[0] === b[0] && a[1] === b[1];
+export const coincide = (a, b) => a[0] === b[0] && a[1] === b[1];
 
 export const edges = (geometry) =>
   pathsOf(geometry).flatMap((path) => path.slice(1).map((end, i) => [path[i], end]));
@@ -60,6 +62,13 @@ export const withoutVertex = (geometry, vertex) =>
     for (const position of kept) path.push(position);
   });
 
+// Whether it has a line that lies at one place, or a ring that lies at two.
+export function isCollapsed(geometry) {
+  if (geometry?.geometries) return geometry.geometries.some(isCollapsed);
+  const least = LEAST_VERTICES[geometry?.type.replace("Multi", "")];
+  return pathsOf(geometry).some((path) => new Set(path.map(([x, y]) => `${x} ${y}`)).size < least);
+}
+
 export const isLine = (geometry) => Boolean(geometry?.type.endsWith("LineString"));
 
 // The line up to one of its vertices, and the line from there. Undefined if one of them would be nothing.
@@ -71,7 +80,7 @@ export function cutAt({ type, coordinates }, vertex) {
   const halves = [
     [...paths.slice(0, part), paths[part].slice(0, place + 1)],
     [paths[part].slice(place), ...paths.slice(part + 1)],
-  ].map((half) => half.filter((path) => path.length > 1));
+  ].map((half) => half.filter((path) => path.some((position) => !coincide(position, path[0]))));
   if (halves.some((half) => half.length === 0)) return undefined;
   return halves.map((half) => ({ type, coordinates: type === "LineString" ? half[0] : half }));
 }

@@ -21,19 +21,19 @@ export class Handles {
 
   // `onChange` gets the new geometry. OpenLayers' own Modify is not used: it removes the wrong vertex where
   // the parts of a collection meet, opens closed lines, and often misses an exactly level or upright edge.
-  // `snap` gives the place of another feature's vertex for a pointer's event, if there is one.
+  // `snap` gives another feature's {vertex} for a pointer's event, if there is one. `onChange` gets that too.
   constructor(map, onChange, snap) {
     this.#map = map;
     [this.#paint, this.#paintGrip] = [map.overlay(), map.overlay()];
     const pointer = new ol.Pointer({
-      handleMoveEvent: (event) => this.#showGrip(this.#gripAt(event.pixel)?.position ?? snap(event)),
+      handleMoveEvent: (event) => this.#showGrip(this.#gripAt(event.pixel)?.position ?? snap(event)?.vertex),
       handleDownEvent: ({ pixel, originalEvent }) =>
         Boolean((this.#held = originalEvent.button === 0 && this.#gripAt(pixel))),
-      handleDragEvent: (event) => this.#held && this.#drag(snap(event) ?? rounded(event.coordinate)),
+      handleDragEvent: (event) => this.#held && this.#drag(snap(event), event.coordinate),
       handleUpEvent: ({ originalEvent }) => {
-        const { vertex, dragged } = this.#held || {};
+        const { vertex, dragged, snapped } = this.#held || {};
         this.#held = undefined;
-        if (dragged) onChange(dragged);
+        if (dragged) onChange(dragged, snapped);
         else if (vertex && originalEvent.altKey) onChange(withoutVertex(this.#geometry, vertex));
         return false;
       },
@@ -68,7 +68,9 @@ export class Handles {
     this.#paintGrip(coordinates ? [[{ type: "Point", coordinates }, GRIP]] : []);
   }
 
-  #drag(to) {
+  #drag(snapped, pointer) {
+    const to = snapped?.vertex ?? rounded(pointer);
+    this.#held.snapped = snapped;
     const { vertex, edge } = this.#held;
     const reshape = vertex ? withMoved : withVertex;
     this.#draw((this.#held.dragged = reshape(this.#geometry, vertex ?? edge, to)));

@@ -11,8 +11,8 @@ const OLDEST_KEPT = { word: "oldest kept", colour: "#5b6875" };
 
 const timeText = (time) => new Date(time).toLocaleString([], { dateStyle: "medium", timeStyle: "medium" });
 
-const peopleText = ({ author, approver }) =>
-  [author && `by ${author}`, approver && `approved by ${approver}`].filter(Boolean).join(", ");
+const peopleText = ({ author, coAuthors = [], approver }) =>
+  [author && `by ${[author, ...coAuthors].join(", ")}`, approver && `approved by ${approver}`].filter(Boolean).join(", ");
 
 export class History {
   // {collection, id}, while the panel is open.

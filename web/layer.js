@@ -116,13 +116,14 @@ export class Layer {
     return this.#source.getFeatureById(keyOf(id))?.get("stored");
   }
 
-  // But for those of the feature with the id `except`.
+  // As {collection, id, vertex}, but for those of the feature with the id `except`.
   verticesIn(extent, except) {
     return this.#source
       .getFeaturesInExtent(extent)
       .filter((feature) => except === undefined || feature.getId() !== keyOf(except))
-      .flatMap((feature) => positions(feature.get("stored")))
-      .filter((vertex) => ol.containsCoordinate(extent, vertex));
+      .flatMap((feature) => positions(feature.get("stored")).map((vertex) => ({ id: feature.get("id"), vertex })))
+      .filter(({ vertex }) => ol.containsCoordinate(extent, vertex))
+      .map(({ id, vertex }) => ({ collection: this.id, id, vertex: vertex.slice(0, 2) }));
   }
 
   // Of its own features, or else of those that are given.

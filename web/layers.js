@@ -132,16 +132,15 @@ export class Layers {
     return this.#named(collection)?.geometryOf(id);
   }
 
-  // The place of the nearest vertex within reach, if any. The stored version of a draft does not count.
+  // The nearest vertex within reach, as {collection, id, vertex}. The stored version of a draft does not count.
   snap(pixel, draft) {
     const around = this.map.around(pixel, PICK_PIXELS);
     const distance = (vertex) => Math.hypot(...this.map.toPixel(vertex).map((at, axis) => at - pixel[axis]));
     return this.shown
       .flatMap((layer) => layer.verticesIn(around, layer.id === draft?.collection ? draft.id : undefined))
-      .map((vertex) => ({ vertex, pixels: distance(vertex) }))
+      .map((snap) => ({ snap, pixels: distance(snap.vertex) }))
       .filter(({ pixels }) => pixels <= PICK_PIXELS)
-      .sort((a, b) => a.pixels - b.pixels)[0]
-      ?.vertex.slice(0, 2);
+      .sort((a, b) => a.pixels - b.pixels)[0]?.snap;
   }
 
   // Makes the view a dependency of the workspace. Its receipts do that whatever the workspace tracks.

@@ -1,5 +1,6 @@
 // Wiring. The address keeps the view and the workspace.
 
+import { account } from "./account.js";
 import { Changes } from "./changes.js";
 import { Clashes } from "./clashes.js";
 import { showCluster } from "./cluster.js";
@@ -15,6 +16,7 @@ import { MapView } from "./map.js";
 import { persistent } from "./persistent.js";
 import { Refusals } from "./refusals.js";
 import { Sharing } from "./sharing.js";
+import { followWorkspace } from "./teamwork.js";
 import { Workspaces } from "./workspaces.js";
 
 const map = new MapView(byId("map"), byId("zoom"));
@@ -26,7 +28,8 @@ const changes = new Changes(map, layers);
 const clashes = new Clashes(map, layers);
 const refusals = new Refusals(map, layers);
 const editor = new Editor(map, layers, refusals);
-const workspaces = new Workspaces(layers, editor, clashes, refusals);
+const workspaces = new Workspaces(layers, editor, clashes, refusals, changes);
+followWorkspace(workspaces, layers, changes);
 const listColleagues = showColleagues(map, workspaces);
 const sharing = new Sharing(workspaces, changes);
 const past = new History(map, workspaces, changes);
@@ -102,6 +105,6 @@ map.moveListeners.push(() => {
 });
 window.onhashchange = followAddress;
 window.onbeforeunload = (event) => {
-  if (workspaces.hasUnsavedWork) event.preventDefault();
+  if (!account.isReplaced && workspaces.hasUnsavedWork) event.preventDefault();
 };
 followAddress();

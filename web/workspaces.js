@@ -2,8 +2,8 @@
 //
 // Entering one takes no request, so the map that the chooser names is always the one that is read and written.
 
-import { account, learnAccount } from "./account.js";
-import { get, isPassing, newRetryKey, request } from "./api.js";
+import { account } from "./account.js";
+import { get, isPassing, newRetryKey, request, unlessAbsent } from "./api.js";
 import { byId, onClick, reporting, say } from "./dom.js";
 import { OwnEdits } from "./own-edits.js";
 import { persistent } from "./persistent.js";
@@ -21,8 +21,8 @@ export class Workspaces {
   #known = new Map();
   #retryKeys = new Map();
 
-  constructor(layers, editor, clashes, refusals) {
-    Object.assign(this, { layers, editor, clashes, refusals });
+  constructor(layers, editor, clashes, refusals, changes) {
+    Object.assign(this, { layers, editor, clashes, refusals, changes });
     byId("workspace").onchange = (event) => this.enter(event.target.value);
     byId("open").onsubmit = reporting((event) => {
       event.preventDefault();
@@ -45,10 +45,15 @@ export class Workspaces {
     return this.#known.get(this.#id);
   }
 
+  // Whether the user may share and discard it.
+  get isInCharge() {
+    const owner = this.current?.owner;
+    return !owner || owner === account.name || account.admin;
+  }
+
   // Whether this is someone else's workspace, which the user may only look at.
   get isGuest() {
-    const owner = this.current?.owner;
-    return Boolean(owner) && owner !== account.name && !account.admin;
+    return !this.isInCharge && !this.current.editors.includes(account.name);
   }
 
   get hasUnsavedWork() {
@@ -57,20 +62,13 @@ export class Workspaces {
 
   // False if the user would rather stay with their unsaved work.
   enter(id) {
-    const willing = id === this.#id || this.#askToLeave();
-    if (willing && id !== this.#id) {
-      this.#id = id;
-      this.layers.enter(id && `/workspaces/${id}`);
-      this.onSwitch();
-      this.list();
-    }
-    this.#show();
-    this.onEnter();
+    const willing = id === this.#id || this.#mayLeave();
+    this.#go(willing ? id : this.#id);
     return willing;
   }
 
   list = persistent("The workspaces are not listed", async (signal) => {
-    const [{ workspaces }] = await Promise.all([get("/workspaces", { signal }), learnAccount(signal)]);
+    const { workspaces } = await get("/workspaces", { signal });
     signal.throwIfAborted();
     this.#known = new Map(workspaces.map((one) => [one.id, one]));
     if (this.#id && !this.#known.has(this.#id))
@@ -81,11 +79,24 @@ export class Workspaces {
     this.#show();
   });
 
-  #askToLeave() {
+  #mayLeave(keepsDraft) {
     if (this.clashes.hasAnswers && !confirm("Drop your answers to the clashes?")) return false;
-    if (!this.editor.askToClose()) return false;
-    this.clashes.clear();
-    return true;
+    return keepsDraft || this.editor.mayClose();
+  }
+
+  #go(id, keepsDraft) {
+    if (id !== this.#id) {
+      const root = id && `/workspaces/${id}`;
+      if (keepsDraft) this.editor.moveTo(root);
+      else this.editor.close();
+      this.clashes.clear();
+      this.#id = id;
+      this.layers.enter(root);
+      this.onSwitch();
+      this.list();
+    }
+    this.#show();
+    this.onEnter();
   }
 
   // Unsaved work stays on show where it was made. It never moves to the live map.
@@ -104,14 +115,16 @@ export class Workspaces {
     byId("workspace").replaceChildren(...[...names].map(([id, name]) => new Option(name, id)));
     byId("workspace").value = this.#id;
     byId("workspace-actions").hidden = !this.#id;
+    byId("discard").hidden = byId("share").hidden = !this.isInCharge;
     document.body.classList.toggle("guest", this.isGuest);
     this.onDescribe();
   }
 
   // Makes a workspace by a POST, and enters it. False if the page is not in it, as when the user would rather
-  // stay with their unsaved work.
-  async make(path, body) {
-    if (!this.#askToLeave()) return false;
+  // stay with their unsaved work. Nothing is dropped before the workspace is there.
+  async make(path, body, keepsDraft) {
+    if (!this.#mayLeave(keepsDraft)) return false;
+    if (!this.editor.isUnsaved) this.editor.close();
     const made = await this.editor.waitFor(this.#post(path, body)).catch((error) => {
       if (!isPassing(error)) this.#retryKeys.delete(path);
       const place = this.#id ? "in the same workspace" : "on the live map";
@@ -120,17 +133,19 @@ export class Workspaces {
     });
     this.#retryKeys.delete(path);
     this.#known.set(made.id, made);
-    if (!this.enter(made.id)) return false;
+    this.#go(made.id, keepsDraft && this.editor.canMove);
     await this.layers.load();
     return this.#id === made.id;
   }
 
   // A repeat gets the workspace that the first try made, even if that has ended since.
   async #post(path, body) {
-    const send = async () =>
-      (await request("POST", path, { body, headers: { "Idempotency-Key": this.#retryKeys.get(path) } })).json;
+    const send = async (isRepeat) => {
+      const headers = { "Idempotency-Key": this.#retryKeys.get(path) };
+      return (await request("POST", path, { body, headers, isRepeat })).json;
+    };
     if (this.#retryKeys.has(path)) {
-      const made = await send();
+      const made = await send(true);
       const { workspaces } = await get("/workspaces", { isUrgent: true });
       if (workspaces.some((one) => one.id === made.id)) return made;
     }
@@ -139,7 +154,7 @@ export class Workspaces {
   }
 
   async #open(form) {
-    if (!(await this.make("/workspaces", { name: form.elements.name.value }))) return;
+    if (!(await this.make("/workspaces", { name: form.elements.name.value }, this.editor.canMove))) return;
     form.reset();
     say("Edits here are private until you commit.");
   }
@@ -148,7 +163,12 @@ export class Workspaces {
     if (this.editor.isOpen) throw new Error("Save or close the open feature first.");
     const id = this.#id;
     const { root, ownEdits } = this.layers;
+    await this.clashes.finishRebase();
     const edits = await OwnEdits.of(root).catch(() => []); // They are only to be drawn.
+    if (await this.changes.check().catch(unlessAbsent)) {
+      await this.changes.open();
+      throw new Error("Not committed: the workspace has changed since. Look over the changes again.");
+    }
     try {
       await this.refusals.of(request("POST", `${root}/commit`), this, "Not committed");
       ownEdits.note(edits);
@@ -162,10 +182,12 @@ export class Workspaces {
   }
 
   async #discard() {
-    const id = this.#id;
-    if (!confirm(`Discard "${byId("workspace").selectedOptions[0].text}" and all its edits?`)) return;
-    if (!this.editor.askToClose()) return;
-    await request("DELETE", this.layers.root);
+    const [id, root, name] = [this.#id, this.layers.root, byId("workspace").selectedOptions[0].text];
+    const described = account.name && (await get(root, { isUrgent: true }).catch(unlessAbsent));
+    const others = described?.authors.filter((author) => author !== account.name).join(", ");
+    if (!confirm(`Discard "${name}" and all its edits${others ? `, also those by ${others}` : ""}?`)) return;
+    if (id === this.#id && !this.editor.askToClose()) return;
+    await request("DELETE", root);
     this.#ended(id, "Discarded.");
   }
 }

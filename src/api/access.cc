@@ -95,6 +95,9 @@ Status check_grants(Call& call, const Route& route) {
 Status admit(Call& call, const Route& route, const Caller& caller) {
   if (caller.expires != kForever && caller.expires <= call.env.wall_clock())
     return Error{Errc::unauthenticated, "the token has expired"};
+  if (const auto meant = call.header("varde-account");
+      meant && TRY(percent_decode(*meant, /*in_query=*/false)) != caller.name)
+    return fail(Errc::forbidden, "the token is {}'s, but Varde-Account names someone else", caller.name);
   Session& session = call.session;
   session.user = caller.name;
   session.role = caller.role;

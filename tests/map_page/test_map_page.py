@@ -267,6 +267,8 @@ def test_a_corrected_save_after_a_lost_reply_stores_one_feature(live, proxy, pag
 
     def fail_to_save(method, properties):
         proxy.fault = Fault(method, "/items", how)
+        if method == "PATCH" and page.value("#workspace"):  # It carries a receipt there.
+            proxy.fault = Fault("POST", "/transactions", how)
         page.type(properties)
         page.click("#save", then="Not confirmed")
 

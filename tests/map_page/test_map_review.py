@@ -85,8 +85,10 @@ def office(make_cluster, page):
             client("root").call("PUT", f"/accounts/{name}", 200, json={"role": role}).json()["token"]
         )
 
-    def sign_in(name, workspace=""):
+    def sign_in(name, workspace="", **rights):
         """Each uses a node of their own, since a browser remembers one account for an address."""
+        if rights:
+            tokens[name] = client("root").call("PUT", f"/accounts/{name}", 200, json=rights).json()["token"]
         page.browser.get("about:blank")
         page.visit(cluster.nodes[names.index(name)].url.replace("//", f"//{name}:{tokens[name]}@"), workspace)
         page.wait_for("#account", name)

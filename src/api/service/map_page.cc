@@ -1,5 +1,6 @@
 // The map page: the files of web/ and the map library, built into the program.
 #include "api/routes.h"
+#include "coordinator/rights.h"
 
 namespace varde::api {
 namespace {
@@ -26,7 +27,8 @@ Reply get_map_page(Call& call) {
     const bool reader = call.session.role == Account::Role::reader;
     co_return respond(200, JsonText::object({{"name", unless_empty(call.session.user)},
                                              {"admin", call.session.admin},
-                                             {"reader", reader}}));
+                                             {"reader", reader},
+                                             {"readsAll", has_role(call.session, Account::Role::reader)}}));
   }
   const std::string_view name = call.id.empty() ? "index.html" : std::string_view(call.id);
   const auto* file = std::ranges::find(kFiles, name, &WebFile::name);

@@ -1,0 +1,10 @@
+# An answer to a clash left the other half of a split
+
+- **Found by** an independent tester (a model), who used the map page in Chromium.
+- **It showed** as a doubled road, or half of a deleted one, after "Keep theirs".
+- **Cause.** To the server the other half is an unrelated new feature.
+- **Fix.** `web/parts.js` finds both sides' parts by where they lie, and the card says what each answer does to them. `web/rebase.js` does that after the rebase, from a plan that the browser stores until it is done.
+- **Test.** `test_an_answer_covers_every_part_of_a_split`, `test_the_parts_follow_a_rebase_that_was_cut_short`.
+- **Cost.** Clashes of reshaped lines take a listing of the changes, and a small search at each end.
+- **Rejected.** Remembering the halves in the tab misses splits by co-editors and QGIS. Deleting the parts before the rebase loses them if it is refused, and cannot reach the colleague's part, which is not in the workspace yet.
+- **Left.** The rebase and the parts are two steps, and another program can commit between them. A part that was moved wholly off the line is not recognised. Both need the server to record which writes belong together.

@@ -1,0 +1,87 @@
+// The parts that were split off a line that clashes. The server knows them only as new features, so they are
+// recognised by where they lie, whichever tab or program made them.
+
+import { idText, itemPath, itemsPath, get, pages, same, searchFor, unlessAbsent } from "./api.js";
+import { coincide, edges, isLine, positions } from "./geometry.js";
+import { difference } from "./patch.js";
+import * as ol from "./ol.js";
+
+const REACH_DEGREES = 5e-7; // A cut is rounded to seven decimals.
+const MOST_AT_A_JUNCTION = 100;
+
+const RADIANS = Math.PI / 180;
+const asStored = ([x, y]) => [x, y];
+const asDrawn = ([x, y]) => [x, Math.asinh(Math.tan(y * RADIANS)) / RADIANS];
+
+const liesOn = (position, edge) =>
+  [asStored, asDrawn].some((project) => {
+    const [point, nearest] = [project(position), ol.closestOnSegment(project(position), edge.map(project))];
+    return Math.hypot(point[0] - nearest[0], point[1] - nearest[1]) <= REACH_DEGREES;
+  });
+
+const endsOf = ({ geometry }) => [positions(geometry)[0], positions(geometry).at(-1)].filter(Boolean);
+
+// Whether a feature has a stretch of `whole` that `kept` has lost, or else spans just the gap that is left.
+function isPart(feature, whole, kept) {
+  if (!isLine(feature.geometry)) return false;
+  const [before, after] = [edges(whole.geometry), edges(kept?.geometry)];
+  const runsAlong = ([a, b], others) => others.some((other) => liesOn(a, other) && liesOn(b, other));
+  const isLost = (edge) => !coincide(...edge) && runsAlong(edge, before) && !runsAlong(edge, after);
+  if (edges(feature.geometry).some(isLost)) return true;
+  const gap = kept && [endsOf(kept)[1], endsOf(whole)[1]];
+  return same(endsOf(feature), gap) && !same(...gap) && same(feature.properties, kept.properties);
+}
+
+const isReshaped = (base, version) => isLine(base?.geometry) && !same(base.geometry, version?.geometry);
+
+// They follow on from the ends of what is left of the line.
+async function theirParts(root, { collection, id, base, theirs }) {
+  if (!theirs || !isReshaped(base, theirs)) return [];
+  const [parts, seen, ends] = [[], new Set([idText(id)]), endsOf(theirs)];
+  for (const end of ends) {
+    const bbox = ol.buffer(ol.boundingExtent([end]), REACH_DEGREES);
+    const search = `${itemsPath("", collection)}?limit=${MOST_AT_A_JUNCTION}&bbox=${bbox}`;
+    for (const feature of (await searchFor(MOST_AT_A_JUNCTION, search)).features) {
+      if (seen.has(idText(feature.id)) || !endsOf(feature).some((own) => coincide(own, end))) continue;
+      seen.add(idText(feature.id));
+      if (!isPart(feature, base, theirs)) continue;
+      // The workspace of an undo is younger than the split, and so has the part.
+      const isCopy = [base, theirs].some(({ properties }) => same(properties, feature.properties));
+      if (!isCopy && (await get(`${itemPath(root, collection, feature.id)}?track=false`).catch(unlessAbsent))) continue;
+      parts.push(feature);
+      ends.push(...endsOf(feature).filter((own) => !coincide(own, end)));
+    }
+  }
+  return parts;
+}
+
+// The merge patch that gives a part what the merge gives its line, but for the fields in which they differ already.
+function patchFor(part, line, merged) {
+  const [own, before, after] = [part, line, merged].map(({ properties }) => new Map(Object.entries(properties ?? {})));
+  const names = [...before.keys(), ...after.keys()].filter((name) => same(own.get(name), before.get(name)));
+  const only = (fields) => Object.fromEntries([...fields].filter(([name]) => names.includes(name)));
+  return difference(only(before), only(after));
+}
+
+// Gives each clash its `parts`. Each is {feature, side, merged, theirs}: the last two say what that answer does to
+// it, as a patch of its properties, or null if it goes. The parts that stay are those of the shape that is kept.
+export async function addParts(root, clashes) {
+  const added = [];
+  if (clashes.some(({ base, mine }) => isReshaped(base, mine))) {
+    for await (const { changes } of pages(`${root}/changes`))
+      added.push(...changes.filter(({ base, mine }) => !base && isLine(mine?.geometry)));
+  }
+  const add = async (clash) => {
+    const { collection, base, mine, theirs, merged } = clash;
+    const isMyShape = isReshaped(base, mine);
+    const own = added.filter((one) => isMyShape && one.collection === collection && isPart(one.mine, base, mine));
+    clash.parts = own.map(({ mine: feature }) => {
+      return { feature, side: "mine", merged: mine && merged ? patchFor(feature, mine, merged) : {}, theirs: null };
+    });
+    for (const feature of await theirParts(root, clash)) {
+      const patch = isMyShape || !merged ? null : patchFor(feature, theirs, merged);
+      clash.parts.push({ feature, side: "theirs", merged: patch, theirs: {} });
+    }
+  };
+  await Promise.all(clashes.map(add));
+}
