@@ -24,6 +24,8 @@ from service import Service as Map
 VIEW = "9.51,47.13,9.53,47.15"
 HERE, THERE, YONDER = (9.515, 47.135), (9.525, 47.145), (9.525, 47.135)
 MARKUP = "<img src=x onerror=alert(1)>"
+# That is how the page learns that its workspace has ended, or that its open feature is deleted.
+POLL_FINDS_IT_GONE = r"(/workspaces/\w+(/\S*\?limit=\S*)?|\?properties=&track=false) - .* status of 404"
 
 Position = tuple[float, float]
 
@@ -191,7 +193,8 @@ def chromium(folder: Path) -> Iterator[Page]:
         expected = (
             r"127\.0\.0\.1.* Failed to load resource" if page.expects_failed_requests else "status of 409"
         )
-        assert [one for one in browser.get_log("browser") if not re.search(expected, one["message"])] == []
+        messages = [one["message"] for one in browser.get_log("browser")]
+        assert [one for one in messages if not re.search(f"{expected}|{POLL_FINDS_IT_GONE}", one)] == []
 
 
 class Fault(NamedTuple):

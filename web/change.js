@@ -2,7 +2,7 @@
 
 import { same } from "./api.js";
 import { differences } from "./differences.js";
-import { element } from "./dom.js";
+import { counted, element } from "./dom.js";
 import { positions } from "./geometry.js";
 import { styleOf } from "./map.js";
 
@@ -26,7 +26,21 @@ export function badge({ word, colour }) {
 function shapeText({ geometry }) {
   const points = positions(geometry);
   if (geometry.type === "Point") return `point at ${points[0]?.join(", ")}`;
-  return `${SHAPES[geometry.type.replace("Multi", "")]} of ${new Set(points.map(String)).size} vertices`;
+  const type = geometry.type.replace("Multi", "");
+  const parts = type === geometry.type ? "" : ` in ${counted(geometry.coordinates.length, "part")}`;
+  return `${SHAPES[type]} of ${new Set(points.map(String)).size} vertices${parts}`;
+}
+
+// The map shows neither heights nor directions.
+function howReshaped(before, after) {
+  const [old, fresh] = [before, after].map(positions);
+  const flat = (points) => points.map((point) => point.slice(0, 2));
+  const first = fresh.findIndex((point, i) => !same(point, old[i]));
+  if (first < 0) return "reshaped";
+  if (same(old.toReversed(), fresh)) return "reversed";
+  if (!same(flat(old), flat(fresh))) return "reshaped";
+  const [was, is] = [old, fresh].map((points) => points[first][2] ?? "none");
+  return `with other heights, such as ${is} for ${was} at vertex ${first + 1}`;
 }
 
 export function changeTable(before, after) {
@@ -34,11 +48,15 @@ export function changeTable(before, after) {
   const shapeName = (feature) => {
     const text = shapeText(feature);
     const looksAlike = before?.geometry && text === shapeText(before);
-    return looksAlike && !same(feature.geometry, before.geometry) ? `${text}, reshaped` : text;
+    if (!looksAlike || same(feature.geometry, before.geometry)) return text;
+    return `${text}, ${howReshaped(before.geometry, feature.geometry)}`;
   };
   const rows = differences([before, after], shapeName)
     .filter(({ pointer }) => pointer)
     .map(({ title, values }) => [title, ...(isBoth ? values : [values[before ? 0 : 1]])]);
+  const orders = [before, after].map((feature) => Object.keys(feature?.properties ?? {}).join(", "));
+  if (isBoth && rows.length === 0)
+    rows.push(same(...orders) ? ["", "the same values", "written differently"] : [element("i", {}, "order"), ...orders]);
   const line = (tag, cells) => element("tr", {}, ...cells.map((cell) => element(tag, {}, cell)));
   const head = isBoth && rows.length ? [line("th", ["", "Before", "After"])] : [];
   return element("table", {}, ...head, ...rows.map((cells) => line("td", cells)));

@@ -1,5 +1,6 @@
 // What a workspace would change, on the map and in a list.
 
+import { account } from "./account.js";
 import { idText, same } from "./api.js";
 import { badge, changeShapes, changeTable, kindOf, KINDS } from "./change.js";
 import { button, byId, element, onClick, reveal } from "./dom.js";
@@ -81,6 +82,7 @@ export class Changes {
   #show(listing) {
     this.#listing = listing;
     byId("outdated").hidden = true;
+    byId("unlisted").hidden = account.readsAll !== false;
     const entries = listing?.entries ?? [];
     byId("change-count").textContent = listing && summary(listing);
     byId("changes").replaceChildren();

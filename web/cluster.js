@@ -1,5 +1,6 @@
 // The cluster's panel: what is wrong, the nodes, and the switch for shards on the map.
 
+import { account } from "./account.js";
 import { get } from "./api.js";
 import { byId, element, swatch } from "./dom.js";
 import { colourOf, shapesOf } from "./shards.js";
@@ -34,7 +35,10 @@ function describe({ id, up, trouble, waiting }, { shards, catalogue }) {
 // Counts come from a shard's leader, through the catalogue.
 function asKnown(shard, { nodes, catalogue }) {
   const isHeard = !catalogue.trouble && nodes.some((node) => node.up && node.id === shard.leader);
-  return isHeard ? shard : { ...shard, leader: null, features: null };
+  if (!isHeard) return { ...shard, leader: null, features: null };
+  // A new leader of the catalogue gives zeros for a shard until that has reported.
+  const hasReported = shard.features > 0 || shard.bytes > 0 || /[^0]/.test(shard.cleanedTo);
+  return hasReported ? shard : { ...shard, features: null };
 }
 
 export function showCluster(map) {
@@ -62,6 +66,8 @@ export function showCluster(map) {
         cluster.nodes.map((node) => describe(node, cluster)),
       );
     } catch (error) {
+      // Rights to named collections do not reach the cluster, which is no fault.
+      if (error.status === 403 && !account.readsAll) return void (byId("cluster").hidden = true);
       shards = [];
       show([`The cluster's state is unknown: ${error.message}`], []);
     }

@@ -4,9 +4,14 @@ import { element } from "./dom.js";
 
 const ABSENT = "—";
 
-// Other spaces than the plain one, and characters without a shape, would make different texts look alike.
-const visible = (text) =>
-  text.replace(/[^\S ]|\p{Cf}/gu, (one) => `\\u${one.codePointAt(0).toString(16).padStart(4, "0")}`);
+const code = (character) => `\\u${character.codePointAt(0).toString(16).padStart(4, "0")}`;
+
+// Other spaces than the plain one, characters without a shape, and accents that are not joined to their letters
+// would make different texts look alike.
+function visible(text) {
+  const shown = text.replace(/[^\S ]|\p{Cc}|\p{Cf}|\p{Default_Ignorable_Code_Point}/gu, code);
+  return shown === shown.normalize() ? shown : shown.replace(/\p{M}/gu, code);
+}
 
 function valueText(feature, name) {
   if (!Object.hasOwn(feature?.properties ?? {}, name)) return ABSENT;

@@ -9,6 +9,7 @@ import { findByName } from "./names.js";
 import * as ol from "./ol.js";
 
 const STYLE = styleOf({ colour: "#d6249f", width: 4, radius: 9, fill: "#d6249f22" });
+const ONLY_INDEXED = "There may be more: beyond the view, a layer with an index gives only what begins so in it.";
 
 export class Finder {
   // Called with a collection and an id.
@@ -44,11 +45,16 @@ export class Finder {
   async #find(text) {
     this.clear();
     if (!text) return;
-    const [, collection, id] = /^(.+?)\/(.+)$/.exec(text) ?? [];
-    if (this.layers.collections.some((one) => one.id === collection)) return this.onHistory(collection, id);
     const { signal } = (this.#latest = new AbortController());
     const points = this.#byCoordinates(text);
     if (points) return this.#show(points).at(0).click();
+    try {
+      if (this.layers.collections.length === 0) await this.layers.list(signal);
+    } catch (error) {
+      return signal.aborted || this.#show([], `The search was not finished: ${error.message}`);
+    }
+    const [, collection, id] = /^(.+?)\/(.+)$/.exec(text) ?? [];
+    if (this.layers.collections.some((one) => one.id === collection)) return this.onHistory(collection, id);
     this.#show([], "Searching…");
     const { root, shown } = this.layers;
     const centre = rounded(ol.getCenter(this.map.bbox));
@@ -77,10 +83,8 @@ export class Finder {
       const isPartial = sure.isPartial || far.isPartial;
       const hint = readPositions(text) ? " Give coordinates in degrees of latitude and longitude." : "";
       const nothing = `Nothing on the shown layers is called "${text}".${hint}`;
-      const buttons = this.#show(
-        places,
-        places.length ? isPartial && "There are more: type more of the name." : nothing,
-      );
+      const more = isPartial ? "There are more: type more of the name." : sure.matches.length > 0 && ONLY_INDEXED;
+      const buttons = this.#show(places, places.length ? more : nothing);
       if (!this.#hasGone) buttons[0]?.click();
     } catch (error) {
       if (!signal.aborted) this.#show(places, `The search was not finished: ${error.message}`);

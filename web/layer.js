@@ -53,6 +53,8 @@ function near(drawables, map, pixel, reach) {
 export class Layer {
   // While it is drawn from tiles: a view that had too many features.
   crowded;
+  // Whether its tiles have changed since.
+  mayHaveThinned = false;
 
   #source = new ol.VectorSource({ wrapX: false });
   #box;
@@ -95,6 +97,7 @@ export class Layer {
 
   showTiles(root, bbox) {
     this.crowded = bbox;
+    this.mayHaveThinned = false;
     this.#source.clear();
     this.tiles.show(root);
   }

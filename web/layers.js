@@ -1,6 +1,6 @@
 // The collections, and their features in the view. Looking is never recorded as a dependency.
 
-import { get, hasMore, itemsPath, pages, request, searchFor } from "./api.js";
+import { get, hasMore, itemsPath, pages, request, same, searchFor } from "./api.js";
 import { byId, counted } from "./dom.js";
 import { Layer } from "./layer.js";
 import * as ol from "./ol.js";
@@ -11,6 +11,7 @@ export const LIMIT = 4000; // A layer with more in the view is drawn from tiles.
 const PAGE = 10000;
 const MOST_UNDER_A_CLICK = 500;
 const REVALIDATE_MILLISECONDS = 5000;
+const AGE_MILLISECONDS = 1000;
 const PICK_PIXELS = 9;
 const COLOURS = ["#8a63a8", "#4f8040", "#a57d1e", "#b0506a", "#2f8377", "#6670b8"];
 const USUAL_COLOURS = [
@@ -29,7 +30,7 @@ export class Layers {
   // As the server last described them.
   collections = [];
   // Called with {root, collections, bbox, snapshot} when features have been loaded, and with nothing when those
-  // are about to be replaced. Collections that are drawn from tiles are left out.
+  // are about to be replaced. On the live map, collections that are drawn from tiles are left out.
   onView = () => {};
 
   #root = "";
@@ -39,6 +40,13 @@ export class Layers {
     this.map = map;
     this.ownEdits = new OwnEdits(map);
     repeatedly(REVALIDATE_MILLISECONDS, this.#revalidate);
+    repeatedly(REVALIDATE_MILLISECONDS, async () => {
+      const before = this.#layers.map(({ id }) => id);
+      await this.list();
+      if (!same(before, this.#layers.map(({ id }) => id))) await this.load();
+    });
+    // An overview grows older also while no tile can be read.
+    repeatedly(AGE_MILLISECONDS, async () => this.#tiled.length && this.#describe());
   }
 
   // "" for the live map, or a workspace's path.
@@ -90,7 +98,7 @@ export class Layers {
     if (this.#layers.length === 0) return;
     const bbox = this.map.bbox;
     const read = async (layer) => {
-      if (layer.crowded && ol.containsExtent(bbox, layer.crowded)) return { layer };
+      if (layer.crowded && !layer.mayHaveThinned && ol.containsExtent(bbox, layer.crowded)) return { layer };
       const search = `${this.#search(layer.id, LIMIT, bbox)}&properties=name&track=false`;
       const page = await searchFor(LIMIT, search, { signal });
       return { layer, page: hasMore(page) ? undefined : page };
@@ -103,9 +111,10 @@ export class Layers {
     signal.throwIfAborted();
     for (const { layer, page } of answers) page ? layer.show(page.features) : layer.showTiles(this.root, bbox);
     this.#describe();
-    const whole = answers.filter(({ page }) => page);
-    const [snapshot] = whole.map(({ page }) => page.snapshot).sort();
-    const collections = whole.map(({ layer }) => layer.id);
+    const followed = answers.filter(({ page }) => page || this.root);
+    const collections = followed.map(({ layer }) => layer.id);
+    let [snapshot] = followed.map(({ page }) => page?.snapshot).sort();
+    if (followed.length) snapshot ??= (await get(this.root, { signal })).base;
     if (snapshot) this.onView({ root: this.root, collections, bbox, snapshot });
     if (this.root && this.#tiled.length) this.ownEdits.inWorkspace = await OwnEdits.of(this.root, signal);
     this.#describe();
@@ -117,9 +126,13 @@ export class Layers {
     return Promise.all([this.load(), this.#revalidate()]);
   }
 
-  #revalidate = persistent("The tiles are not up to date", (signal) =>
-    Promise.all(this.#tiled.map(({ tiles }) => tiles.revalidate(this.map, signal))),
-  );
+  #revalidate = persistent("The tiles are not up to date", async (signal) => {
+    const check = async (layer) => {
+      if (await layer.tiles.revalidate(this.map, signal)) layer.mayHaveThinned = true;
+    };
+    await Promise.all(this.#tiled.map(check));
+    if (this.#tiled.some((layer) => layer.mayHaveThinned)) await this.load();
+  });
 
   // Takes changes from the feed.
   apply(changes) {

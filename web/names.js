@@ -4,7 +4,8 @@ import { get, hasMore, itemsPath, searchFor } from "./api.js";
 
 const NAME_LIKE = /name|navn|namn|nimi|naam|^nom|title|label/i;
 const MOST_FIELDS = 24; // A filter may hold 64 properties and patterns in all.
-const MOST_MATCHES = 20;
+const MOST_SIMILAR = 20;
+const MOST_EXACT = 500; // Typing more cannot narrow these.
 
 export const quoted = (text, mark) => mark + text.replaceAll(mark, mark + mark) + mark;
 const literal = (text) => quoted(text.replaceAll("\\", "\\\\"), "'");
@@ -27,11 +28,11 @@ async function textFields(root, collection, signal) {
 // hold nothing.
 export async function findByName(root, collections, text, { near, bbox, signal }) {
   const fieldsOf = await Promise.all(collections.map((id) => textFields(root, id, signal)));
-  const search = async (collection, fields, condition) => {
+  const search = async (collection, fields, condition, most) => {
     const filter = fields.map((field) => `CASEI(${quoted(field, '"')}) ${condition}`).join(" OR ");
-    const query = `near=${near}&limit=${MOST_MATCHES}&track=false&filter=${encodeURIComponent(filter)}`;
+    const query = `near=${near}&limit=${most}&track=false&filter=${encodeURIComponent(filter)}`;
     const path = `${itemsPath(root, collection)}?${query}${bbox ? `&bbox=${bbox}` : ""}`;
-    const page = await searchFor(MOST_MATCHES, path, { signal });
+    const page = await searchFor(most, path, { signal });
     const matches = page.features.map(({ id, geometry, distance, properties }) => {
       const values = fields.map((field) => String(properties[field] ?? ""));
       const exact = values.find((value) => fold(value) === fold(text));
@@ -43,10 +44,13 @@ export async function findByName(root, collections, text, { near, bbox, signal }
   // Many longer names must not crowd out the one that was typed.
   const searchBoth = async (collection, fields) => {
     if (fields.length === 0) return { matches: [] };
-    const similar = await search(collection, fields, `LIKE CASEI(${pattern(text)})`);
+    const alike = (most) => search(collection, fields, `LIKE CASEI(${pattern(text)})`, most);
+    const similar = await alike(MOST_SIMILAR);
     if (!similar.isPartial) return similar;
-    const { matches } = await search(collection, fields, `= CASEI(${literal(text)})`);
-    return { matches: [...matches, ...similar.matches.filter(({ isExact }) => !isExact)], isPartial: true };
+    const exact = await search(collection, fields, `= CASEI(${literal(text)})`, MOST_EXACT);
+    const longer = exact.matches.length ? await alike(exact.matches.length + MOST_SIMILAR) : similar;
+    const matches = [...exact.matches, ...longer.matches.filter(({ isExact }) => !isExact)];
+    return { matches, isPartial: exact.isPartial || longer.isPartial };
   };
   for (const nameLike of [true, false]) {
     const chosen = (fields) =>

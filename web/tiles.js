@@ -47,7 +47,7 @@ export class Tiles {
     return Math.min(...this.#inView(map).map(([, { asOf }]) => asOf ?? Infinity));
   }
 
-  // Asks whether the tiles in view have changed, which costs little if they have not, and draws them again if so.
+  // Tells whether the tiles in view have changed, which costs little if they have not, and draws them again if so.
   async revalidate(map, signal) {
     const hasChanged = async ([path, known]) => {
       const { etag, asOf } = await readTile(path, { signal });
@@ -58,6 +58,7 @@ export class Tiles {
     const changes = await Promise.all(this.#inView(map).map(hasChanged));
     if (edition === this.#edition && changes.includes(true)) this.#reload();
     this.onLoad();
+    return changes.includes(true);
   }
 
   #inView(map) {

@@ -265,10 +265,8 @@ def test_a_corrected_save_after_a_lost_reply_stores_one_feature(live, proxy, pag
     page.visit(proxy.url, id_of(place) if in_workspace else "")
     page.draw("LineString", HERE, THERE)
 
-    def fail_to_save(method, properties):
-        proxy.fault = Fault(method, "/items", how)
-        if method == "PATCH" and page.value("#workspace"):  # It carries a receipt there.
-            proxy.fault = Fault("POST", "/transactions", how)
+    def fail_to_save(method, properties, path="/items"):
+        proxy.fault = Fault(method, path, how)
         page.type(properties)
         page.click("#save", then="Not confirmed")
 
@@ -284,7 +282,9 @@ def test_a_corrected_save_after_a_lost_reply_stores_one_feature(live, proxy, pag
     assert stored["properties"] == {"name": "Main"} and len(stored["geometry"]["coordinates"]) == 3
 
     page.select(YONDER)
-    fail_to_save("PATCH", '{"name": "Gone"}')
+    # In a workspace, a change of only fields carries a receipt.
+    method, path = ("POST", "/transactions") if in_workspace else ("PATCH", "/items")
+    fail_to_save(method, '{"name": "Gone"}', path)
     proxy.fault = Fault("DELETE", "/items", how)
     page.click("#delete")
     if not in_workspace:
