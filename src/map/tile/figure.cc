@@ -1,5 +1,8 @@
 #include "map/tile/figure.h"
 
+#include <boost/container/small_vector.hpp>
+#include <boost/unordered/unordered_flat_set.hpp>
+
 #include "map/geo/edges.h"
 #include "map/geo/exact.h"
 #include "map/geo/geos.h"
@@ -18,7 +21,7 @@ constexpr size_t kMostCrossings = 5000;
 constexpr double kTiny = 4;       // A flawed polygon of this size becomes its box.
 constexpr size_t kStretch = 128;  // Simplifying can take the square of a path's length.
 constexpr Duration kCall = 2us, kVertex = 100ns, kOverlay = 50us, kOverlaidVertex = 2us, kCrossing = 25us;
-constexpr Duration kLongestRepair = 20ms;
+constexpr Duration kLongestRepair = 20ms, kLongestCheck = 500ms;
 
 size_t vertices_in(const Figure& figure) {
   size_t count = 0;
@@ -64,6 +67,13 @@ bool is_valid(const Figure& polygons) {
       }
     }
     return twice_the_area(ring) != 0;
+  }
+  // GEOS compares the same pairs of edges, but spends nothing on them.
+  if (vertices_in(polygons) > kManyVertices) {
+    const Geometry all{GeometryType::multi_polygon, {}, polygons.parts};
+    const auto crossings = [&] { return Edges(all).contacts(1).crossings; };
+    if (spending_at_most(kLongestCheck + kOverlaidVertex * vertices_in(polygons), crossings) != 0U)
+      return false;
   }
   return GEOSisValid_r(Geos::handle(), built(polygons).get()) == 1;
 }
@@ -175,6 +185,21 @@ Geometry smallest(Kind kind, const Vertex& at) {
                             : Geometry::rectangle({at.x, at.y, at.x + 1, at.y + 1});
 }
 
+// One at each place, unless it would touch another.
+std::vector<Geometry> smallest_at_each(Kind kind, std::span<const Vertex> places) {
+  if (places.size() == 1) return {smallest(kind, places.front())};
+  std::vector<Geometry> parts;
+  boost::unordered_flat_set<std::pair<int64_t, int64_t>> taken;
+  for (const Vertex& place : places) {
+    spend(kVertex);
+    const auto x = static_cast<int64_t>(place.x), y = static_cast<int64_t>(place.y);
+    if (taken.contains({x, y})) continue;
+    for (int near = 0; near < 9; ++near) taken.emplace(x - 1 + near % 3, y - 1 + near / 3);
+    parts.push_back(smallest(kind, place));
+  }
+  return parts;
+}
+
 }  // namespace
 
 Box bounds_of(const Path& path) {
@@ -208,21 +233,6 @@ std::vector<Figure> figures_of(Geometry geometry) {
   return figures;
 }
 
-void clip(Figure& figure, const Box& box) {
-  if (figure.empty() || box.contains(figure.bounds())) return;
-  std::erase_if(figure.parts,
-                [&](const Geometry& part) { return !box.touches(bounds_of(part.paths.front())); });
-  if (figure.empty() || box.contains(figure.bounds())) return;
-  const auto cut = [&] {
-    return replace(figure, GEOSClipByRect_r(Geos::handle(), built(figure).get(), box.min_x, box.min_y,
-                                            box.max_x, box.max_y));
-  };
-  if (cut()) return;
-  // Only a flawed polygon fails.
-  if (figure.kind() != Kind::area || !make_valid(figure) || (!figure.empty() && !cut()))
-    figure.parts = {Geometry::rectangle(figure.bounds().clipped(box))};
-}
-
 void simplify(Figure& figure, double tolerance) {
   for (Geometry& part : figure.parts) {
     for (Path& path : part.paths) {
@@ -234,11 +244,14 @@ void simplify(Figure& figure, double tolerance) {
 void fit_to_units(Figure& figure) {
   if (figure.empty()) return;
   const Kind kind = figure.kind();
-  const Box box = figure.bounds();
+  boost::container::small_vector<Vertex, 1> middles;
+  for (const Geometry& part : figure.parts) {
+    const Box box = bounds_of(part.paths.front());
+    middles.push_back(rounded(midpoint({box.min_x, box.min_y}, {box.max_x, box.max_y})));
+  }
   round_paths(figure);
   if (kind == Kind::area && !figure.empty() && !is_valid(figure)) repair(figure);
-  if (figure.empty())
-    figure.parts = {smallest(kind, rounded(midpoint({box.min_x, box.min_y}, {box.max_x, box.max_y})))};
+  if (figure.empty()) figure.parts = smallest_at_each(kind, {middles.data(), middles.size()});
 }
 
 void unite(Figure& polygons) {
