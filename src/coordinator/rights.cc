@@ -1,5 +1,7 @@
 #include "coordinator/rights.h"
 
+#include <ranges>
+
 #include "base/env/meter.h"
 #include "coordinator/rules/suspect.h"
 #include "map/feature/filter.h"
@@ -8,6 +10,11 @@ namespace varde {
 namespace {
 
 using Role = Account::Role;
+
+auto each_of(const Rights::Grants& grants) {
+  return grants | std::views::transform([](const auto& some) -> const AccountGrants& { return *some; }) |
+         std::views::join;
+}
 
 bool covers(const Account::Grant& grant, std::optional<std::string_view> collection) {
   return !grant.collections || (collection && std::binary_search(grant.collections->begin(),
@@ -35,7 +42,7 @@ Task<bool> touches_any(Env& env, const Rights::Areas& areas, Feature feature) {
 }  // namespace
 
 bool Rights::has(Role role, std::optional<std::string_view> collection) const {
-  return std::ranges::any_of(grants_, [&](const Account::Grant& grant) {
+  return std::ranges::any_of(each_of(grants_), [&](const Account::Grant& grant) {
     return (grant.area ? Role::reader : grant.role) >= role && covers(grant, collection);
   });
 }
@@ -43,10 +50,9 @@ bool Rights::has(Role role, std::optional<std::string_view> collection) const {
 Result<Rights::Areas> Rights::areas_in(const Collection& collection) const {
   const uint32_t storage = storage_of_(collection);
   Areas areas;
-  for (size_t i = 0; i < grants_.size(); ++i) {
-    const Account::Grant& grant = grants_[i];
+  for (const Account::Grant& grant : each_of(grants_)) {
     if (!grant.area || !covers(grant, collection.name)) continue;
-    std::shared_ptr<const Area>& area = areas_[{i, storage}];
+    std::shared_ptr<const Area>& area = areas_[{&grant, storage}];
     if (!area) area = std::make_shared<const Area>(TRY(Area::of(*grant.area, {.storage = storage})));
     areas.push_back(area);
   }

@@ -11,8 +11,9 @@ class Rights {
   using Role = Account::Role;
   using StorageOf = uint32_t (*)(const Collection&);  // Its CRS, which only api/ can read.
   using Areas = std::vector<std::shared_ptr<const Area>>;
+  using Grants = std::vector<std::shared_ptr<const AccountGrants>>;  // A group's are shared by its members.
 
-  Rights(AccountGrants grants, StorageOf storage_of) : grants_(std::move(grants)), storage_of_(storage_of) {}
+  Rights(Grants grants, StorageOf storage_of) : grants_(std::move(grants)), storage_of_(storage_of) {}
 
   // Whether it has at least this role on the whole of a collection, or on all of them.
   [[nodiscard]] bool has(Role role, std::optional<std::string_view> collection) const;
@@ -20,9 +21,10 @@ class Rights {
   [[nodiscard]] Result<Areas> areas_in(const Collection& collection) const;
 
  private:
-  AccountGrants grants_;
+  Grants grants_;
   StorageOf storage_of_;
-  mutable std::map<std::pair<size_t, uint32_t>, std::shared_ptr<const Area>> areas_;  // By grant and CRS.
+  // By grant and CRS.
+  mutable std::map<std::pair<const Account::Grant*, uint32_t>, std::shared_ptr<const Area>> areas_;
 };
 
 // As Rights::has().

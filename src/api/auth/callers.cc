@@ -9,31 +9,55 @@ namespace {
 using Role = Account::Role;
 
 constexpr size_t kLongestOwnToken = 100;  // A name, a dot and 32 digits. Any signed JWT is longer.
+constexpr size_t kMostEncodedBytes = 8 << 20;
 
 uint32_t storage_of(const Collection& collection) { return Dataset::of(collection).storage.epsg; }
 
 }  // namespace
 
+void Callers::forget_if_due() {
+  const CatalogView& view = services_.catalog.view();
+  const uint64_t edition = view.format < kRightsFormat ? view.edition : view.rights_edition;
+  if (std::exchange(edition_, edition) != edition || known_.size() >= kMostCachedTokens ||
+      encoded_bytes_ > kMostEncodedBytes) {
+    known_.clear();
+    rights_.clear();
+    groups_.clear();
+    encoded_bytes_ = 0;
+  }
+}
+
 Caller Callers::holding(std::string_view name, Account::Holdings holdings, Timestamp expires) {
   const auto& groups = services_.catalog.view().access.groups;
-  AccountGrants& grants = holdings.grants;
-  const auto join = [&](std::string_view group) {
-    if (const auto found = groups.find(group); found != groups.end())
-      grants.insert(grants.end(), found->second.begin(), found->second.end());
-  };
+  std::erase(holdings.groups, kAnonymousGroup);
+  holdings.groups.emplace_back(kAnonymousGroup);
+  std::erase_if(holdings.groups, [&](const std::string& group) { return !groups.contains(group); });
+  const Bytes key = encode(holdings);
+  Caller caller{.name = std::string(name), .is_guest = holdings.grants.empty(), .expires = expires};
+  Rights::Grants grants{std::make_shared<const AccountGrants>(std::move(holdings.grants))};
   for (const std::string& group : holdings.groups) {
-    if (group != kAnonymousGroup) join(group);
+    std::shared_ptr<const AccountGrants>& shared = groups_[group];
+    if (!shared) {
+      shared = std::make_shared<const AccountGrants>(groups.at(group));
+      encoded_bytes_ += encode(*shared).size();
+    }
+    caller.is_guest &= group == kAnonymousGroup || shared->empty();
+    grants.push_back(shared);
   }
-  Caller caller{.name = std::string(name), .is_guest = grants.empty(), .expires = expires};
-  join(kAnonymousGroup);
-  for (const Account::Grant& grant : grants) caller.role = std::max(caller.role, grant.role);
-  std::shared_ptr<const Rights>& rights = rights_[encode(grants)];
-  if (!rights) rights = std::make_shared<const Rights>(std::move(grants), storage_of);
+  for (const auto& some : grants) {
+    for (const Account::Grant& grant : *some) caller.role = std::max(caller.role, grant.role);
+  }
+  std::shared_ptr<const Rights>& rights = rights_[key];
+  if (!rights) {
+    rights = std::make_shared<const Rights>(std::move(grants), storage_of);
+    encoded_bytes_ += key.size();
+  }
   if (!rights->has(caller.role, std::nullopt)) caller.rights = rights;
   return caller;
 }
 
 Caller Callers::of(std::string_view name, const Account& account) {
+  forget_if_due();
   const Timestamp expires = account.expires.value_or(kForever);
   if (account.holdings) return holding(name, *account.holdings, expires);
   return {.name = std::string(name), .role = account.role, .expires = expires};
@@ -52,12 +76,7 @@ std::optional<Caller> Callers::identify(std::string_view token, const TokenDiges
 }
 
 const Caller* Callers::find(std::string_view token) {
-  const CatalogView& view = services_.catalog.view();
-  const uint64_t edition = view.format < kRightsFormat ? view.edition : view.rights_edition;
-  if (std::exchange(edition_, edition) != edition || known_.size() >= kMostCachedTokens) {
-    known_.clear();
-    rights_.clear();
-  }
+  forget_if_due();
   const TokenDigest digest = hash128(token);
   if (const auto found = known_.find(digest); found != known_.end()) return &found->second;
   std::optional<Caller> caller = identify(token, digest);

@@ -29,14 +29,17 @@ class Callers {
   Caller of(std::string_view name, const Account& account);
 
  private:
+  void forget_if_due();  // Once rights have changed, or too much is remembered.
   std::optional<Caller> identify(std::string_view token, const TokenDigest& digest);
   Caller holding(std::string_view name, Account::Holdings holdings, Timestamp expires);
 
   Services services_;
   SignOn sign_on_;
-  uint64_t edition_ = 0;  // Of the catalogue, that the next two rest on.
+  uint64_t edition_ = 0;  // Of the catalogue, that the others rest on.
   ByToken<Caller> known_;
-  boost::unordered_flat_map<Bytes, std::shared_ptr<const Rights>> rights_;  // By their grants.
+  boost::unordered_flat_map<Bytes, std::shared_ptr<const Rights>> rights_;  // By their holdings.
+  boost::unordered_flat_map<std::string, std::shared_ptr<const AccountGrants>> groups_;
+  size_t encoded_bytes_ = 0;  // Of those two.
 };
 
 }  // namespace varde::api
