@@ -3,10 +3,10 @@
 #include "api/collection/rules.h"
 #include "api/http/compression.h"
 #include "api/http/json_pieces.h"
-#include "api/http/json_stream.h"
 #include "api/http/preconditions.h"
 #include "api/read/binary.h"
 #include "api/read/resume_token.h"
+#include "api/sync/clashes.h"
 #include "api/write/edit.h"
 #include "api/write/keys.h"
 #include "coordinator/commit/writes.h"
@@ -49,7 +49,7 @@ Stated write_of(const Step& step) {
 }
 
 Pushed refused(HttpResponse problem) {
-  problem.body.insert(problem.body.size() - 1, R"(,"final":true)");
+  problem.body.insert(1, R"("final":true,)");  // Its end may not be written yet.
   return {.refusal = std::move(problem)};
 }
 
@@ -283,24 +283,18 @@ class Push {
     co_return std::move(pushed);
   }
 
-  Task<JsonText> describe(const std::optional<Bytes>& feature) {
-    if (!feature) co_return nullptr;
-    co_await meter_.pace();
-    co_return JsonText::raw(co_await geojson_of(call_.env, Feature(*feature)));
-  }
-
+  // It takes the steps' features.
   Task<HttpResponse> list_clashes() {
-    std::vector<JsonText> clashes;
-    for (const Step& step : steps_) {
+    std::vector<SyncClash> clashes;
+    for (Step& step : steps_) {
       if (!is_listed(step)) continue;
-      JsonText theirs = co_await describe(step.theirs);
-      JsonText result = step.theirs ? co_await describe(step.merged.feature) : JsonText();
-      clashes.push_back(JsonText::object({{"collection", step.edit.collection},
-                                          {"id", JsonText::raw(step.edit.id)},
-                                          {"contested", step.merged.contested},
-                                          {"etag", step.version ? format_etag(*step.version) : JsonText()},
-                                          {"theirs", std::move(theirs)},
-                                          {"merged", std::move(result)}}));
+      charge(1us);
+      co_await meter_.pace();
+      clashes.push_back({JsonText::object({{"collection", step.edit.collection},
+                                           {"id", JsonText::raw(step.edit.id)},
+                                           {"contested", step.merged.contested},
+                                           {"etag", step.version ? format_etag(*step.version) : JsonText()}}),
+                         std::move(step.theirs), std::move(step.merged.feature)});
     }
     std::string detail = "nothing was written, and this key is used up: send the edits with a new one";
     if (in_doubt_ && !clashes.empty()) {
@@ -310,8 +304,9 @@ class Push {
       detail = fmt::format("nothing was written: {} of the edits clash{} with the map", clashes.size(),
                            clashes.size() == 1 ? "es" : "");
     }
-    co_return problem(409, "conflict", detail,
-                      {{"conflicts", clashes}, {"inDoubt", in_doubt_ ? JsonText(true) : JsonText()}});
+    HttpResponse refusal =
+        problem(409, "conflict", detail, {{"inDoubt", in_doubt_ ? JsonText(true) : JsonText()}});
+    co_return co_await with_clashes(call_, std::move(refusal), std::move(clashes));
   }
 
   Call& call_;
