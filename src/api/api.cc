@@ -16,6 +16,7 @@
 #include "api/read/dates.h"
 #include "api/request_kind.h"
 #include "api/routes.h"
+#include "api/time_limit.h"
 #include "api/write/keys.h"
 #include "catalog/admin.h"
 #include "coordinator/tokens.h"
@@ -198,7 +199,7 @@ std::string session_in_reply(const Call& call) {
   return call.database.format_session(call.session) + edition_for_token(call);
 }
 
-Reply dispatch(Call& call) {
+Reply dispatch(Call& call, TimeLimit& limit) {
   if (!is_text(call.request)) co_return Error{Errc::invalid, "the URL or a header is not UTF-8"};
   if (const auto token = call.header("varde-session"); token && !token->empty()) {
     call.session.token = CO_TRY(call.database.parse_session(*token));
@@ -215,6 +216,7 @@ Reply dispatch(Call& call) {
     if (route.method != method || !route.serves(call.workspace)) continue;
     const std::optional<Captures> captures = match(route.path, path);
     if (!captures) continue;
+    limit.set_route(route);
     call.session.trace = {route.path, kind_of(route, call.workspace)};
     call.collection = CO_TRY(percent_decode(captures->collection, false));
     if (call.access) {
@@ -258,6 +260,11 @@ Reply dispatch(Call& call) {
   co_return answer_without_route(call, path);
 }
 
+Reply concluded(Call& call, Result<HttpResponse> result) {
+  co_await call.profile->conclude(call, result);
+  co_return std::move(result);
+}
+
 }  // namespace
 
 Api::Api(Services services) : services_(services) {
@@ -276,7 +283,7 @@ uint64_t Api::cluster() {
   return cluster_;
 }
 
-Task<HttpResponse> Api::handle(const HttpRequest& request) {
+Task<HttpResponse> Api::handle(const HttpRequest& request, Instant began) {
   Call call{services_, request, {.gone = request.gone}};
   call.recent_steps = &recent_steps_;
   call.callers = callers_.get();
@@ -285,8 +292,9 @@ Task<HttpResponse> Api::handle(const HttpRequest& request) {
     if (cluster == 0) co_return problem({Errc::unavailable, "this node has yet to hear from its cluster"});
     co_return problem(421, "other-cluster", "this node belongs to another cluster than the request names");
   }
-  Result<HttpResponse> result = co_await dispatch(call);
-  if (!call.profile->is_plain()) co_await call.profile->conclude(call, result);
+  TimeLimit limit(call, began);
+  Result<HttpResponse> result = co_await limit.enforce(dispatch(call, limit));
+  if (!call.profile->is_plain()) result = co_await limit.enforce(concluded(call, std::move(result)));
   if (!result) result = problem(result.error());
   HttpResponse& response = *result;
   if (call.is_barred && (response.status == 403 || response.status == 404))

@@ -43,8 +43,8 @@ class Api {
   ~Api();
 
   // Answers any request, however malformed. Every reply carries Varde-Session.
-  // The request outlives the task.
-  Task<HttpResponse> handle(const HttpRequest& request);
+  // The request outlives the task. Its time counts from `began`.
+  Task<HttpResponse> handle(const HttpRequest& request, Instant began);
 
  private:
   uint64_t cluster();  // As cluster_digest().

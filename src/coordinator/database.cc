@@ -6,7 +6,9 @@
 #include "coordinator/history/feed.h"
 #include "coordinator/history/revert.h"
 #include "coordinator/parts.h"
+#include "coordinator/reserve.h"
 #include "coordinator/rules/fence.h"
+#include "coordinator/search/cells.h"
 #include "coordinator/search/searches.h"
 #include "coordinator/search/stranded.h"
 #include "coordinator/workspace/landing.h"
@@ -66,11 +68,10 @@ Task<Result<Page>> Database::search(Session& session, const Search& search) {
 }
 
 Task<Result<std::unique_ptr<Reservation>>> Database::reserve(size_t bytes, Instant deadline) {
-  auto reservation = std::make_unique<Reservation>(parts_->context.reply_memory);
-  if (!co_await reservation->await_resize(bytes, deadline))
-    co_return Error{Errc::overloaded, "other large requests have taken this node's memory"};
-  co_return std::move(reservation);
+  return reserve_memory(parts_->context, bytes, deadline);
 }
+
+Duration Database::time_for_all_shards() const { return time_for_shards(parts_->context, kEverywhere); }
 
 Task<Result<Outcome>> Database::commit(Session& session, Transaction transaction, Instant deadline) {
   return run_transaction(parts_->context, parts_->committer, parts_->workspaces, session,

@@ -33,7 +33,11 @@ struct Session {
   mutable RequestTrace trace;
   Account::Role role = Account::Role::admin;  // The highest that it has on anything.
   std::shared_ptr<const Rights> rights;       // Null if it has that role on everything.
+  std::shared_ptr<Duration> more_time;        // If set: what the request has earned. See api/time_limit.h.
 
+  void allow(Duration more) const {
+    if (more_time) *more_time += more;
+  }
   [[nodiscard]] bool may_read(std::string_view collection) const;
   // Of a collection that the view lacks, only if it may read them all.
   [[nodiscard]] bool may_read(const CatalogView& view, CollectionId collection) const;
@@ -287,6 +291,8 @@ class Database {
   // commit, but is not one snapshot, and adds no dependency to a workspace.
   Task<Status> look_up(Session& session, WorkspaceId workspace, std::span<const FeatureName> names,
                        FunctionRef<void(size_t, Feature, Timestamp)> visit, Instant deadline);
+  // What a request may take beyond others, if it must ask every shard.
+  [[nodiscard]] Duration time_for_all_shards() const;
   // Memory for reading a large request. It comes from that of pages.
   Task<Result<std::unique_ptr<Reservation>>> reserve(size_t bytes, Instant deadline);
   Task<Result<Outcome>> commit(Session& session, Transaction transaction, Instant deadline);

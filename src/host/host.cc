@@ -120,6 +120,7 @@ Result<std::unique_ptr<Host>> Host::open(Env& env, HostConfig config) {
 
 Task<HttpResponse> Host::handle(const HttpRequest& request) {
   const Counted in_progress(parts_->requests);
+  const Instant began = parts_->env.now();
   if (const std::string& divergence = parts_->member.replicas().divergence(); !divergence.empty())
     co_return with_blank_session(api::problem(Error{Errc::unavailable, divergence}));
   auto& catalog = parts_->member.catalog();
@@ -138,7 +139,7 @@ Task<HttpResponse> Host::handle(const HttpRequest& request) {
     if (const Status current = co_await parts_->weigh_session(request); !current)
       co_return with_blank_session(api::problem(current.error()));
   }
-  co_return co_await parts_->api->handle(request);
+  co_return co_await parts_->api->handle(request, began);
 }
 
 Task<> Host::retire() {

@@ -17,7 +17,7 @@ Task<Result<People>> Database::authors_of(const Session& session, Timestamp comm
   if (reads_all) people = CO_TRY(co_await noted())[commit];
   const CatalogView& view = context.catalog.view();
   if (!people.authors.empty() && commit > view.retries_horizon) co_return people;
-  auto commits = CO_TRY(co_await trace_commits(context, commit, deadline)).commits;
+  auto commits = CO_TRY(co_await trace_commits(context, session, commit, deadline)).commits;
   const size_t hidden = std::erase_if(commits, [&](const auto& traced) {
     return !may_read_any(session, context.catalog.view(), traced.second.collections);
   });

@@ -150,7 +150,7 @@ class Reverter {
       pick = batch_;
       until_ = CO_TRY(harmless(co_await Reader(context_, deadline_).settled_time()));
     }
-    Traces traces = CO_TRY(co_await trace_commits(context_, until_, deadline_, batch_));
+    Traces traces = CO_TRY(co_await trace_commits(context_, session_, until_, deadline_, batch_));
     deadline_ = traces.deadline;
     CO_TRY(harmless(co_await context_.catalog.refresh(deadline_)));
     const CatalogView& view = context_.catalog.view();
@@ -259,17 +259,20 @@ class Reverter {
 
 }  // namespace
 
-Task<Result<Traces>> trace_commits(const Context& context, Timestamp at, Instant deadline, uint64_t batch) {
+Task<Result<Traces>> trace_commits(const Context& context, const Session& session, Timestamp at,
+                                   Instant deadline, uint64_t batch) {
   Traces traces{.deadline = deadline};
   if (at == kNever) co_return traces;
   const auto take = [&](KeyRange homes, CommitRequest::Reply reply) -> Task<Status> {
     if (std::ranges::any_of(reply.commits, [](const auto& commit) { return commit.second.changes > 0; }))
       traces.homes.push_back(homes);
-    traces.deadline += kTimePerByte * reply.replaced_bytes;
+    Duration more = kTimePerByte * reply.replaced_bytes;
     for (auto& [commit, trace] : reply.commits) {
-      traces.deadline += kTimePerChange * trace.changes;
+      more += kTimePerChange * trace.changes;
       add(traces.commits[commit], std::move(trace));
     }
+    traces.deadline += more;
+    session.allow(more);
     co_return Done{};
   };
   const std::vector<KeyRange> homes =

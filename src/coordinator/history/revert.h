@@ -14,8 +14,8 @@ struct Traces {
 };
 
 // What is left of the commits with this timestamp, which must not be in the future. It asks every shard.
-Task<Result<Traces>> trace_commits(const Context& context, Timestamp at, Instant deadline,
-                                   uint64_t batch = 0);
+Task<Result<Traces>> trace_commits(const Context& context, const Session& session, Timestamp at,
+                                   Instant deadline, uint64_t batch = 0);
 
 Task<Result<Reverted>> revert_commit(const Context& context, Committer& committer, Workspaces& workspaces,
                                      Session& session, Revert revert);

@@ -436,7 +436,7 @@ class Seeker {
 Task<Result<Answer>> nearest_page(Reader& reader, const Predicate& read, View view, Position from,
                                   uint32_t limit, PageRoom& room) {
   Seeker seeker(reader, read, view, from, limit, room);
-  co_return co_await (read.filter() != nullptr ? reader.while_wanted(seeker.run()) : seeker.run());
+  co_return co_await reader.while_wanted(seeker.run());
 }
 
 std::optional<Position> edge_of(const Answer& page, uint32_t limit) {

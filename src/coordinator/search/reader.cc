@@ -416,13 +416,19 @@ Status Reader::check_wanted(Duration grace) const {
   return Error{Errc::unavailable, "the request has more to read than it has time for"};
 }
 
+void Reader::put_off(Duration more) {
+  deadline_ += more;
+  if (session_ != nullptr) session_->allow(more);
+}
+
 void Reader::allow_time_for(const Predicate& read) {
   if (read.query().id) return;
-  deadline_ += time_for_shards(context_, read.area(), kWidestWave / widest_wave(read.query(), kWidestWave));
+  put_off(time_for_shards(context_, read.area(), kWidestWave / widest_wave(read.query(), kWidestWave)));
 }
 
 void Reader::allow_time_for(std::span<const GridBox> areas) {
-  page_ends_ = deadline_ += time_for_shards(context_, areas);
+  put_off(time_for_shards(context_, areas));
+  page_ends_ = deadline_;
 }
 
 Soon<Result<Predicate>> Reader::compile(const Query& query) {

@@ -81,7 +81,7 @@ class Reader {
   // For a page that is short of time, and cannot end where it is.
   void go_on() { page_ends_ = std::min(deadline_, env().now() + kRequestTime); }
   // For a read that cannot end early, and has just got further.
-  void allow_more_time() { deadline_ = std::max(deadline_, env().now() + kRequestTime); }
+  void allow_more_time() { put_off(std::max<Duration>(env().now() + kRequestTime - deadline_, 0s)); }
   // These may wait for another thread, but no longer than the request has.
   Soon<Result<Predicate>> compile(const Query& query);
   Task<Result<std::shared_ptr<const QuerySet>>> index(std::vector<Query> queries);
@@ -128,6 +128,7 @@ class Reader {
  private:
   using FoundRow = std::pair<Feature, Timestamp>;
 
+  void put_off(Duration more);  // Its deadline, and that of its session's request.
   [[nodiscard]] Status check_wanted(Duration grace = {}) const;
   // The grace lets the router speak first, if the cause is a shard without a majority.
   template <class T>

@@ -46,6 +46,7 @@ void Lander::allow_time_for(const WorkspaceRecord& record) {
   if (std::exchange(has_more_time_, true)) return;
   const Duration more = kTimePerRow * record.rows + time_for_shards(context_, reach_of(record, session_));
   deadline_ += more;
+  session_.allow(more);
   if (session_.unkeyed) session_.unkeyed->extend(more);
 }
 

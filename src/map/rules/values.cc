@@ -12,6 +12,8 @@ namespace varde::rules {
 namespace {
 
 constexpr size_t kMostProgramSize = 20'000;  // Of all a schema's patterns, in RE2's instructions.
+// RE2 cannot be interrupted, and may look at each byte once for each instruction.
+constexpr size_t kMostMatchingSteps = 500'000'000;
 constexpr size_t kLongestQuote = 200;
 
 bool is_number(BytesView value) {
@@ -219,6 +221,10 @@ std::string Constraint::complain_of_text(BytesView value) const {
     return fmt::format("must be a time such as 2024-02-29T12:00:00Z, not {}", shown(value));
   if (!pattern_ && length_.least == 0 && length_.most >= value.size()) return {};
   const std::string text = json::unquote(value);
+  if (const size_t longest = pattern_ ? kMostMatchingSteps / pattern_->ProgramSize() : SIZE_MAX;
+      text.size() > longest)
+    return fmt::format("must have at most {} bytes, the limit for the pattern {}", longest,
+                       json::excerpt(pattern_->pattern()));
   if (pattern_ && !RE2::PartialMatch(text, *pattern_))
     return fmt::format("must match {}, which {} does not", json::excerpt(pattern_->pattern()), shown(value));
   const auto starts_a_character = [](char byte) { return (byte & 0xc0) != 0x80; };

@@ -1,0 +1,94 @@
+"""Small requests that could take many times a node's memory, or go on for minutes."""
+
+import math
+import random
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import pytest
+import requests
+from service import Service, feature, insert, line, point, update
+from staff import Staff
+
+
+def peak_mb(cluster):
+    status = Path(f"/proc/{cluster.node(1).pid}/status").read_text()
+    return int(status.partition("VmHWM:")[2].split()[0]) // 1024
+
+
+def disc(x, y, radius, vertices, **properties):
+    turns = [2 * math.pi * i / vertices for i in range(vertices)]
+    ring = [[round(x + radius * math.cos(a), 7), round(y + radius * math.sin(a), 7)] for a in turns]
+    return feature({"type": "Polygon", "coordinates": [[*ring, ring[0]]]}, **properties)
+
+
+def clashing_sync(live, count, vertices):
+    lakes, lake = live.collection(ids="client"), disc(10, 60, 0.01, vertices, kind=0)
+    for number in range(count):
+        live.add(lakes, {**lake, "id": number})
+        live.commit(update(lakes, number, kind=1))
+    edit = {"base": {"properties": {"kind": 0}}, "mine": {"type": "Feature", "properties": {"kind": 2}}}
+    return {"edits": [{"collection": lakes, "id": number, **edit} for number in range(count)]}
+
+
+def test_the_clashes_of_a_sync_are_written_while_they_are_sent(make_cluster):
+    cluster = make_cluster(nodes=1, memory="128MB")
+    body = clashing_sync(Service(cluster.url), 150, 20_000)
+    before = peak_mb(cluster)
+    headers = {"Idempotency-Key": "one", "Accept-Encoding": "identity"}
+    reply = requests.post(cluster.url + "/sync", json=body, headers=headers, timeout=60)
+    assert reply.status_code == 409 and reply.content.count(b'"merged":') == 150
+    assert peak_mb(cluster) - before < 128
+
+
+def test_a_list_of_huge_clashes_ends_early_and_says_so(own_map):
+    body = clashing_sync(own_map, 6, 200_000)
+    refusal = own_map.http.post(own_map.url + "/sync", json=body, headers={"Idempotency-Key": "one"}).json()
+    assert refusal["status"] == 409 and refusal.get("more") and 0 < len(refusal["conflicts"]) < 6
+    for clash in refusal["conflicts"]:
+        assert [clash[side]["properties"]["kind"] for side in ("theirs", "merged")] == [1, 2]
+
+
+def test_listings_of_violations_take_turns(make_cluster):
+    cluster = make_cluster(nodes=1, memory="128MB")
+    live = Service(cluster.url)
+    parcels = live.collection(enforce=True, noOverlap=True, indexes=[{"fields": ["n"], "unique": True}])
+    edit = live.workspace()
+    for row in range(4):
+        edit.add(parcels, *(disc(20 + i / 1000, 60 + row, 1e-4, 12, n=4 * i + row) for i in range(5000)))
+    before = peak_mb(cluster)
+    with ThreadPoolExecutor(40) as pool:
+        replies = list(pool.map(lambda _: Service(edit.url).call("GET", "/violations", None), range(40)))
+    assert {200} <= {reply.status_code for reply in replies} <= {200, 429}
+    assert peak_mb(cluster) - before < 128
+
+
+def test_the_members_of_a_group_share_its_grants(make_cluster):
+    staff = Staff(make_cluster(nodes=1, memory="128MB", tls=True))
+    groups = [f"group{i}" for i in range(8)]
+    for group in groups:
+        grant = {"role": "reader", "collections": [f"{i:04}" for i in range(1000)]}
+        staff.root.call("PUT", f"/groups/{group}", 204, json=grant)
+    before, tablet = peak_mb(staff.cluster), staff.bearer("")
+    for i in range(400):
+        hired = staff.hire(f"tablet{i}", role="editor", area=[10, 60, 11 + i / 1000, 61], groups=groups)
+        tablet.call("GET", "/collections", 200, headers={"Authorization": f"Bearer {hired.secret}"})
+    assert peak_mb(staff.cluster) - before < 50
+
+
+def test_a_search_by_distance_has_a_deadline_at_its_own_leader(own_map):
+    draw, routes = random.Random(1).random, own_map.collection(storageCrs="EPSG:25833")
+    for _ in range(10):
+        lines = (line([10 - draw(), 60 - draw()], [10 + draw(), 60 + draw()]) for _ in range(5000))
+        made = own_map.add(routes, *lines)
+    edit = own_map.workspace()
+    edit.commit(update(routes, made[0], checked=True))
+    reply = requests.get(f"{edit.url}/collections/{routes}/items?near=20,65&limit=1000", timeout=20)
+    assert reply.status_code in (200, 503)
+
+
+@pytest.mark.parametrize(("length", "status"), [(10_000, 200), (4_000_000, 422)])
+def test_a_large_pattern_limits_the_length_of_its_text(live, length, status):
+    notes = live.collection(enforce=True, schema={"properties": {"text": {"pattern": "a[ab]{900}c"}}})
+    reply = live.commit(insert(notes, point(10, 60, text="a" * length + "c")), status=status)
+    assert status == 200 or "the limit for the pattern" in reply["detail"]
