@@ -12,7 +12,9 @@ The limit is 9.9 s, later than any step's own, so a step that knows the reason s
 to the shards, a cancelled commit is one whose coordinator died. Requests that are documented to take longer earn their time through `Session::allow`. On a map of over 256 shards
 every request has the time of one that asks them all, so there the limit is looser than the promise.
 
-It costs each request a few allocations, and one that waits a timer and one more callback. That was not measured. A change at a node that was paused for 10 s may now get 504 where
+It costs each request two allocations and a timer. That was not measured. A change at a node that was paused for 10 s may now get 504 where
 it could have got its outcome. The repeat with its key tells.
+
+The first version ran the work in a `Scope`. That put a turn of the loop before each reply, and would have made an exception fatal, where it now gives 500.
 
 One account of memory for every request was not built. Work reserves where its size is known: pages, large bodies, tiles and lists of violations.

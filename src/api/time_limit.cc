@@ -12,15 +12,21 @@ bool is_bulk(const Route& route) {
           route.path.starts_with("/cluster/restores") || route.path == "/cluster/archive");
 }
 
-// A task in a Scope must not throw.
-Reply catching(Reply work, std::exception_ptr& thrown) {
-  try {
-    co_return co_await work;
-  } catch (...) {
-    thrown = std::current_exception();
-    co_return HttpResponse();
+// Awaits the work directly, so that its reply takes no further turn of the loop. Whoever cancels the work
+// must resume the waiter, which then gets nothing.
+struct Cancellable {
+  std::optional<Reply> work;
+  std::coroutine_handle<> waiter;
+
+  [[nodiscard]] bool await_ready() const { return !work; }
+  std::coroutine_handle<> await_suspend(std::coroutine_handle<> caller) {
+    return work->await_suspend(waiter = caller);
   }
-}
+  std::optional<Result<HttpResponse>> await_resume() {
+    if (!work) return std::nullopt;
+    return work->await_resume();
+  }
+};
 
 }  // namespace
 
@@ -34,23 +40,28 @@ Instant TimeLimit::end() const {
          *call_.session.more_time;
 }
 
-Reply TimeLimit::run_out() {
-  Env& env = call_.env;
-  for (Instant until = began_ + kRequestTime; env.now() < until || env.now() < (until = end());)
-    co_await sleep(env, until - env.now());
+Error TimeLimit::error() const {
   if (route_ == nullptr || (route_->method == "GET" && !route_->decides_a_save))
-    co_return Error{Errc::unavailable, "the request ran out of time"};
-  co_return Error{Errc::outcome_unknown, "the request ran out of time, and may or may not have taken effect"};
+    return {Errc::unavailable, "the request ran out of time"};
+  return {Errc::outcome_unknown, "the request ran out of time, and may or may not have taken effect"};
 }
 
 Reply TimeLimit::enforce(Reply work) {
-  std::exception_ptr thrown;
-  Scope scope;
-  const Future<Result<HttpResponse>> reply = start(call_.env, scope, catching(std::move(work), thrown));
-  if (!reply.ready()) scope.spawn(detail::fulfil(run_out(), reply));
-  Result<HttpResponse> result = co_await reply;
-  if (thrown) std::rethrow_exception(thrown);
-  co_return std::move(result);
+  Env& env = call_.env;
+  Cancellable running{std::move(work)};
+  Timer timer(env);
+  const auto look = [&](const auto& again) -> void {
+    if (const Duration left = end() - env.now(); left > 0s)
+      return timer.start(left, [&again] { again(again); });
+    effort.at_resumption = effort.total;
+    running.work.reset();
+    running.waiter.resume();
+  };
+  timer.start(std::max<Duration>(began_ + kAnswerWithin - kTimeToSend - env.now(), 0s),
+              [&look] { look(look); });
+  std::optional<Result<HttpResponse>> reply = co_await running;
+  if (!reply) co_return error();
+  co_return *std::move(reply);
 }
 
 }  // namespace varde::api

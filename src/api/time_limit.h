@@ -18,7 +18,7 @@ class TimeLimit {
 
  private:
   [[nodiscard]] Instant end() const;
-  Reply run_out();
+  [[nodiscard]] Error error() const;
 
   Call& call_;
   Instant began_;

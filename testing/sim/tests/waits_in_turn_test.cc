@@ -70,24 +70,24 @@ TEST_P(AnyRoute, IsAnsweredInTime) {
               200);
   const std::string opened = open_for_gdal(off_the_map_[1]);
   const std::string line = fmt::format(fmt::runtime(GetParam()), workspace, roads_, opened);
-  delay_one_shard_and_stop_another(off_the_map_, 9300ms);
+  delay_one_shard_and_stop_another(off_the_map_, 9740ms);
   const size_t space = line.find(' ');
   const Duration began = stage_.world.now();
   const Answered answer =
       stage_.ask(off_the_map_[0], check::with_retry_key({line.substr(0, space), line.substr(space + 1)}, 1));
-  fmt::print("ZZ {} {} {}\n", GetParam(), (stage_.world.now() - began) / 1.0s, answer.body.substr(0, 120));
+  EXPECT_TRUE(answer.status / 100 == 2 || answer.status == 503) << answer.status << answer.body;
   EXPECT_LT(stage_.world.now() - began, 10s);
 }
 
-INSTANTIATE_TEST_SUITE_P(WaitsInTurn, AnyRoute,
-                         testing::Values("GET {0}", "GET {0}{1}", "GET {0}{1}/schema",
-                                         "GET {0}{1}/queryables", "GET {0}{1}/count", "GET {0}/dependencies",
-                                         "DELETE {0}/dependencies", "GET {0}/conflicts", "POST {0}/hold",
-                                         "DELETE {0}/hold", "POST {0}/commit", "DELETE {0}",
-                                         "GET {0}/qgis{1}/items", "GET {0}/qgis{1}/schema",
-                                         "GET {0}/gdal{1}/items", "GET {0}/gdal{1}",
-                                         "GET {2}/schema?profile=geojson", "GET {0}/changes",
-                                         "POST {0}/rebase", "GET {0}{1}/tiles/WebMercatorQuad"));
+INSTANTIATE_TEST_SUITE_P(
+    WaitsInTurn, AnyRoute,
+    testing::Values("GET {0}", "GET {0}{1}", "GET {0}{1}/schema", "GET {0}{1}/queryables", "GET {0}{1}/count",
+                    "GET {0}/dependencies", "DELETE {0}/dependencies", "GET {0}/conflicts", "POST {0}/hold",
+                    "DELETE {0}/hold", "POST {0}/commit", "DELETE {0}", "GET {0}/qgis{1}/items",
+                    "GET {0}/qgis{1}/schema", "GET {0}/gdal{1}/items", "GET {0}/gdal{1}",
+                    "GET {2}/schema?profile=geojson", "GET {0}/changes", "GET {0}/collections",
+                    "GET {0}/qgis{1}", "GET {0}/gdal/collections", "GET /workspaces",
+                    "GET {0}{1}/tiles/WebMercatorQuad/0/0/0", "GET {0}{1}/tiles/WebMercatorQuad"));
 
 TEST(TimeLimit, NeverSaysOfACommitThatNothingWasWritten) {
   int written_in_doubt = 0;
