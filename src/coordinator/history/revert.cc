@@ -239,7 +239,7 @@ class Reverter {
     const FeatureKey key{change.collection, change.id};
     if (!present.base) extend(revived_[key.collection], box_of(key.id.home));
     std::optional<Edit::Older> older;
-    if (!holds(change.after)) older = Edit::Older{std::move(change.after)};
+    if (change.interrupted || !holds(change.after)) older = Edit::Older{std::move(change.after)};
     draft.write_back(key, present, std::move(change.before), std::move(older));
   }
 
