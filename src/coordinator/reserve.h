@@ -8,7 +8,7 @@ namespace varde {
 inline Task<Result<std::unique_ptr<Reservation>>> reserve_memory(const Context& context, size_t bytes,
                                                                  Instant deadline) {
   auto reservation = std::make_unique<Reservation>(context.reply_memory);
-  if (!co_await reservation->await_resize(bytes, deadline))
+  if (!co_await reservation->await_resize(bytes, deadline, MemoryUse::work))
     co_return Error{Errc::overloaded, "other large requests have taken this node's memory"};
   co_return std::move(reservation);
 }

@@ -5,7 +5,7 @@
 namespace varde {
 
 Reservation::~Reservation() {
-  if (overdraws_) memory_->overdrawn_ = false;
+  if (overdraft_ != nullptr) *overdraft_ = false;
   resize(0);
 }
 
@@ -24,12 +24,13 @@ bool Reservation::try_grow(size_t bytes) {
   return granted_ = true;
 }
 
-Task<bool> Reservation::await_resize(size_t bytes, Instant deadline) {
+Task<bool> Reservation::await_resize(size_t bytes, Instant deadline, MemoryUse use) {
   resize(0);
   const Counted waiting(memory_->waiting_);
-  while (!fits(bytes) && !overdraws_) {
-    overdraws_ = !std::exchange(memory_->overdrawn_, true);
-    if (!overdraws_ && !co_await memory_->freed_.wait_until(deadline)) co_return false;
+  bool& overdrawn = memory_->overdrawn_.at(static_cast<size_t>(use));
+  while (!fits(bytes) && overdraft_ == nullptr) {
+    if (!std::exchange(overdrawn, true)) overdraft_ = &overdrawn;
+    if (overdraft_ == nullptr && !co_await memory_->freed_.wait_until(deadline)) co_return false;
   }
   resize(bytes);
   co_return granted_ = true;

@@ -1,9 +1,15 @@
 // The memory that one host's large replies may take, from their first row until their last byte has left.
 #pragma once
 
+#include <array>
+
 #include "base/env/async.h"
 
 namespace varde {
+
+// A request may hold memory for its work while it waits for a page's, and never the other way round. Each use
+// has its own overdraft, so those that hold all the room can still end.
+enum class MemoryUse : uint8_t { page, work };
 
 class ReplyMemory {
  public:
@@ -21,7 +27,7 @@ class ReplyMemory {
   size_t capacity_;
   size_t modest_ = 0, large_ = 0;
   size_t waiting_ = 0;
-  bool overdrawn_ = false;
+  std::array<bool, 2> overdrawn_{};  // By MemoryUse.
   Signal freed_;
 };
 
@@ -35,8 +41,8 @@ class Reservation {
 
   // To that size at least. Succeeds if there is room, or if no other reply is large.
   bool try_grow(size_t bytes);
-  // For a reply that cannot be made smaller. One such at a time may pass the capacity. False at the deadline.
-  Task<bool> await_resize(size_t bytes, Instant deadline);
+  // For what cannot be made smaller. One of each use at a time may pass the capacity. False at the deadline.
+  Task<bool> await_resize(size_t bytes, Instant deadline, MemoryUse use = MemoryUse::page);
   void resize(size_t bytes);  // Whether or not there is room.
   // Room was found for it, so no other limit need count it.
   [[nodiscard]] bool granted() const { return granted_; }
@@ -46,7 +52,8 @@ class Reservation {
 
   std::shared_ptr<ReplyMemory> memory_;
   size_t bytes_ = 0;
-  bool granted_ = false, overdraws_ = false;
+  bool granted_ = false;
+  bool* overdraft_ = nullptr;  // The one that it holds.
 };
 
 }  // namespace varde

@@ -31,7 +31,7 @@ std::shared_ptr<Reservation> TileRoom::keep(size_t bytes) {
 
 Task<Status> TileRoom::widen(Instant deadline) {
   bytes_ = std::exchange(lacked_, 0);
-  if (!co_await reservation_->await_resize(bytes_, deadline - kToDraw)) co_return no_room();
+  if (!co_await reservation_->await_resize(bytes_, deadline - kToDraw, MemoryUse::work)) co_return no_room();
   co_return Done{};
 }
 
