@@ -63,7 +63,8 @@ bool Stride::pass(const Env& env, const Predicate& read, KeyRange& keys, Scan sc
     if (!is_sampled && !is_wanted) return;
     const std::optional<Key> key = row.feature.first_key_in(read.area());
     if (!key || !keys.contains(*key)) {
-      passed_over += is_wanted ? 1 : kSampled;
+      // A sample stands for the rows after it, whether or not it matches.
+      passed_over += filter == nullptr ? 1 : is_sampled ? kSampled : 0;
       return;
     }
     if (is_sampled) sample.push_back(*key);
