@@ -43,25 +43,30 @@ std::string cql_literal(BytesView value) {
   return value.starts_with('"') ? cql::quoted_text(json::unquote(value)) : std::string(value);
 }
 
-// It also finds other combinations of the same values, and values of other types.
+// It also finds values of other types, and other combinations of the same values unless those are very many.
 class SearchText {
  public:
   explicit SearchText(const IndexFields& fields) : fields_(fields), lists_(fields.size()) {}
 
   void add(const Values& values) {
-    ++keys_;
+    std::vector<std::string> terms;
     for (size_t i = 0; i < values.size(); ++i) {
       const auto [literal, is_new] = lists_[i].insert(cql_literal(values[i]));
       bytes_ += is_new ? literal->size() + 1 : 0;
+      if (values.size() > 1) terms.push_back(fmt::format("{}={}", cql::quoted_name(fields_[i]), *literal));
     }
+    bytes_ += keys_.emplace_back(fmt::to_string(fmt::join(terms, " AND "))).size();
   }
-  [[nodiscard]] bool is_full() const { return keys_ >= kMostKeys || bytes_ >= kMostBytes; }
+  [[nodiscard]] bool is_full() const { return keys_.size() >= kMostKeys || bytes_ >= kMostBytes; }
 
   [[nodiscard]] Query query(CollectionId collection) const {
     std::vector<std::string> terms;
+    size_t combinations = 1;
     for (size_t i = 0; i < fields_.size(); ++i) {
+      combinations *= lists_[i].size();
       terms.push_back(fmt::format("{} IN ({})", cql::quoted_name(fields_[i]), fmt::join(lists_[i], ",")));
     }
+    if (combinations > 2 * kMostKeys) terms.push_back(fmt::format("({})", fmt::join(keys_, " OR ")));
     Query query{.collection = collection, .filter = fmt::to_string(fmt::join(terms, " AND "))};
     query.fields.emplace();
     query.filter_frame.emplace().area = kEverywhere;
@@ -71,7 +76,8 @@ class SearchText {
  private:
   const IndexFields& fields_;
   std::vector<std::set<std::string>> lists_;
-  size_t keys_ = 0, bytes_ = 0;
+  std::vector<std::string> keys_;  // The condition for each, if they have several fields.
+  size_t bytes_ = 0;
 };
 
 Violation repetition(const IndexFields& fields, const Values& values, const Violation::Culprit& feature,

@@ -139,6 +139,18 @@ bool add_prefixes(const Condition& condition, std::span<const Bytes> names, std:
       return true;
     all.resize(earlier);
   }
+  // A list of whole keys is narrower than all combinations of their values.
+  if (condition.kind == Condition::Kind::all && names.size() > 1) {
+    for (const Condition& term : condition.terms) {
+      const auto is_exact = [&](const Bytes& name) {
+        const std::optional<Choice> choice = choice_in(term, name);
+        return choice && choice->is_exact;
+      };
+      if (term.kind == Condition::Kind::any && std::ranges::all_of(names, is_exact) &&
+          add_prefixes(term, names, all))
+        return true;
+    }
+  }
   std::vector<Bytes> prefixes{Bytes()};
   for (const Bytes& name : names) {
     const std::optional<Choice> choice = choice_in(condition, name);

@@ -159,6 +159,9 @@ TEST(IndexKeys, NarrowAsFarAsTheFieldsAreGiven) {
   EXPECT_EQ(prefixes("number = 7 AND street = 'Åsvei' AND lanes > 1"), "asvei/7/");
   EXPECT_EQ(prefixes("street IN ('a', 'b') AND number LIKE '1%'"), "a/1 b/1");
   EXPECT_EQ(prefixes("street = 'a' AND number = '01' OR street = 'b'"), "a/01/ a/1/ b/");
+  EXPECT_EQ(prefixes("street IN ('a', 'b') AND number IN (1, 2) AND "
+                     "(street = 'a' AND number = 1 OR street = 'b' AND number = 2)"),
+            "a/1/ b/2/");
   EXPECT_EQ(prefixes("street LIKE 'a%' AND number = 1"), "a");
   const std::string stem = "street = '" + std::string(99, 'x');
   EXPECT_NE(prefixes(stem + "a'"), prefixes(stem + "b'"));
