@@ -6,10 +6,15 @@
 namespace varde::storage {
 
 RunIndex* index_of(const Part& part, CollectionId collection, const IndexFields& fields) {
-  const auto found = std::ranges::find_if(part.indexes, [&](const std::shared_ptr<RunIndex>& index) {
-    return index->collection == collection && index->fields == fields;
-  });
-  return found == part.indexes.end() ? nullptr : found->get();
+  for (const auto& index : std::ranges::equal_range(part.indexes, collection, {}, &RunIndex::collection)) {
+    if (index->fields == fields) return index.get();
+  }
+  return nullptr;
+}
+
+void add_index(Part& part, std::shared_ptr<RunIndex> index) {
+  const auto place = std::ranges::upper_bound(part.indexes, index->collection, {}, &RunIndex::collection);
+  part.indexes.insert(place, std::move(index));
 }
 
 const RunIndex* whole_index_of(const Part& part, CollectionId collection, const IndexFields& fields) {

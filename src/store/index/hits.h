@@ -7,6 +7,7 @@ namespace varde::storage {
 
 // Null if the part has none. A memtable's may be behind.
 RunIndex* index_of(const Part& part, CollectionId collection, const IndexFields& fields);
+void add_index(Part& part, std::shared_ptr<RunIndex> index);  // It keeps them in the order of collections.
 // Null also if it is too far behind to catch up at once.
 const RunIndex* whole_index_of(const Part& part, CollectionId collection, const IndexFields& fields);
 

@@ -14,7 +14,7 @@ using storage::SortedKeys;
 
 namespace {
 
-constexpr size_t kRowsPerYield = 256;
+constexpr size_t kRowsPerYield = 256, kGapsAtOnce = 256, kRowsOfSmallIndexes = 4096;
 constexpr size_t kFewRows = 16;  // A search takes in so many by itself.
 
 const Memtable* memtable_of(const Part& part) { return dynamic_cast<const Memtable*>(part.run.get()); }
@@ -24,19 +24,28 @@ size_t rows_behind(const Part& part, const RunIndex& index) {
   return table == nullptr ? 0 : table->slots({.collection = index.collection}) - index.slots();
 }
 
-// On any thread.
-std::variant<SortedKeys, Damaged> read_keys(const Part& part, CollectionId collection,
-                                            const IndexFields& fields) {
+struct FileKeys {
+  CollectionId collection{};
+  IndexFields fields;
+  SortedKeys keys;
+};
+
+// On any thread. It fills the first, and others for as long as they are small. The rest are left out.
+std::variant<std::vector<FileKeys>, Damaged> read_keys(const Part& part, std::vector<FileKeys> unread) {
   try {
-    SortedKeys keys;
-    KeyMaker maker(fields);
-    const auto cursor = part.run->cursor({.collection = collection}, part.dead);
-    for (size_t count = 1; const std::optional<storage::Row> row = cursor->next(); ++count) {
-      keys.add(maker.keys_of(row->version.feature), row->number);
-      if (count % kRowsPerYield == 0) std::this_thread::yield();
+    size_t done = 0;
+    for (size_t rows = 0; done < unread.size() && rows < kRowsOfSmallIndexes; ++done) {
+      auto& [collection, fields, keys] = unread[done];
+      KeyMaker maker(fields);
+      const auto cursor = part.run->cursor({.collection = collection}, part.dead);
+      while (const std::optional<storage::Row> row = cursor->next()) {
+        keys.add(maker.keys_of(row->version.feature), row->number);
+        if (++rows % kRowsPerYield == 0) std::this_thread::yield();
+      }
+      keys.seal();
     }
-    keys.seal();
-    return keys;
+    unread.resize(done);
+    return unread;
   } catch (const Damaged& damage) {
     return damage;
   }
@@ -80,8 +89,9 @@ void Indexes::keep(std::shared_ptr<const WantedIndexes> wanted) {
   store_.wanted_indexes = std::move(wanted);
 }
 
-std::optional<Indexes::Gap> Indexes::first_gap() const {
-  if (!store_.wanted_indexes) return std::nullopt;
+std::vector<Indexes::Gap> Indexes::first_gaps(size_t most) const {
+  std::vector<Gap> gaps;
+  if (!store_.wanted_indexes) return gaps;
   const bool has_room = store_.context.cache->can_lend();
   for (const auto& [layer, info] : store_.layers) {
     if (layer != Layer{.collection = layer.collection}) break;  // Those come first.
@@ -92,42 +102,54 @@ std::optional<Indexes::Gap> Indexes::first_gap() const {
         for (const IndexFields& fields : wanted->second) {
           const RunIndex* index = index_of(part, layer.collection, fields);
           if (index != nullptr ? rows_behind(part, *index) > kFewRows : has_room && part.run->has(layer))
-            return Gap{part, layer.collection, fields};
+            gaps.push_back({part, layer.collection, fields});
+          if (gaps.size() == most) return gaps;
         }
       }
     }
   }
-  return std::nullopt;
+  return gaps;
 }
 
-bool Indexes::are_behind() const { return first_gap().has_value(); }
+bool Indexes::are_behind() const { return !first_gaps(1).empty(); }
 
+// Finding a gap passes every index before it, so small ones are filled many at a time.
 Task<> Indexes::build_some() {
-  const std::optional<Gap> gap = first_gap();
-  if (!gap) co_return;
-  Env& env = store_.context.env;
-  const CollectionId collection = gap->collection;
-  const IndexFields fields = gap->fields;
-  if (const Memtable* table = memtable_of(gap->part)) {
-    if (index_of(gap->part, collection, fields) == nullptr)
-      gap->part.indexes.push_back(std::make_shared<RunIndex>(collection, fields, store_.context.cache));
-    index_of(gap->part, collection, fields)->catch_up(*table, env.slice());
-    co_return;
+  const std::vector<Gap> gaps = first_gaps(kGapsAtOnce);
+  if (gaps.empty()) co_return;
+  if (memtable_of(gaps.front().part) == nullptr) co_return co_await index_file(gaps);
+  const Duration until = effort.total + store_.context.env.slice();
+  for (const auto& [part, collection, fields] : gaps) {
+    const Memtable* table = memtable_of(part);
+    if (table == nullptr) continue;
+    if (index_of(part, collection, fields) == nullptr)
+      add_index(part, std::make_shared<RunIndex>(collection, fields, store_.context.cache));
+    index_of(part, collection, fields)->catch_up(*table, until - effort.total);
+    if (effort.total >= until) break;
   }
+}
 
+Task<> Indexes::index_file(std::span<const Gap> gaps) {
+  const Part& file = gaps.front().part;
+  std::vector<FileKeys> unread;
+  for (const Gap& gap : gaps) {
+    if (&gap.part == &file) unread.push_back({gap.collection, gap.fields});
+  }
   const std::weak_ptr<Store::Impl> weak = store_.weak_from_this();
   const std::shared_ptr<const WantedIndexes> wanted = store_.wanted_indexes;
-  const std::shared_ptr<const storage::Run> run = gap->part.run;
-  auto job = [part = gap->part, collection, fields] { return read_keys(part, collection, fields); };
-  std::variant<SortedKeys, Damaged> keys = co_await offload(env, Work::background, std::move(job));
+  const std::shared_ptr<const storage::Run> run = file.run;
+  auto job = [part = Part{run, file.dead}, unread = std::move(unread)]() mutable {
+    return read_keys(part, std::move(unread));
+  };
+  auto read = co_await offload(store_.context.env, Work::background, std::move(job));
   const std::shared_ptr<Store::Impl> store = weak.lock();
   if (!store || store->wanted_indexes != wanted) co_return;
-  if (const auto* damage = std::get_if<Damaged>(&keys)) throw Damaged(*damage);
+  if (const auto* damage = std::get_if<Damaged>(&read)) throw Damaged(*damage);
   std::vector<Part>& parts = (run->summary().history ? store->history : store->live).parts;
-  if (const auto part = std::ranges::find(parts, run, &Part::run); part != parts.end()) {
-    part->indexes.push_back(std::make_shared<RunIndex>(collection, fields, store->context.cache,
-                                                       std::get<SortedKeys>(std::move(keys))));
-  }
+  const auto part = std::ranges::find(parts, run, &Part::run);
+  if (part == parts.end()) co_return;
+  for (auto& [collection, fields, keys] : std::get<std::vector<FileKeys>>(read))
+    add_index(*part, std::make_shared<RunIndex>(collection, fields, store->context.cache, std::move(keys)));
 }
 
 IndexProgress Indexes::progress(CollectionId collection, const IndexFields& fields) const {

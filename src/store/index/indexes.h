@@ -49,7 +49,8 @@ class Indexes {
 
  private:
   struct Gap;
-  [[nodiscard]] std::optional<Gap> first_gap() const;
+  [[nodiscard]] std::vector<Gap> first_gaps(size_t most) const;
+  Task<> index_file(std::span<const Gap> gaps);  // Those of the first one's.
 
   Store::Impl& store_;
 };

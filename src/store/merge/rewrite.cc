@@ -34,7 +34,8 @@ Rewrite::Rewrite(std::vector<Part> inputs, FileHandle file, Format format, std::
     }
   }
   for (const auto& [layer, holders] : layers_) {
-    for (const std::shared_ptr<RunIndex>& index : inputs_[holders.front()].indexes) {
+    for (const std::shared_ptr<RunIndex>& index : std::ranges::equal_range(
+             inputs_[holders.front()].indexes, layer.collection, {}, &RunIndex::collection)) {
       const auto has_it = [&](size_t input) {
         return index_of(inputs_[input], index->collection, index->fields) != nullptr;
       };
@@ -102,8 +103,8 @@ bool Rewrite::install(std::vector<Part>& parts, const std::shared_ptr<BlockCache
       const Part& input = *std::ranges::find(parts, inputs_[layers_.at(layer).front()].run, &Part::run);
       for (auto& [like, maker, keys] : indexes) {
         if (index_of(input, like->collection, like->fields) == nullptr) continue;  // It has been dropped.
-        written.indexes.push_back(
-            std::make_shared<RunIndex>(like->collection, like->fields, cache, std::move(keys)));
+        add_index(written,
+                  std::make_shared<RunIndex>(like->collection, like->fields, cache, std::move(keys)));
       }
     }
     *std::ranges::find(parts, inputs_.front().run, &Part::run) = std::move(written);
