@@ -1,13 +1,18 @@
 """Small requests that could take many times a node's memory, or go on for minutes."""
 
+import itertools
 import math
 import random
+import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
 import requests
+from cluster import wait_until
+from mvt import Tile, place_of
 from service import Service, feature, insert, line, point, update
+from shapely.geometry import box
 from staff import Staff
 
 
@@ -92,3 +97,51 @@ def test_a_large_pattern_limits_the_length_of_its_text(live, length, status):
     notes = live.collection(enforce=True, schema={"properties": {"text": {"pattern": "a[ab]{900}c"}}})
     reply = live.commit(insert(notes, point(10, 60, text="a" * length + "c")), status=status)
     assert status == 200 or "the limit for the pattern" in reply["detail"]
+
+
+def test_a_wide_tile_of_very_many_long_edges_is_drawn(make_cluster):
+    cluster = make_cluster(nodes=1, memory="128MB")
+    live = Service(cluster.url)
+    routes = live.collection()
+    live.add(routes, line(*[[5, 1], [170, 84]] * 75_000))
+    assert Tile(live, routes, (0, 0, 0)).drawn
+    assert peak_mb(cluster) < 300
+
+
+def test_tiles_over_one_huge_polygon_take_turns(make_cluster):
+    live = Service(make_cluster(nodes=1, memory="256MB").url)
+    land = live.collection()
+    live.add(land, disc(10, 60, 1, 1_000_000))
+    places = [place_of(10 + 0.011 * i, 60, 15) for i in range(18)]
+    with ThreadPoolExecutor(6) as pool:
+        assert all(pool.map(lambda place: Tile(Service(live.url), land, place).drawn, places))
+
+
+def test_thousands_of_small_indexes_are_built(own_map):
+    fields = {f"f{i}": i for i in range(8)}
+    made = [own_map.collection(indexes=[{"fields": [name]} for name in fields]) for _ in range(1500)]
+    own_map.commit(*(insert(name, point(10, 60, **fields)) for name in made + made[-1:] * 300))
+    last = f"/collections/{made[-1]}"
+    wait_until(lambda: all(index["state"] == "ready" for index in own_map.get(last)["indexes"]))
+
+
+def test_a_search_by_name_ends_under_a_few_large_areas(make_cluster):
+    cluster = make_cluster(nodes=1)
+    live, names = Service(cluster.url), ["Sentrum", "Oslo", "Viken", "Østlandet", "Sørnorge", "Norge"]
+
+    def area(name, reach):
+        outline = box(10.7 - reach, 59.9 - reach / 2, 10.7 + reach, 59.9 + reach / 2).__geo_interface__
+        more = {f"name:l{i}": f"{name} in language no {i}" for i in range(110)}
+        return feature(outline, name=f"({name})", **more)
+
+    maps = [live.collection() for _ in range(6)]
+    for seed, places in enumerate(maps):
+        near = random.Random(seed).gauss
+        live.add(places, *(area(name, 0.2 + 0.5 * i) for i, name in enumerate(names)))
+        live.add(places, *(point(near(10.7, 0.01), near(59.9, 0.005), name=f"Sted {i}") for i in range(5000)))
+    time.sleep(12)  # Until the rows are in files.
+    for places, name in itertools.product(maps, names):
+        assert (
+            len(live.ids(places, limit=10, filter=f"ACCENTI(CASEI(name)) LIKE ACCENTI(CASEI('%({name})%'))"))
+            == 1
+        )

@@ -43,5 +43,13 @@ TEST_F(ReplyMemoryTest, RepliesThatCannotShrinkOverdrawOneAtATime) {
   EXPECT_TRUE(granted.ready() && second.granted());
 }
 
+TEST_F(ReplyMemoryTest, WorkThatHoldsAllTheRoomStillGetsItsPage) {
+  Reservation first(memory_), second(memory_), third(memory_), page(memory_);
+  ASSERT_TRUE(first.try_grow(1000));
+  EXPECT_TRUE(world_.run(env_, second.await_resize(900, env_.now() + 1s, MemoryUse::work)).value());
+  EXPECT_FALSE(world_.run(env_, third.await_resize(900, env_.now() + 1s, MemoryUse::work)).value());
+  EXPECT_TRUE(world_.run(env_, page.await_resize(900, env_.now() + 1s)).value());
+}
+
 }  // namespace
 }  // namespace varde

@@ -101,6 +101,7 @@ void Canvas::mark(const Source& source, int row, int first, int last) {
 }
 
 void Canvas::mark(const Source& source, Dots path, const Measures& measures) {
+  merge_marks_if_many();
   // What was rounded onto the far edges is not found by the tiles beyond them.
   const int extent = int(extent_);
   const auto cell_of = [&](int units) { return cell_at(units == extent ? extent - 1 : units); };
@@ -126,11 +127,18 @@ void Canvas::mark(const Source& source, Dots path, const Measures& measures) {
     for (int row = top; row <= bottom; ++row) mark(source, row, left, right);
     return;
   }
+  const auto cells_before = [&](size_t i) {
+    return cell_at(std::max(std::abs(path[i].x - path[i - 1].x), std::abs(path[i].y - path[i - 1].y)));
+  };
+  // A path that could fill the canvas many times over marks only some of its cells.
+  size_t passed = 0;
+  for (size_t i = 1; i < path.size(); ++i) passed += cells_before(i);
+  const int stride = 1 + static_cast<int>(passed / kMostMarks);
   int row = cell_of(path.front().y), left = cell_of(path.front().x), right = left;
   for (size_t i = 1; i < path.size(); ++i) {
     const Dot from = path[i - 1];
     const int east = path[i].x - from.x, south = path[i].y - from.y;
-    const int steps = cell_at(std::max(std::abs(east), std::abs(south))) + 1;
+    const int steps = cells_before(i) / stride + 1;
     for (int step = 1; step <= steps; ++step) {
       const int column = cell_of(from.x + east * step / steps),
                 next_row = cell_of(from.y + south * step / steps);
@@ -196,6 +204,10 @@ void Canvas::add(FeatureId id, Figure figure, BytesView properties) {
     keep_largest_shapes(kBudget);
     drop_unused_dots();
   }
+  merge_marks_if_many();
+}
+
+void Canvas::merge_marks_if_many() {
   if (marks_.size() <= kMostMarks) return;
   const std::vector<Span> merged = spans(1, true);
   marks_.clear();

@@ -83,6 +83,7 @@ class Canvas {
   void mark(const Source& source, int row, int first, int last);
   void mark(const Source& source, Dots path, const Measures& measures);
   void mark(const Span& span, int halvings, int east, int south);
+  void merge_marks_if_many();
   void drop_unused_dots();
   void sort_shapes();
   void join_pieces();

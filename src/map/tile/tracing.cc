@@ -110,8 +110,9 @@ boost::container::static_vector<double, 3> Tracing::turns_touching(const Box& bo
 }
 
 // A projection may go on across the antimeridian, or round a pole. Empty if a vertex is shown nowhere.
-Figure Tracing::projected(const Figure& stored) const {
-  constexpr int kMostHalvings = 12;
+Figure Tracing::projected(const Figure& stored, int halvings) const {
+  constexpr size_t kMostBends = 1 << 19;  // With more, each edge is bent less finely.
+  size_t bends = 0;
   Figure figure;
   for (const Geometry& part : stored.parts) {
     Geometry shown{part.type, {}, {}};
@@ -121,8 +122,10 @@ Figure Tracing::projected(const Figure& stored) const {
       for (size_t i = 0; i < vertices.size(); ++i) {
         const std::optional<Point> next = point_at(vertices[i], i == 0 ? beside : path.back().x);
         if (!next) return {};
-        i == 0 ? path.push_back(next->units)
-               : follow({vertices[i - 1], path.back()}, *next, kMostHalvings, path);
+        const size_t before = path.size();
+        i == 0 ? path.push_back(next->units) : follow({vertices[i - 1], path.back()}, *next, halvings, path);
+        bends += path.size() - before - 1;
+        if (bends > kMostBends && halvings > 1) return projected(stored, halvings / 2);
       }
       if (const Vertex first = path.front(), last = path.back(); part.type == GeometryType::polygon) {
         const double pole = (first.y + corner_.y < world_ / 2 ? -world_ : 2 * world_) - corner_.y;

@@ -28,7 +28,7 @@ class Tracing {
     Vertex stored, units;
   };
 
-  [[nodiscard]] Figure projected(const Figure& stored) const;
+  [[nodiscard]] Figure projected(const Figure& stored, int halvings = 12) const;
   void follow(const Point& from, Point to, int halvings_left, Path& path) const;
   [[nodiscard]] std::optional<Point> point_at(const Vertex& stored, double beside) const;
   [[nodiscard]] Vertex turned(Vertex units, double beside) const;
