@@ -12,6 +12,8 @@ constexpr Duration kFirstBackoff = 250us, kLongestBackoff = 32ms, kLongestRelief
 constexpr Duration kTimeToSettle = 350ms;
 // A canvass fails if any shard without a part changes during the votes, which may be always.
 constexpr int kAbortsBeforeAskingAll = 3;
+// With more, the overload that a commit meets may be the work of its own parts, so it tries again.
+constexpr size_t kPartsThatFillAHost = 64;
 constexpr Format kQueuesFormat = 4;
 constexpr Duration kLookAtClient = 1100ms;  // Just after the whole seconds at which clients give up.
 
@@ -141,6 +143,7 @@ Task<Result<Vote>> Committer::attempt(const Planner& planner, std::optional<Vote
     standing.insists = plan->insists;
     plan->may_canvass = standing.aborts < kAbortsBeforeAskingAll;
     parts = CO_TRY(co_await divide(context_, *plan, standing.first_tried, revision));
+    standing.insists |= parts.size() > kPartsThatFillAHost;
   }
   if (parts.empty()) co_return Vote{committed, {after}};
   // A landing has so many shards that one of them may well be changing its leader.
