@@ -25,6 +25,7 @@ class Staging {
   void revise() { revising_ = true; }
   // For a caller that adds a little at a time. It may then write any amount, at the pace of the disks.
   void lift_limit() { unlimited_ = true; }
+  void allow_time_until(Instant deadline) { deadline_ = std::max(deadline_, deadline); }
   // Waits until all are stored, and makes the plan give effect to them.
   Task<Status> complete(Plan& plan);
 

@@ -218,7 +218,11 @@ class Reverter {
         write_back(draft, std::move(batch[i]), present.found[i]);
       }
       CO_TRY(co_await draft.unload(context_, committer_, deadline_));
-      if (draft.staging()) draft.staging()->lift_limit();
+      if (!draft.staging()) co_return true;
+      // A large revert goes on for as long as it gets further.
+      draft.staging()->lift_limit();
+      reader.allow_more_time();
+      session_.allow(reader.deadline() - std::exchange(deadline_, reader.deadline()));
       co_return true;
     };
     co_return co_await reader.in_batches(changes.size(), write);

@@ -305,8 +305,9 @@ void Draft::change(Change change) {
 Task<Status> Draft::unload(const Context& context, Committer& committer, Instant deadline) {
   if (!staging_ && Staging::is_needed(context, writes_.size() / 2, written_bytes_))
     staging_ = std::make_shared<Staging>(context, committer, id(), deadline);
-  if (staging_) CO_TRY(co_await staging_->add(std::exchange(writes_, {})));
-  co_return Done{};
+  if (!staging_) co_return Done{};
+  staging_->allow_time_until(deadline);
+  co_return co_await staging_->add(std::exchange(writes_, {}));
 }
 
 void Draft::resume(const Draft& earlier) {

@@ -86,7 +86,10 @@ Task<Result<Workspace>> Workspaces::create(Session& session, Workspace workspace
   CO_TRY(pinned);
 
   Draft draft = Draft::unopened(record);
+  const auto earned = [&] { return session.more_time ? *session.more_time : Duration(); };
+  const Duration before = earned();
   if (first) CO_TRY(harmless(co_await first(draft)));
+  deadline += earned() - before;
   const Plan rows = CO_TRY(co_await std::move(draft).finish(context_, committer_, deadline));
   const auto plan = [&](auto refusal) -> Task<Result<Plan>> {
     const Change once = record_of_opening(record.about, retry_key);
