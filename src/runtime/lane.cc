@@ -40,7 +40,7 @@ void Lane::offload(Work kind, Callback job, Callback done) {
 }
 
 std::shared_ptr<ObjectStore> Lane::objects_at(const Destination& destination) {
-  return open_objects(destination);
+  return open_objects(destination, /*patience=*/1s);  // Hosts try again by themselves.
 }
 
 Bytes random_bytes(size_t size) {

@@ -2,6 +2,7 @@
 
 #include "api/read/binary.h"
 #include "coordinator/archive/chain.h"
+#include "coordinator/archive/upkeep.h"
 #include "sim/backup.h"
 
 namespace varde::sim {
@@ -12,12 +13,21 @@ using namespace archive;
 constexpr const char* kLocation = "/archive";
 constexpr Duration kLookEvery = 50ms;
 
-Task<Status> restore(Cluster& cluster, RestorePlan plan) {
+// As the source would in time. The parts stay, for the late tries that a node had fetched.
+Status merge_all_links(SimObjects& objects, Timestamp head) {
+  const std::map<std::string, Bytes> before = objects.contents;
+  const Upkeep::Orders orders{.head = head + 365 * 24h, .step = 1h, .format = kFormat};
+  TRY(write_link(objects, {{head, orders.head}}, kFormat));
+  for (Upkeep upkeep; TRY(upkeep.step(objects, orders));) {
+  }
+  std::ranges::copy_if(before, std::inserter(objects.contents, objects.contents.end()),
+                       [](const auto& object) { return object.first.starts_with("parts/"); });
+  return Done{};
+}
+
+Task<Status> load(Cluster& cluster, const std::string& path, const RestorePlan& plan,
+                  std::vector<HttpRequest>& sent) {
   Random& random = cluster.world().random();
-  const std::string path = fmt::format("/cluster/restores/{:016x}", plan.manifest.id);
-  CO_TRY(co_await insist(cluster, {"PUT", path, {}, binary::write(plan.manifest)}));
-  CO_TRY(co_await insist(cluster, split_request({key_at({8, 8}), key_at({20, 4})})));
-  std::vector<HttpRequest> sent;
   for (const RestorePlan::Batch& batch : plan.batches) {
     std::vector<Task<Result<Bytes>>> calls;
     // A try from long ago may turn up at any time.
@@ -37,6 +47,29 @@ Task<Status> restore(Cluster& cluster, RestorePlan plan) {
     for (const Result<Bytes>& reply : co_await all(cluster.clients(), std::move(calls))) CO_TRY(reply);
     co_await cluster.sleep(random.between(0ms, Duration(4s) / plan.batches.size()));
   }
+  co_return Done{};
+}
+
+// Every other one stops on the way, and goes on after the links have been merged.
+Task<Status> restore(Cluster& cluster, Timestamp at) {
+  SimObjects& objects = *cluster.world().objects;
+  RestorePlan plan = CO_TRY(plan_restore(objects, *list_links(objects), at));
+  const std::string path = fmt::format("/cluster/restores/{:016x}", plan.manifest.id);
+  CO_TRY(co_await insist(cluster, {"PUT", path, {}, binary::write(plan.manifest)}));
+  CO_TRY(co_await insist(cluster, split_request({key_at({8, 8}), key_at({20, 4})})));
+  std::vector<HttpRequest> sent;
+  if (Random random(plan.manifest.id);
+      plan.batches.size() > 2 && !is_base(plan.batches.back().mark.link) && random.chance(0.5)) {
+    const Timestamp head = plan.batches.back().mark.link.until;
+    // The edits of the workspaces that are open lie in the last few.
+    plan.batches.resize(plan.batches.size() - 1 - random.below(std::min<size_t>(plan.batches.size() - 2, 3)));
+    CO_TRY(co_await load(cluster, path, plan, sent));
+    const RestoreMark mark = plan.batches.back().mark;
+    CO_TRY(merge_all_links(objects, head));
+    plan = CO_TRY(plan_restore(objects, *list_links(objects), at, plan.manifest.id));
+    plan.skip_to(mark);
+  }
+  CO_TRY(co_await load(cluster, path, plan, sent));
   CO_TRY(co_await insist(cluster, {"POST", path + "/finish", {}, binary::write(plan.manifest)}));
   co_return Done{};
 }
@@ -122,10 +155,8 @@ void restore_and_inspect(const SimObjects& archive, Timestamp at, uint64_t seed,
                          const ClusterOptions& options, check::History& history,
                          const std::vector<Fault>& faults) {
   const auto load = [&](Cluster& cluster) -> Task<Status> {
-    SimObjects& objects = *cluster.world().objects;
-    objects.contents = archive.contents;
-    RestorePlan plan = CO_TRY(plan_restore(objects, *list_links(objects), at));
-    co_return co_await restore(cluster, std::move(plan));
+    cluster.world().objects->contents = archive.contents;
+    co_return co_await restore(cluster, at);
   };
   load_and_inspect(load, at, seed, options, history, faults);
 }

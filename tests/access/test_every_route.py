@@ -85,6 +85,7 @@ ROUTES = {
     "PUT /cluster/restores/{backupId}": (ADMIN,),
     "POST /cluster/restores/{backupId}/pages": (ADMIN,),
     "POST /cluster/restores/{backupId}/collections": (ADMIN,),
+    "POST /cluster/restores/{backupId}/instalments": (ADMIN,),
     "POST /cluster/restores/{backupId}/finish": (ADMIN,),
     "POST /cluster/restores/{backupId}/parts": (ADMIN,),
     "PUT /cluster/restores/{backupId}/mark": (ADMIN,),

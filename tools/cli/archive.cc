@@ -2,6 +2,7 @@
 #include "cli/archive.h"
 
 #include <filesystem>
+#include <thread>
 
 #include "api/http/json_text.h"
 
@@ -16,6 +17,7 @@ struct Options {
   Remote remote;
   Destination destination;
   std::optional<double> step, retention, hold;
+  bool force = false;
 };
 
 std::string from_environment(const char* name) {
@@ -60,9 +62,39 @@ Status status(const Options& options) {
   return Done{};
 }
 
+// A request waits for only some seconds. The later ones name one moment, since commits may go on.
+Result<Json> stop_after_a_slow_link(const Remote& remote) {
+  std::string target;
+  while (true) {
+    const Json archive = TRY(remote.call("GET", "/cluster/archive"));
+    if (const std::string_view trouble = text_or_empty(archive["trouble"]); !trouble.empty())
+      return Error{Errc::unavailable, std::string(trouble)};
+    if (target.empty()) {
+      const Json pin = TRY(remote.call("POST", "/snapshots", R"({"seconds":1})"));
+      target = fmt::format("/cluster/archive?until={}", text_or_empty(pin["snapshot"]));
+      fmt::print(stderr, "Waiting for the nodes to write all that has been committed.\n");
+    }
+    Result<Json> last = remote.call("DELETE", target);
+    if (!last.is(Errc::unavailable)) return last;
+    std::this_thread::sleep_for(1s);
+  }
+}
+
 Status stop(const Options& options) {
-  const Json last = TRY(options.remote.call("DELETE", "/cluster/archive"));
+  Result<Json> stopped = options.remote.call("DELETE", "/cluster/archive");
+  const bool is_behind = stopped.is(Errc::unavailable);
+  if (is_behind)
+    stopped = options.force ? options.remote.call("DELETE", fmt::format("/cluster/archive?until={:016x}", 0))
+                            : stop_after_a_slow_link(options.remote);
+  if (stopped.is(Errc::unavailable) && !options.force) {
+    return fail(Errc::unavailable,
+                "the archive goes on, since it lacks the latest commits: {}\n"
+                "To stop without them, pass --force",
+                stopped.error().detail);
+  }
+  const Json last = TRY(std::move(stopped));
   fmt::print("The cluster is no longer being archived.\n");
+  if (is_behind && options.force) fmt::print("The archive lacks the latest commits.\n");
   if (!last["restorable"].is_array()) return Done{};
   if (last["restorable"].get_array().value().size() == 0)
     fmt::print("Its first base was not whole, so nothing can be restored.\n");
@@ -137,7 +169,8 @@ void add_archive_command(CLI::App& app) {
       .add_option("--hold", options.hold, "How long an outage may last without leaving a gap: 6h at first")
       ->transform(as_seconds());
   group.add("status", "Say what can be restored; exit with 2 if it is behind", status);
-  group.add("stop", "Write a last link, and stop. What is archived stays", stop);
+  group.add("stop", "Write a last link, and stop. What is archived stays", stop)
+      ->add_flag("--force", options.force, "Stop even if the last link cannot be written");
 }
 
 }  // namespace varde

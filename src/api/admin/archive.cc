@@ -34,8 +34,7 @@ Result<Destination> checked(Destination to) {
   return to;
 }
 
-// What is left out stays as it is.
-Result<ArchiveTerms> parse_terms(BytesView text, ArchiveTerms terms) {
+Result<Archives::Wishes> parse_wishes(BytesView text) {
   JsonParser parser;
   const JsonObject body =
       TRY(JsonObject::parse(parser, text,
@@ -48,16 +47,18 @@ Result<ArchiveTerms> parse_terms(BytesView text, ArchiveTerms terms) {
                                     {"secretAccessKey", &to.secret},
                                     {"sessionToken", &to.token}})
     *value = TRY(body.find<std::string_view>(name)).value_or("");
-  terms.destination = TRY(checked(std::move(to)));
-  terms.step = TRY(body.find<Duration>("stepSeconds")).value_or(terms.step);
-  terms.retention = TRY(body.find<Duration>("retentionSeconds")).value_or(terms.retention);
-  terms.hold = TRY(body.find<Duration>("holdSeconds")).value_or(terms.hold);
-  if (terms.step < kShortestStep || terms.step > kLongestStep)
+  Archives::Wishes wishes{TRY(checked(std::move(to)))};
+  wishes.step = TRY(body.find<Duration>("stepSeconds"));
+  wishes.retention = TRY(body.find<Duration>("retentionSeconds"));
+  wishes.hold = TRY(body.find<Duration>("holdSeconds"));
+  if (wishes.step && (*wishes.step < kShortestStep || *wishes.step > kLongestStep))
     return Error{Errc::unprocessable, "the step must be between a tenth of a second and an hour"};
-  if (std::min(terms.retention, terms.hold) < 1s || std::max(terms.retention, terms.hold) > kLongestTerm)
-    return Error{Errc::unprocessable,
-                 "the retention and the hold must be between a second and a hundred years"};
-  return terms;
+  for (const std::optional<Duration> term : {wishes.retention, wishes.hold}) {
+    if (term && (*term < 1s || *term > kLongestTerm))
+      return Error{Errc::unprocessable,
+                   "the retention and the hold must be between a second and a hundred years"};
+  }
+  return wishes;
 }
 
 std::optional<Duration> lag_of(const Call& call, const ArchiveState& archive) {
@@ -68,7 +69,7 @@ std::optional<Duration> lag_of(const Call& call, const ArchiveState& archive) {
 }
 
 JsonText describe(const Call& call, const ArchiveState& archive) {
-  const auto& [destination, step, retention, hold] = archive.terms;
+  const auto& [destination, step, retention, hold, mark] = archive.terms;
   const auto span = [&](TimeSpan one) {
     const LongHistory& history = call.catalog.view().history;
     return JsonText::object({{"from", one.since},
@@ -113,17 +114,22 @@ Reply get_archive(Call& call) {
 }
 
 Reply start_archive(Call& call) {
-  co_await refresh_if_possible(call);
-  ArchiveTerms terms =
-      CO_TRY(parse_terms(call.request.body, call.catalog.view().archive.value_or(ArchiveState{}).terms));
-  CO_TRY(co_await call.database.backups().archives().start(std::move(terms), call.deadline()));
+  Archives::Wishes wishes = CO_TRY(parse_wishes(call.request.body));
+  CO_TRY(co_await call.database.backups().archives().start(std::move(wishes), call.errand(call.deadline())));
   co_return no_content();
 }
 
 Reply stop_archive(Call& call) {
+  const Instant deadline = call.deadline();
+  const std::optional<std::string_view> given = call.parameter("until");
+  const std::optional<Timestamp> until = given ? parse_timestamp(*given) : std::nullopt;
+  if (given && !until) co_return fail(Errc::invalid, "until must be a timestamp, not '{}'", *given);
   const std::optional<ArchiveState> last =
-      CO_TRY(co_await call.database.backups().archives().stop(call.deadline()));
-  co_return respond(200, last ? describe(call, *last) : JsonText::object({}));
+      CO_TRY(co_await call.database.backups().archives().await_link(until, deadline));
+  Bytes reply = (last ? describe(call, *last) : JsonText::object({})).text();
+  Errand errand = call.errand(deadline, reply);
+  if (last) CO_TRY(co_await call.catalog.safekeep({catalog::command::StopArchive{}}, std::move(errand)));
+  co_return respond(200, kJson, std::move(reply));
 }
 
 Reply restore_part(Call& call) {

@@ -16,6 +16,7 @@ Reply stop_archive(Call& call);
 Reply restore_part(Call& call);
 Reply get_restore(Call& call);
 Reply note_restore(Call& call);
+Reply restore_instalment(Call& call);  // backups.cc
 
 // arrivals.cc
 Reply begin_arrival(Call& call);

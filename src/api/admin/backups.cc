@@ -1,6 +1,7 @@
 // The routes behind `varde backup` and `varde restore`. Their bodies are binary messages.
 #include "coordinator/backup/backups.h"
 
+#include "api/admin/archive.h"
 #include "api/admin/manifest.h"
 #include "api/collection/fixed_conversions.h"
 #include "api/read/binary.h"
@@ -67,6 +68,13 @@ Reply restore_collections(Call& call) {
   for (const Collection& collection : collections) CO_TRY(check_collection(collection));
   CO_TRY(co_await fix_conversions(call.env, call.catalog, collections));
   CO_TRY(co_await call.database.backups().restore_collections(id, std::move(collections)));
+  co_return no_content();
+}
+
+Reply restore_instalment(Call& call) {
+  Manifest some = CO_TRY(read_manifest(call));
+  CO_TRY(check_manifest(some));
+  CO_TRY(co_await call.database.backups().restore_instalment(std::move(some)));
   co_return no_content();
 }
 

@@ -35,7 +35,7 @@ bool answers_its_repeats(const Route& route) {
 bool changes_the_catalogue(const Route& route) {
   return answers_its_repeats(route) || is_about_a_pin(route) ||
          is_one_of(route, {revoke_account, set_group, remove_group, set_issuer, remove_issuer, patch_settings,
-                           drain_node, remove_node, purge_collection});
+                           drain_node, remove_node, purge_collection, start_archive, stop_archive});
 }
 
 bool changes_a_workspace(const Route& route) {

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "catalog/state/collections.h"
+#include "catalog/state/dated_changes.h"
 #include "catalog/state/piece_file.h"
 #include "catalog/state/resumption.h"
 
@@ -91,6 +92,10 @@ class CatalogMachine final : public Machine {
     const auto roll = roll_of(editions_.state());
     const Result<uint64_t> made = first ? editions_.execute(command) : first.error();
     if (made && request) std::ignore = editions_.execute(command::Remember{*request});
+    if (made && ticket) {
+      if (const auto note = note_for(editions_.state().view, command, *made, request, ticket->issued))
+        std::ignore = editions_.execute(*note);
+    }
     // Its host's cache may hear later, and by then this replica has sent what came with the format.
     server_.rpc_.learn_format(editions_.state().view.format);
     if (made && (describes(command) || roll != roll_of(editions_.state())))

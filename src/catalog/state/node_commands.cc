@@ -70,6 +70,17 @@ bool is_replicated(const CatalogState& state) {
                              [&](const auto& cell) { return spans_nodes(cell.second.shard.replicas); });
 }
 
+// An override may tear the commits of their moment. An archive's base has no lifetime, and ends with its
+// chain.
+void end_backups(CatalogState& state) {
+  if (state.view.format < kDatedArchiveFormat) return;
+  std::set<uint64_t> backups;
+  for (const auto& [at, pin] : state.view.pins) {
+    if (pin.kind == Pin::Kind::backup && pin.lifetime > 0s) backups.insert(pin.owner);
+  }
+  for (const uint64_t backup : backups) release_pins(state, Pin::Kind::backup, backup);
+}
+
 }  // namespace
 
 Result<uint64_t> run(CatalogState& state, const command::AdmitNode& /*admit*/) {
@@ -116,7 +127,9 @@ Result<uint64_t> run(CatalogState& state, const command::Observe& observe) {
     state.catalog_version = observe.catalog_version;
   }
   state.view.forming = state.view.forming && !is_replicated(state);
-  for (const uint64_t name : observe.overrides) state.view.history.overrides.emplace(name, false);
+  for (const uint64_t name : observe.overrides) {
+    if (state.view.history.overrides.emplace(name, false).second) end_backups(state);
+  }
   if (!observe.overrides.empty()) settle_arrivals(state);
   return 0;
 }

@@ -11,7 +11,12 @@ namespace varde::catalog {
 
 Result<uint64_t> run(CatalogState& state, const command::BeginRestore& begin) {
   CatalogView& view = state.view;
-  if (view.restoring() && view.restore->backup == begin.backup) return 0;
+  if (view.restoring() && view.restore->backup == begin.backup) {
+    if (view.format < kDatedArchiveFormat) return 0;
+    // Shards clean nothing until the restore has finished, so these come in time.
+    for (const Pin& pin : begin.pins) insert_pin(state, pin);
+    return 0;
+  }
   if (view.restore && view.restore->backup == begin.backup)
     return Error{Errc::exists, "a restore needs a new cluster, and this backup's has already finished here"};
   if (view.restore || state.last_collection != 0) {
@@ -41,12 +46,7 @@ Result<uint64_t> run(CatalogState& state, const command::FinishRestore& finish) 
     share_recipe(view, view.collections[collection.name] = collection);
     state.last_collection = std::max(state.last_collection, collection.id);
   }
-  if (finish.more) return 0;
-  view.restore->finished = true;
-  view.restored_to.reset();
-  view.settings.awaits_restore = false;
-  view.restore->earlier = finish.gaps;
-  view.tombstones = finish.tombstones;
+  if (finish.more && view.format < kDatedArchiveFormat) return 0;
   for (const auto& [digest, request] : finish.requests) {
     const auto [kept, is_new] = view.requests.emplace(digest, request);
     // The cluster may have refused a repeat while it was empty. Editions have begun anew.
@@ -56,6 +56,12 @@ Result<uint64_t> run(CatalogState& state, const command::FinishRestore& finish) 
   view.access.groups.insert(finish.access.groups.begin(), finish.access.groups.end());
   if (!view.access.issuer) view.access.issuer = finish.access.issuer;
   note_changed_rights(view);
+  if (finish.more) return 0;
+  view.restore->finished = true;
+  view.restored_to.reset();
+  view.settings.awaits_restore = false;
+  view.restore->earlier = finish.gaps;
+  view.tombstones = finish.tombstones;
   view.definitions = finish.definitions;
   for (const auto& [first, last] : finish.definitions.deleted)
     state.last_collection = std::max(state.last_collection, last);

@@ -10,6 +10,7 @@
 namespace varde {
 
 inline constexpr Format kArchiveFormat = 4;
+inline constexpr Format kDatedArchiveFormat = 5;  // Also of marks, ages, and restores by instalments.
 
 // The moments from `since` to `until`.
 struct TimeSpan {
@@ -22,6 +23,8 @@ struct ArchiveTerms {
   Duration step = 15s;
   Duration retention = 7 * 24h;  // Every moment this young stays restorable.
   Duration hold = 6h;            // For so long, shards keep what an archive that is stuck has yet to get.
+  uint64_t mark = 0;             // Left at the destination when the archive was started. Format 4 left none.
+  static constexpr std::tuple kAdded{Added{kDatedArchiveFormat, &ArchiveTerms::mark}};
   bool operator==(const ArchiveTerms&) const = default;
 };
 
@@ -45,13 +48,28 @@ struct ArchiveProgress {
   [[nodiscard]] ArchiveProgress broken() const { return {.restorable = restorable, .trouble = trouble}; }
 };
 
+// See dated_changes.h.
+struct DatedChange {
+  uint64_t edition = 0;  // A copy of the catalogue from this one on has it.
+  Timestamp at{};
+  Bytes what;  // A ChangeMade. Empty for any number of them that there was no room for.
+};
+
 struct ArchiveState {
+  static constexpr uint64_t kMostChangeBytes = 16 << 20;
+
   uint64_t id = 0;
   ArchiveTerms terms;
   uint64_t asked = 0;  // Rises to ask for a link at once.
   ArchiveProgress progress;
   std::set<CollectionId> arrived;  // Their versions came with old times, so the next link takes them whole.
   Duration stuck{};                // Since progress.until last changed.
+  Duration age{}, first_age{};  // The cluster's, at the last tick and at the first that found this archive.
+  Timestamp reached{};          // The highest progress.until so far.
+  // Since progress.until last changed, and in the link before. The last link's copy has all earlier ones.
+  std::vector<DatedChange> changes, earlier_changes;
+  uint64_t change_bytes = 0;  // Of the former.
+  static constexpr std::tuple kAdded{Added{kDatedArchiveFormat, &ArchiveState::age}};
 
   // The latest time that can be restored, if any.
   [[nodiscard]] Timestamp reach() const {

@@ -42,15 +42,19 @@ void set_progress(CatalogState& state, ArchiveProgress wanted) {
     narrow_pins(state, now);
   }
   if (wanted.until != archive.progress.until) archive.stuck = 0s;
+  if (wanted.until != archive.progress.until && state.view.format >= kDatedArchiveFormat) {
+    archive.reached = std::max({archive.reached, archive.progress.until, wanted.until});
+    archive.earlier_changes = std::exchange(archive.changes, {});
+    archive.change_bytes = 0;
+    if (wanted.until == kNever) archive.earlier_changes.clear();
+  }
   archive.progress = std::move(wanted);
 }
 
 Status take(CatalogState& state, const StartArchive& start) {
   std::optional<ArchiveState>& archive = state.view.archive;
-  if (archive && archive->terms.destination.location != start.terms.destination.location) {
-    return fail(Errc::exists, "the cluster is being archived to {}; run `varde archive stop` first",
-                archive->terms.destination.location);
-  }
+  if (archive && archive->terms.destination.location != start.terms.destination.location)
+    return archived_elsewhere(archive->terms);
   if (!archive) archive = ArchiveState{start.id};
   archive->terms = start.terms;
   ++archive->asked;
@@ -76,6 +80,16 @@ Status take(CatalogState& state, const NoteArchive& note) {
   return Done{};
 }
 
+Status take(CatalogState& state, const DatedChange& change) {
+  if (!state.view.archive) return Done{};
+  ArchiveState& archive = *state.view.archive;
+  if (archive.change_bytes > ArchiveState::kMostChangeBytes) archive.changes.pop_back();
+  archive.change_bytes += change.what.size();
+  const bool fits = archive.change_bytes <= ArchiveState::kMostChangeBytes;
+  archive.changes.push_back(fits ? change : DatedChange{change.edition});
+  return Done{};
+}
+
 Status take(CatalogState& state, const NoteRestore& note) {
   if (state.view.restoring() && state.view.restore->backup == note.backup) state.view.restored_to = note.mark;
   return Done{};
@@ -86,6 +100,15 @@ Status take(CatalogState& state, const FinishArrival& finish) { return finish_ar
 Status take(CatalogState& state, const AbandonArrival& abandon) { return abandon_arrival(state, abandon); }
 Status take(CatalogState& state, const Purge& which) { return purge(state, which.id); }
 
+// A backup or a base that began before the deletion lists the collection, with its history.
+bool is_being_backed_up(const CatalogState& state, const Shelved& deleted) {
+  const std::ranges::subrange leases(state.leases.lower_bound({Pin::Kind::backup, 0}),
+                                     state.leases.upper_bound({Pin::Kind::backup, UINT64_MAX}));
+  return state.view.format >= kDatedArchiveFormat && std::ranges::any_of(leases, [&](const auto& lease) {
+           return deleted.at == kNever || lease.second.pin.at <= deleted.at;
+         });
+}
+
 }  // namespace
 
 Result<uint64_t> run(CatalogState& state, const Safekeep& safekeep) {
@@ -94,10 +117,17 @@ Result<uint64_t> run(CatalogState& state, const Safekeep& safekeep) {
   return 0;
 }
 
+Error archived_elsewhere(const ArchiveTerms& running) {
+  return fail(Errc::exists, "the cluster is being archived to {}; run `varde archive stop` first",
+              running.destination.location);
+}
+
 // A backup's pin without an end holds the horizon too.
 Timestamp advance_safekeeping(CatalogState& state, Duration elapsed) {
   CatalogView& view = state.view;
   if (std::optional<ArchiveState>& archive = view.archive) {
+    if (view.format >= kDatedArchiveFormat) archive->age = state.age;
+    if (archive->first_age == 0s) archive->first_age = archive->age;
     // The first tick after a link also counts the time before it, so it only starts the clock.
     archive->stuck += archive->stuck == 0s ? std::min<Duration>(elapsed, 1ns) : elapsed;
     if (archive->stuck > archive->terms.hold + archive->terms.step)
@@ -111,6 +141,7 @@ Timestamp advance_safekeeping(CatalogState& state, Duration elapsed) {
     const Shelved& shelved = one.second;
     const bool is_wanted = !shelved.is_arriving() && holds && (shelved.at == kNever || shelved.at > archived);
     if (shelved.left > 0s || is_wanted) return false;
+    if (!shelved.is_arriving() && is_being_backed_up(state, shelved)) return false;
     view.history.horizons.erase(one.first);
     if (shelved.is_arriving()) mark_deleted(view.definitions, one.first);
     return true;

@@ -46,12 +46,14 @@ struct AbandonArrival {
 };
 struct Safekeep {
   std::variant<StartArchive, HurryArchive, StopArchive, NoteArchive, NoteRestore, BeginArrival, FinishArrival,
-               Purge, AbandonArrival>
+               Purge, AbandonArrival, DatedChange>
       step;
 };
 }  // namespace command
 
 Result<uint64_t> run(CatalogState& state, const command::Safekeep& safekeep);
+
+Error archived_elsewhere(const ArchiveTerms& running);
 
 // At each tick. Returns how far the horizon may go.
 Timestamp advance_safekeeping(CatalogState& state, Duration elapsed);

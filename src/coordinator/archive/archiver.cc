@@ -5,6 +5,7 @@
 #include "base/rules.h"
 #include "catalog/state/safekeeping_commands.h"
 #include "coordinator/archive/chain.h"
+#include "coordinator/archive/destination.h"
 #include "coordinator/archive/upkeep.h"
 #include "coordinator/backup/backups.h"
 
@@ -22,9 +23,10 @@ uint64_t lineage_of(const CatalogView& view) {
   return lineage;
 }
 
-// Changes when a collection comes, goes or is redefined.
+// Changes when a collection comes, goes or is redefined, and well before the list of changes is full.
 auto outline_of(const CatalogView& view) {
-  return std::tuple(view.archive->asked, view.definitions.revision, view.collections.size());
+  return std::tuple(view.archive->asked, view.definitions.revision, view.collections.size(),
+                    view.archive->change_bytes > ArchiveState::kMostChangeBytes / 8);
 }
 
 // Leaves out what changes by itself. Older horizons are true as well, since the chain has all that came
@@ -60,12 +62,12 @@ class Archiver {
   template <class Job>
   auto outside(Job job, Duration timeout = kIndexTime) {
     using Outcome = std::invoke_result_t<Job&, ObjectStore&>;
-    return outside_.run(
-        terms().destination, timeout,
-        [job = std::move(job), identity = identity_of(view())](ObjectStore& objects) mutable -> Outcome {
-          TRY(check_identity(objects, identity));
-          return job(objects);
-        });
+    return outside_.run(terms().destination, timeout,
+                        [job = std::move(job),
+                         identity = Identity(view(), terms().mark)](ObjectStore& objects) mutable -> Outcome {
+                          TRY(identity.check(objects));
+                          return job(objects);
+                        });
   }
 
   // On success, the shards have kept until now all that the record has them keep.
@@ -76,9 +78,44 @@ class Archiver {
         (progress().lineage == lineage_of(view()) && view().horizon <= progress().until) ||
         !enforced("archive-hold"))
       co_return Done{};
+    co_return co_await end_chain();
+  }
+
+  Task<Status> end_chain() {
     std::ignore = co_await note(progress().broken());
     ended_ = true;
     co_return Error{Errc::stale};
+  }
+
+  [[nodiscard]] Timestamp reached() const { return std::max(progress().until, state_.reached); }
+
+  // A catalogue that has come back from an older image has forgotten links. They may be the only copy of
+  // their commits, or the true cluster may be adding to them still. So only an operator's override or new
+  // start lets it write again, in a chain that begins after them.
+  Task<Status> check_nothing_is_forgotten() {
+    const Standing standing = CO_TRY(co_await outside(read_standing)).value_or(Standing{});
+    Timestamp recorded = standing.until, last = standing.until;
+    for (const TimeSpan link : *links_) {
+      recorded = std::max(recorded, is_base(link) ? link.until : link.since);
+      last = std::max(last, link.until);
+    }
+    if (recorded <= reached()) co_return Done{};
+    if (reached() != kNever && view().history.overrides.size() <= standing.overrides)
+      co_return Error{
+          Errc::conflict,
+          "it has later moments than this cluster, which must have started from an older image of "
+          "its disk. Restore them to a new cluster, or go on without them: run `varde archive stop "
+          "--force`, and start it again"};
+    context_.clock.observe(last + 1ns);
+    if (progress().until == kNever) co_return Done{};
+    co_return co_await end_chain();
+  }
+
+  Task<Status> write_down_standing() {
+    const Standing standing{reached(), view().history.overrides.size(), terms().step, terms().retention,
+                            terms().hold};
+    co_return co_await outside(
+        [standing](ObjectStore& objects) { return write_standing(objects, standing); });
   }
 
   Task<Status> note(ArchiveProgress wanted, std::set<CollectionId> taken = {}) {
@@ -119,26 +156,30 @@ class Archiver {
   [[nodiscard]] bool needs_a_base() const {
     const ArchiveProgress& now = progress();
     if (now.base) return false;
-    return now.until == kNever || is_damaged_ || now.restorable.empty() ||
-           now.restorable.back().until < now.until ||
-           now.link_bytes > std::max(now.base_bytes, kLeastBytesForABase) || has_expired(now.last_base);
+    return now.until == kNever || now.restorable.empty() || now.restorable.back().until < now.until ||
+           now.link_bytes > std::max(now.base_bytes, kLeastBytesForABase) ||
+           are_far_apart(now.last_base, now.until) || are_far_apart(now.until, now.last_base);
   }
 
-  [[nodiscard]] bool has_expired(Timestamp at) const {
-    return view().history.date_of(at) + terms().retention < view().history.date_of(progress().until);
+  [[nodiscard]] bool are_far_apart(Timestamp first, Timestamp second) const {
+    return view().history.date_of(first) + terms().retention < view().history.date_of(second);
   }
 
   Task<Status> add_link() {
-    if (!links_) {
-      links_ = CO_TRY(co_await outside(list_links));
-      if (progress().base && progress().base->at != kNever) tasks_.spawn(write_base(progress().base->at));
-      tasks_.spawn(keep_up());
+    if (!links_) links_ = CO_TRY(co_await outside(list_links));
+    if (!sketch_) {
+      CO_TRY(co_await check_nothing_is_forgotten());
+      if (!std::exchange(has_begun_, true)) {
+        if (progress().base && progress().base->at != kNever) tasks_.spawn(write_base(progress().base->at));
+        tasks_.spawn(keep_up());
+      }
+      CO_TRY(co_await begin_link());
     }
-    if (!sketch_) CO_TRY(co_await begin_link());
-    while (!sketch_->left.empty()) CO_TRY(co_await scribe_.advance(*sketch_, terms().destination));
+    while (!sketch_->left.empty()) CO_TRY(co_await scribe_.advance(*sketch_, terms()));
     CO_TRY(co_await confirm());
     const Link& link = sketch_->link;
-    CO_TRY(co_await outside([link](ObjectStore& objects) { return write_link(objects, link); }));
+    CO_TRY(co_await outside(
+        [link, format = view().format](ObjectStore& objects) { return write_link(objects, link, format); }));
     links_->insert(link.span);
 
     ArchiveProgress next = progress();
@@ -154,13 +195,15 @@ class Archiver {
             return TRY(read_link(objects, {kNever, at})).bytes();
           }));
     }
-    next.restorable =
-        co_await offload(context_.env, Work::costly, [links = *links_] { return restorable_in(links); });
+    std::set<TimeSpan> sound = *links_;
+    for (const TimeSpan span : damaged_) sound.erase(span);
+    next.restorable = co_await offload(context_.env, Work::costly,
+                                       [sound = std::move(sound)] { return restorable_in(sound); });
     next.trouble = base_trouble_.empty() ? upkeep_trouble_ : base_trouble_;
     CO_TRY(co_await note(std::move(next), link.whole));
     if (link.precedes_a_base) tasks_.spawn(write_base(link.span.until));
     sketch_.reset();
-    co_return Done{};
+    co_return co_await write_down_standing();
   }
 
   Task<Status> begin_link() {
@@ -173,12 +216,10 @@ class Archiver {
       next.base = {context_.env.random().next()};
       if (next.until == kNever) {
         // Shards hold nothing back for an archive that cannot be written to.
-        CO_TRY(co_await outside(
-            [text = identity_of(view())](ObjectStore& objects) { return objects.put(kIdentity, text); }));
+        CO_TRY(co_await write_down_standing());
         std::tie(next.until, next.lineage) = std::pair(context_.clock.now(), lineage_of(view()));
       }
       CO_TRY(co_await note(std::move(next)));
-      is_damaged_ = false;
     }
 
     context_.clock.observe(progress().until + 1ns);
@@ -202,18 +243,27 @@ class Archiver {
         base->link.cuts.push_back(cell.keys.begin);
     }
 
+    std::vector<DatedChange> changes;
+    for (const auto* some : {&view().archive->earlier_changes, &view().archive->changes}) {
+      std::ranges::copy_if(*some, std::back_inserter(changes),
+                           [&](const DatedChange& change) { return change.edition > edition_; });
+    }
+    const uint64_t edition = view().edition;
+
     using Saved = std::pair<uint64_t, std::vector<Edition>>;
-    auto save = [span, base = std::move(base), copy = std::move(copy),
+    auto save = [span, base = std::move(base), copy = std::move(copy), changes = std::move(changes),
                  known = digest_](ObjectStore& objects) mutable -> Result<Saved> {
       if (base) {
         base->link.editions = {{span, TRY(write_part(objects, base->link.span, encode(copy)))}};
-        TRY(write_sealed(objects, sketch_name(span.until), encode(*base)));
+        TRY(write_sealed(objects, sketch_name(span.until), encode(*base), copy.manifest.format));
       }
       const uint64_t digest = digest_of(copy);
-      if (digest == known) return Saved{digest, {}};
+      if (digest == known && changes.empty()) return Saved{digest, {}};
+      copy.changes = std::move(changes);
       return Saved{digest, {{span, TRY(write_part(objects, span, encode(copy)))}}};
     };
     std::tie(digest_, sketch.link.editions) = CO_TRY(co_await outside(std::move(save)));
+    edition_ = edition;
     sketch_ = std::move(sketch);
     co_return Done{};
   }
@@ -230,12 +280,13 @@ class Archiver {
         if (read.is(Errc::not_found) || read.is(Errc::invalid)) co_await give_up_base();
         sketch = CO_TRY(read);
       }
-      CO_TRY(co_await scribe_.advance(*sketch, terms().destination));
+      CO_TRY(co_await scribe_.advance(*sketch, terms()));
       if (!sketch->left.empty() && context_.env.now() < saved + kSaveEvery) co_return Done{};
       CO_TRY(co_await confirm());
-      CO_TRY(co_await outside([at, sketch = *sketch](ObjectStore& objects) {
-        return sketch.left.empty() ? write_link(objects, sketch.link)
-                                   : write_sealed(objects, sketch_name(at), encode(sketch));
+      sketch->link.age = view().archive->age;
+      CO_TRY(co_await outside([at, sketch = *sketch, format = view().format](ObjectStore& objects) {
+        return sketch.left.empty() ? write_link(objects, sketch.link, format)
+                                   : write_sealed(objects, sketch_name(at), encode(sketch), format);
       }));
       saved = context_.env.now();
       if (sketch->left.empty()) links_->insert(sketch->link.span);
@@ -259,11 +310,15 @@ class Archiver {
   Task<> keep_up() {
     for (auto upkeep = std::make_shared<Upkeep>();;) {
       for (int steps = 0; steps < kStepsBetweenUpkeep; ++steps) co_await sleep(context_.env, terms().step);
-      if (progress().until == kNever) continue;
-      Upkeep::Orders orders{progress().until, progress().base.value_or(ArchiveProgress::Base{}).at, kNever,
-                            terms().step};
+      if (has_ended() || progress().until == kNever) continue;
+      Upkeep::Orders orders{.head = progress().until,
+                            .base = progress().base.value_or(ArchiveProgress::Base{}).at,
+                            .step = terms().step,
+                            .format = view().format,
+                            .aged = view().archive->age - terms().retention,
+                            .first_age = view().archive->first_age};
       for (const TimeSpan link : *links_ | std::views::take_while(is_base)) {
-        if (has_expired(link.until)) orders.oldest = link.until;
+        if (are_far_apart(link.until, orders.head)) orders.dated = link.until;
       }
       Result<bool> busy = true;
       while (busy && *busy)
@@ -273,10 +328,11 @@ class Archiver {
       const std::string earlier = std::exchange(upkeep_trouble_, busy ? "" : busy.error().detail);
       if (!busy) {
         if ((busy.is(Errc::invalid) || busy.is(Errc::not_found)) && earlier == upkeep_trouble_)
-          is_damaged_ |= std::exchange(damage_, earlier) != earlier;
+          damaged_.insert(upkeep->last_read());
         upkeep = std::make_shared<Upkeep>();  // Its job may still be running.
         continue;
       }
+      damaged_.clear();
       std::set<TimeSpan> links = upkeep->links();
       std::ranges::copy_if(*links_, std::inserter(links, links.end()), [&](TimeSpan link) {
         return link.until > orders.head || link == TimeSpan{kNever, orders.base};
@@ -290,13 +346,12 @@ class Archiver {
   Outside& outside_;
   ArchiveState state_;
   std::optional<ArchiveProgress> noting_;
-  bool ended_ = false;
+  bool has_begun_ = false, ended_ = false;
   std::optional<std::set<TimeSpan>> links_;  // Those at the destination.
   std::optional<Sketch> sketch_;
-  uint64_t digest_ = 0;  // Of the last copy of the catalogue in the chain.
+  uint64_t digest_ = 0, edition_ = 0;  // Of the last copy of the catalogue in the chain.
   std::string base_trouble_, upkeep_trouble_;
-  std::string damage_;       // The last that merging has met,
-  bool is_damaged_ = false;  // and whether no base has been begun since.
+  std::set<TimeSpan> damaged_;  // Links that upkeep cannot read.
   Scope tasks_;
 };
 

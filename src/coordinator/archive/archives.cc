@@ -1,7 +1,9 @@
 #include "coordinator/archive/archives.h"
 
+#include "base/env/fan_out.h"
 #include "catalog/state/safekeeping_commands.h"
 #include "coordinator/archive/archiver.h"
+#include "coordinator/archive/destination.h"
 #include "coordinator/backup/backups.h"
 #include "coordinator/search/reader.h"
 
@@ -11,18 +13,41 @@ namespace {
 using namespace archive;
 namespace command = catalog::command;
 
-constexpr Duration kDestinationTime = 5s, kPoll = 50ms;
+constexpr Duration kDestinationTime = 5s, kTimeToStop = 2s, kTimeToLook = 2s, kPoll = 50ms;
 
-Status claim(ObjectStore& objects, const Bytes& identity) {
-  const Result<Bytes> found = objects.get(kIdentity);
-  if (found && *found != identity) return Error{Errc::exists, "it has another cluster's archive"};
-  if (!found && !found.is(Errc::not_found)) return found.error();
-  const auto is_in_the_way = [](const std::string& name) {
-    return name != "lost+found" && !name.starts_with(kIdentity);
-  };
-  if (!found && std::ranges::any_of(TRY(objects.list("")), is_in_the_way))
-    return Error{Errc::exists, "it is not empty"};
-  return objects.put(kIdentity, identity);
+// Gives the terms that an earlier archive there had.
+Result<ArchiveTerms> claim(ObjectStore& objects, const Identity& identity, ArchiveTerms terms,
+                           bool names_retention) {
+  TRY(identity.check_free(objects));
+  if (const std::optional<Standing> standing = TRY(read_standing(objects))) {
+    std::tie(terms.step, terms.retention, terms.hold) =
+        std::tuple(standing->step, standing->retention, standing->hold);
+  } else if (!names_retention && !TRY(list_links(objects)).empty()) {
+    return Error{
+        Errc::invalid,
+        "the archive there does not say how long it keeps its moments: pass --keep, or retentionSeconds"};
+  }
+  TRY(identity.write(objects));
+  return terms;
+}
+
+// A bare mount point is a folder that only this node has.
+Task<Status> check_is_shared(const Context& context, Destination destination, uint64_t mark) {
+  std::vector<HostId> hosts = context.catalog.hosts();
+  std::erase_if(hosts, [&](HostId host) {
+    return host != host_id(node_of(host), 0) || context.router.is_on_this_node(host);
+  });
+  const WritePart nothing{.sink = destination, .mark = mark};
+  const std::vector<Result<Haul>> seen = co_await fan_out(context.env, hosts.size(), [&](size_t index) {
+    return context.router.call_at(hosts[index], nothing, context.env.now() + kTimeToLook);
+  });
+  if (std::ranges::any_of(seen, [](const Result<Haul>& one) { return bool(one); }) ||
+      std::ranges::none_of(seen, [](const Result<Haul>& one) { return one.is(Errc::io); }))
+    co_return Done{};
+  co_return fail(Errc::unprocessable,
+                 "cannot archive to {}: no other node sees what this one writes there. Is the folder shared, "
+                 "and mounted?",
+                 destination.location);
 }
 
 }  // namespace
@@ -32,44 +57,54 @@ Archives::Archives(const Context& context)
   chores_.spawn(keep_archive(context, scribe_, outside_));
 }
 
-Task<Status> Archives::start(ArchiveTerms terms, Instant deadline) {
+Task<Status> Archives::start(Wishes wishes, Errand errand) {
+  const Instant deadline = errand.deadline;
   CO_TRY(harmless(co_await context_.catalog.refresh(deadline)));
   CO_TRY(co_await await_format(context_, kArchiveFormat, deadline));
   const CatalogView& view = context_.catalog.view();
-  // Otherwise the catalogue refuses it.
-  if (!view.archive || view.archive->terms.destination.location == terms.destination.location) {
-    // An empty folder in its place, such as a bare mount point, must not pass for the archive.
-    const bool goes_on = view.archive.has_value();
-    const Duration time = std::min(kDestinationTime, deadline - context_.env.now());
-    const Status claimed = co_await outside_.run(
-        terms.destination, time, [goes_on, identity = identity_of(view)](ObjectStore& objects) {
-          return goes_on ? check_identity(objects, identity) : claim(objects, identity);
-        });
-    if (!claimed && context_.env.now() >= deadline)
-      co_return Error{Errc::unavailable, "the catalogue left too little time to reach the destination"};
-    if (!claimed)
-      co_return fail(Errc::unprocessable, "cannot archive to {}: {}", terms.destination.location,
-                     claimed.error().detail);
-  }
-  command::StartArchive start{context_.env.random().next(), std::move(terms)};
-  co_return co_await context_.catalog.safekeep({std::move(start)}, deadline);
+  const uint64_t id = context_.env.random().next();
+  const bool goes_on = view.archive.has_value();
+  ArchiveTerms terms =
+      goes_on ? view.archive->terms : ArchiveTerms{.mark = view.format >= kDatedArchiveFormat ? id : 0};
+  if (goes_on && terms.destination.location != wishes.destination.location)
+    co_return catalog::archived_elsewhere(terms);
+  if (!goes_on) CO_TRY(check_is_plain(wishes.destination));
+
+  auto look = [goes_on, terms, identity = Identity(view, terms.mark),
+               names_retention = wishes.retention.has_value()](ObjectStore& objects) -> Result<ArchiveTerms> {
+    if (!goes_on) return claim(objects, identity, terms, names_retention);
+    TRY(identity.check(objects));
+    return terms;
+  };
+  Result<ArchiveTerms> found = co_await outside_.run(
+      wishes.destination, std::min(kDestinationTime, deadline - context_.env.now()), std::move(look));
+  if (!found && context_.env.now() >= deadline)
+    co_return Error{Errc::unavailable, "the catalogue left too little time to reach the destination"};
+  if (!found)
+    co_return fail(Errc::unprocessable, "cannot archive to {}: {}", wishes.destination.location,
+                   found.error().detail);
+  if (!goes_on && terms.mark != 0) CO_TRY(co_await check_is_shared(context_, wishes.destination, terms.mark));
+  terms = {std::move(wishes.destination), wishes.step.value_or(found->step),
+           wishes.retention.value_or(found->retention), wishes.hold.value_or(found->hold), terms.mark};
+  command::StartArchive start{id, std::move(terms)};
+  co_return co_await context_.catalog.safekeep({std::move(start)}, std::move(errand));
 }
 
-Task<Result<std::optional<ArchiveState>>> Archives::stop(Instant deadline) {
+Task<Result<std::optional<ArchiveState>>> Archives::await_link(std::optional<Timestamp> until,
+                                                               Instant deadline) {
   Catalog& catalog = context_.catalog;
-  const Instant patience = context_.env.now() + kDestinationTime;
+  const Instant patience = deadline - kTimeToStop;
   CO_TRY(harmless(co_await catalog.refresh(deadline)));
   if (!catalog.view().archive) co_return std::nullopt;
-  const Result<Timestamp> now = co_await Reader(context_, patience).settled_time();
-  CO_TRY(co_await catalog.safekeep({command::HurryArchive{}}, deadline));
-  while (now && catalog.view().archive && catalog.view().archive->reach() < *now &&
-         context_.env.now() < patience) {
+  if (!until) until = CO_TRY(harmless(co_await Reader(context_, patience).settled_time()));
+  CO_TRY(harmless(co_await catalog.safekeep({command::HurryArchive{}}, deadline)));
+  while (catalog.view().archive && catalog.view().archive->reach() < *until) {
+    if (context_.env.now() >= patience)
+      co_return fail(Errc::unavailable, "the archive has yet to reach {:016x}", raw(*until));
     co_await sleep(context_.env, kPoll);
     std::ignore = co_await catalog.refresh(patience);
   }
-  std::optional<ArchiveState> last = catalog.view().archive;
-  CO_TRY(co_await catalog.safekeep({command::StopArchive{}}, deadline));
-  co_return last;
+  co_return catalog.view().archive;
 }
 
 Task<Result<PartReport>> Archives::take_part(uint64_t restore, PartOrder order) {

@@ -11,10 +11,15 @@ class Archives {
  public:
   explicit Archives(const Context& context);
 
+  // What is left out stays as it is, or as it was when the archive at that destination was stopped.
+  struct Wishes {
+    Destination destination;
+    std::optional<Duration> step, retention, hold;
+  };
   // The destination must be empty, or this cluster's archive. It also changes the terms of a running one.
-  Task<Status> start(ArchiveTerms terms, Instant deadline);
-  // Waits a few seconds for a last link, and returns the archive as it was left.
-  Task<Result<std::optional<ArchiveState>>> stop(Instant deadline);
+  Task<Status> start(Wishes wishes, Errand errand);
+  // Waits some seconds for the archive to reach that time, or else the present, and returns it as it is then.
+  Task<Result<std::optional<ArchiveState>>> await_link(std::optional<Timestamp> until, Instant deadline);
 
   Task<Result<archive::PartReport>> take_part(uint64_t restore, archive::PartOrder order);
 

@@ -101,9 +101,9 @@ Result<Part> write_part(ObjectStore& objects, TimeSpan span, BytesView content) 
   return packed.part;
 }
 
-Status write_sealed(ObjectStore& objects, const std::string& name, BytesView content) {
+Status write_sealed(ObjectStore& objects, const std::string& name, BytesView content, Format format) {
   const Packed packed = pack(content);
-  Bytes head = fmt::format("{}{}\n", kHeading, kFormat);
+  Bytes head = fmt::format("{}{}\n", kHeading, format);
   put_fixed(head, packed.part.digest);
   return objects.put(name, head + packed.stored);
 }
@@ -121,9 +121,9 @@ Result<Bytes> read_sealed(ObjectStore& objects, const std::string& name) {
   return expand(rest.substr(sizeof(uint64_t)), load_fixed<uint64_t>(rest.data()), name);
 }
 
-Status write_link(ObjectStore& objects, Link link) {
+Status write_link(ObjectStore& objects, Link link, Format format) {
   link.put_in_order();
-  return write_sealed(objects, index_name(link.span), encode(link));
+  return write_sealed(objects, index_name(link.span), encode(link), format);
 }
 
 Result<Link> read_link(ObjectStore& objects, TimeSpan span) {

@@ -1,6 +1,5 @@
-// What an archive or a backup consists of, and under which names. See README.md.
+// What an archive or a backup consists of, and under which names. See README.md and destination.h.
 //
-//   identity                     whose archive it is
 //   index/SINCE-UNTIL            a Link, written after all that it lists
 //   parts/SINCE-UNTIL/DIGEST     a list of LayerVersion, or a CatalogueCopy
 #pragma once
@@ -20,8 +19,10 @@ struct Part {
 };
 
 struct CatalogueCopy {
-  Manifest manifest;             // Its workspaces do not count: see WorkspaceEvent.
-  std::vector<Shelved> deleted;  // Since the link began.
+  Manifest manifest;                 // Its workspaces do not count: see WorkspaceEvent.
+  std::vector<Shelved> deleted;      // Since the link began.
+  std::vector<DatedChange> changes;  // At least those since the last copy in the chain.
+  static constexpr std::tuple kAdded{Added{kDatedArchiveFormat, &CatalogueCopy::changes}};
 };
 
 // The catalogue became so at some time in `when`.
@@ -45,7 +46,9 @@ struct Link {
   std::vector<Edition> editions;
   std::vector<WorkspaceEvent> workspaces;
   std::set<CollectionId> whole;  // What earlier links have of these does not count.
-  std::vector<Key> cuts;         // Of a base: where shards began.
+  std::vector<Key> cuts;         // Of a base: where shards began,
+  Duration age{};                // and the cluster's age when it was whole.
+  static constexpr std::tuple kAdded{Added{kDatedArchiveFormat, &Link::age}};
 
   [[nodiscard]] uint64_t bytes() const;
   void put_in_order();  // Its parts by stage, and its events by time, without those that change nothing.
@@ -53,7 +56,6 @@ struct Link {
 
 inline bool is_base(TimeSpan span) { return span.since == kNever; }
 
-inline constexpr const char* kIdentity = "identity";
 std::string index_name(TimeSpan span);
 std::string folder_name(TimeSpan span);
 std::string part_name(TimeSpan span, const Part& part);
@@ -73,9 +75,10 @@ Result<Bytes> read_part(ObjectStore& objects, TimeSpan span, const Part& part, H
 Result<Part> write_part(ObjectStore& objects, TimeSpan span, BytesView content);
 
 // An object that nothing else vouches for. It starts with a line that names the format, and has a checksum.
-Status write_sealed(ObjectStore& objects, const std::string& name, BytesView content);
+// That is the cluster's format, so that all its nodes can read it.
+Status write_sealed(ObjectStore& objects, const std::string& name, BytesView content, Format format);
 Result<Bytes> read_sealed(ObjectStore& objects, const std::string& name);
-Status write_link(ObjectStore& objects, Link link);
+Status write_link(ObjectStore& objects, Link link, Format format);
 Result<Link> read_link(ObjectStore& objects, TimeSpan span);
 
 }  // namespace varde::archive

@@ -1,5 +1,7 @@
 #include "coordinator/archive/restore_plan.h"
 
+#include "base/rules.h"
+#include "coordinator/archive/catalogue_at.h"
 #include "coordinator/archive/chain.h"
 #include "shard/protocol/archive.h"
 
@@ -7,21 +9,26 @@ namespace varde::archive {
 namespace {
 
 // False if the restore does not take it.
-bool adapt(LayerVersion& version, const Selection& selection) {
+bool adapt(LayerVersion& version, const Selection& selection, TimeSpan link) {
   Layer& layer = version.layer;
   if ((is_an_end(version) ? version.end : version.begin) > selection.at) return false;
   if (version.end > selection.at) version.end = kForever;
-  if (!is_an_end(version) && version.end != kForever && !has_a_past(layer)) return false;
+  if (!is_an_end(version) && version.end != kForever && !has_a_past(layer)) {
+    // Nobody can ask for it. But a restore may have had it as live, from a link that is merged into this one.
+    if (is_base(link) || !enforced("merged-ends")) return false;
+    if (layer.kind == Layer::Kind::retries) version.begin = kNever;  // Whole, it would replace a later one.
+  }
   if (layer.is_of_a_collection() && !selection.collections.contains(layer.collection)) return false;
   const WorkspaceId space =
       layer.kind == Layer::Kind::workspaces ? Feature(version.feature).id().tag : layer.space;
   return space == kLiveMap || selection.workspaces.contains(space);
 }
 
-Result<Selected> select_from(Bytes content, const Selection& selection, bool is_checked) {
+Result<Selected> select_from(Bytes content, const PartOrder& order, bool is_checked) {
+  const Selection& selection = order.selection;
   Selected selected{std::make_unique<const Bytes>(std::move(content))};
   for (LayerVersion version : TRY(framed_versions(*selected.content))) {
-    if (!adapt(version, selection)) continue;
+    if (!adapt(version, selection, order.span)) continue;
     if (!is_checked) TRY(check_version(version, selection.at));
     const int gained = is_an_end(version) ? -1 : version.end == kForever ? 1 : 0;
     if (version.layer.kind == Layer::Kind::workspaces) selected.report.counts[0] += gained;
@@ -30,83 +37,6 @@ Result<Selected> select_from(Bytes content, const Selection& selection, bool is_
     selected.versions.push_back(version);
   }
   return selected;
-}
-
-// For a time in the link in which the catalogue went from one to the other.
-Manifest between(Manifest earlier, CatalogueCopy later, Timestamp at) {
-  std::map<CollectionId, Collection> alive;
-  std::map<uint32_t, FixedConversion> recipes;
-  const auto add = [&](const Collection& collection) {
-    if (collection.conversion && !collection.conversion->recipe.empty())
-      recipes[collection.conversion->epsg] = *collection.conversion;
-    if (collection.succession.value_or(Succession{}).since <= at) alive[collection.id] = collection;
-  };
-  std::ranges::for_each(later.manifest.collections, add);
-  std::vector<Tombstone>& tombstones = later.manifest.tombstones;
-  for (const Shelved& gone : later.deleted) {
-    const CollectionId id = gone.collection.id;
-    if (earlier.definitions.is_deleted(id)) continue;
-    if (gone.at != kNever && gone.at <= at) {
-      earlier.definitions.deleted[id] = id;
-    } else {
-      add(gone.collection);
-      std::erase_if(tombstones,
-                    [&](const Tombstone& tombstone) { return tombstone.revision == gone.revision; });
-    }
-  }
-
-  std::map<CollectionId, Collection> known;
-  for (Collection& collection : std::exchange(earlier.collections, {}))
-    known[collection.id] = std::move(collection);
-  earlier.definitions.revision = later.manifest.definitions.revision + 1;
-  earlier.definitions.revised.clear();
-  for (const auto& [id, now] : alive) {
-    const bool is_new = !known.contains(id);
-    Collection& collection = earlier.collections.emplace_back(is_new ? now : known.at(id));
-    // Its features need not have obeyed the rules just then, so the restored cluster checks them.
-    if (collection.rules && (is_new || now.ending != collection.ending))
-      collection.proposal = Proposal{hash64(encode(at), id), *std::exchange(collection.rules, {})};
-    // What the later one adds may have been promised by then.
-    collection.history = std::max(collection.history, now.history);
-    collection.needs_approval |= now.needs_approval;
-    const bool is_proposing = collection.proposal && collection.proposal->pending();
-    if (!is_proposing && now.rules && now.rules != collection.rules) {
-      const Terms terms{now.description, collection.history, collection.needs_approval};
-      collection.proposal = Proposal{hash64(encode(at), id), *now.rules, {}, terms};
-    }
-    if (collection.proposal)
-      std::erase_if(collection.proposal->rules.not_crossed_by,
-                    [&](CollectionId other) { return !alive.contains(other); });
-    if (collection.conversion && recipes.contains(collection.conversion->epsg))
-      collection.conversion = recipes.at(collection.conversion->epsg);
-    earlier.definitions.revised[id] = earlier.definitions.revision;
-    if (later.manifest.history.horizons.contains(id))
-      earlier.history.horizons.try_emplace(id, std::min(at, later.manifest.history.horizons.at(id)));
-  }
-  earlier.tombstones = std::move(tombstones);
-  earlier.history.eras = std::move(later.manifest.history.eras);
-  std::erase_if(earlier.history.eras, [&](const Era& era) { return era.from > at; });
-  return earlier;
-}
-
-Result<Manifest> catalogue_at(ObjectStore& objects, std::span<const Link> links, Timestamp at) {
-  std::vector<std::pair<TimeSpan, Edition>> editions;
-  for (const Link& link : links) {
-    for (const Edition& edition : link.editions) {
-      if (edition.when.since < at || editions.empty()) editions.emplace_back(link.span, edition);
-    }
-  }
-  const auto take_last = [&]() -> Result<CatalogueCopy> {
-    const auto [span, edition] = editions.back();
-    editions.pop_back();
-    Result<CatalogueCopy> copy = decode<CatalogueCopy>(TRY(read_part(objects, span, edition.copy)));
-    if (!copy) return fail(Errc::invalid, "{} is malformed", part_name(span, edition.copy));
-    return copy;
-  };
-  const bool was_changing = editions.size() > 1 && at < editions.back().second.when.until;
-  CatalogueCopy last = TRY(take_last());
-  if (!was_changing) return std::move(last.manifest);
-  return between(TRY(take_last()).manifest, std::move(last), at);
 }
 
 std::vector<Pin> open_workspaces(std::span<const Link> links, Timestamp at) {
@@ -134,7 +64,7 @@ Result<Selected> select(ObjectStore& objects, const PartOrder& order, BytesView 
   witness.add(Bytes(cluster_secret) + "part" + encode(order.selection));
   Bytes content = TRY(read_part(objects, order.span, order.part, &witness));
   const Voucher voucher = witness.finish();
-  Result<Selected> selected = select_from(std::move(content), order.selection, order.voucher == voucher);
+  Result<Selected> selected = select_from(std::move(content), order, order.voucher == voucher);
   if (!selected)
     return fail(Errc::invalid, "{}: {}", part_name(order.span, order.part), selected.error().detail);
   selected->report.voucher = voucher;

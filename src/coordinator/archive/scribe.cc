@@ -3,12 +3,14 @@
 #include "base/env/fan_out.h"
 #include "catalog/admin.h"
 #include "catalog/state/arrivals.h"
+#include "coordinator/archive/destination.h"
 #include "coordinator/backup/backups.h"
 
 namespace varde::archive {
 namespace {
 
 constexpr Duration kReadingTime = 2s, kPageTime = 3s, kPartTime = 15s, kRoundTime = 10s, kShunnedFor = 30s;
+constexpr Duration kLongestPartTime = 16min;
 constexpr size_t kCopiedAtOnce = 1 << 20;
 
 Task<Result<Gathered>> gather_some(const Context& context, ArchiveRequest request,
@@ -26,19 +28,8 @@ Task<Result<Gathered>> gather_some(const Context& context, ArchiveRequest reques
 
 }  // namespace
 
-Bytes identity_of(const CatalogView& view) {
-  return fmt::format("Varde archive of cluster {}\n", cluster_name(view.secret));
-}
-
-Status check_identity(ObjectStore& objects, const Bytes& identity) {
-  const Result<Bytes> found = objects.get(kIdentity);
-  if (found.is(Errc::not_found) || (found && *found != identity))
-    return Error{Errc::io,
-                 "it does not see this cluster's archive there. Is the folder shared, and mounted?"};
-  return found ? Status(Done{}) : found.error();
-}
-
-Scribe::Scribe(const Context& context, Outside& outside) : context_(context), outside_(outside) {
+Scribe::Scribe(const Context& context, Outside& outside)
+    : context_(context), outside_(outside), part_time_(kPartTime) {
   context.router.serve<WritePart>([this](const WritePart& request) {
     const uint64_t* restore = std::get_if<uint64_t>(&request.sink);
     return restore != nullptr ? copy(*restore, request.cursors) : write(request);
@@ -46,6 +37,12 @@ Scribe::Scribe(const Context& context, Outside& outside) : context_(context), ou
 }
 
 Task<Result<Haul>> Scribe::write(WritePart request) {
+  const Identity identity(context_.catalog.view(), request.mark);
+  if (request.cursors.empty()) {  // It only asks whether this host sees the archive.
+    CO_TRY(co_await outside_.run(std::get<Destination>(request.sink), kPartTime,
+                                 [identity](ObjectStore& objects) { return identity.check(objects); }));
+    co_return Haul{};
+  }
   ArchiveRequest blank{.at = request.span.until,
                        .definitions = {.deleted = std::move(request.skipped)},
                        .since = request.span.since,
@@ -55,11 +52,11 @@ Task<Result<Haul>> Scribe::write(WritePart request) {
   if (!gathered->haul.part) co_return std::move(gathered->haul);
   Bytes stored = co_await offload(context_.env, Work::costly, [gathered] { return gathered->pack(); });
   auto put = [name = part_name(request.span, *gathered->haul.part), stored = std::move(stored),
-              identity = identity_of(context_.catalog.view())](ObjectStore& objects) -> Status {
-    TRY(check_identity(objects, identity));
+              identity](ObjectStore& objects) -> Status {
+    TRY(identity.check(objects));
     return objects.put(name, stored);
   };
-  CO_TRY(co_await outside_.run(std::get<Destination>(request.sink), kPartTime, std::move(put)));
+  CO_TRY(co_await outside_.run(std::get<Destination>(request.sink), kLongestPartTime, std::move(put)));
   co_return std::move(gathered->haul);
 }
 
@@ -106,32 +103,45 @@ Task<std::map<HostId, std::vector<Cursor>>> Scribe::deal(std::vector<Cursor> cur
   co_return hands;
 }
 
-Task<Status> Scribe::keep_busy(HostId host, WritePart request, Sketch& sketch, uint64_t* features) {
+Task<Status> Scribe::keep_busy(HostId host, WritePart request, Sketch& sketch, Round& round) {
   Status outcome = Done{};
   const Instant enough = context_.env.now() + kRoundTime;
   for (bool first = true; !request.cursors.empty() && context_.env.now() < enough; first = false) {
-    Result<Haul> haul = co_await context_.router.call_at(host, request, context_.env.now() + kPartTime);
+    const Instant began = context_.env.now(), deadline = began + part_time_;
+    Result<Haul> haul =
+        co_await within(context_.env, part_time_, context_.router.call_at(host, request, deadline),
+                        Error{Errc::unavailable, "it or its destination does not answer"});
     if (!haul) {
+      if (context_.env.now() >= deadline) ++round.late;
       shunned_[host] = context_.env.now() + kShunnedFor;
       if (first) outcome = fail(Errc::unavailable, "node {}: {}", node_of(host), haul.error().detail);
       break;
     }
     add_to(sketch.link, *haul);
-    if (features != nullptr) *features += haul->features;
+    round.features += haul->features;
+    round.slowest = std::max(round.slowest, context_.env.now() - began);
     request.cursors = std::move(haul->left);
   }
   std::ranges::copy(request.cursors, std::back_inserter(sketch.left));
   co_return outcome;
 }
 
-Task<Status> Scribe::advance(Sketch& sketch, Sink sink, uint64_t* features) {
+Task<Status> Scribe::advance(Sketch& sketch, Sink sink, uint64_t* features, uint64_t mark) {
+  const Instant began = context_.env.now();
+  Round round;
   auto hands = co_await deal(std::exchange(sketch.left, {}));
   const std::vector<Status> outcomes = co_await fan_out(context_.env, hands.size(), [&](size_t /*index*/) {
     auto hand = hands.extract(hands.begin());
-    return keep_busy(hand.key(),
-                     {sink, sketch.link.span, sketch.link.whole, sketch.skipped, std::move(hand.mapped())},
-                     sketch, features);
+    return keep_busy(
+        hand.key(),
+        {sink, sketch.link.span, sketch.link.whole, sketch.skipped, std::move(hand.mapped()), mark}, sketch,
+        round);
   });
+  if (features != nullptr) *features += round.features;
+  // A few hosts that are late may have died.
+  const Duration wanted = 2 * round.late > outcomes.size() ? 4 * part_time_ : 3 * round.slowest;
+  part_time_ =
+      std::clamp(std::max(wanted, part_time_ - (context_.env.now() - began)), kPartTime, kLongestPartTime);
   const auto failed = [](const Status& outcome) { return !outcome; };
   if (!outcomes.empty() && std::ranges::all_of(outcomes, failed)) co_return outcomes.front();
   co_return Done{};

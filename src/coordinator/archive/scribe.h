@@ -25,12 +25,10 @@ struct WritePart {
   std::set<CollectionId> whole;
   std::map<CollectionId, CollectionId> skipped;
   std::vector<Cursor> cursors;
+  uint64_t mark = 0;  // As in ArchiveTerms.
+  static constexpr std::tuple kAdded{Added{kDatedArchiveFormat, &WritePart::mark}};
   static constexpr Key key = 0;  // It goes to a host, and not to a shard.
 };
-
-Bytes identity_of(const CatalogView& view);
-// A folder that is not mounted, or not shared, must not be taken for the archive.
-Status check_identity(ObjectStore& objects, const Bytes& identity);
 
 class Scribe {
  public:
@@ -38,16 +36,26 @@ class Scribe {
 
   // Has the hosts work on what is left for some seconds. It fails if none of them got anywhere.
   // The live features that they get through are added to `features`.
-  Task<Status> advance(Sketch& sketch, Sink sink, uint64_t* features = nullptr);
+  Task<Status> advance(Sketch& sketch, Sink sink, uint64_t* features = nullptr, uint64_t mark = 0);
+  Task<Status> advance(Sketch& sketch, const ArchiveTerms& terms) {
+    return advance(sketch, terms.destination, nullptr, terms.mark);
+  }
 
  private:
+  struct Round {
+    uint64_t features = 0;
+    size_t late = 0;     // Hosts whose part took too long.
+    Duration slowest{};  // Of the other parts.
+  };
+
   Task<Result<Haul>> write(WritePart request);
   Task<Result<Haul>> copy(uint64_t restore, std::vector<Cursor> cursors);
   Task<std::map<HostId, std::vector<Cursor>>> deal(std::vector<Cursor> cursors);
-  Task<Status> keep_busy(HostId host, WritePart request, Sketch& sketch, uint64_t* features);
+  Task<Status> keep_busy(HostId host, WritePart request, Sketch& sketch, Round& round);
 
   const Context& context_;
   Outside& outside_;
+  Duration part_time_;  // It follows the speed of the way to the destination, which all hosts may share.
   std::map<HostId, Instant> shunned_;  // Until then, others write for those that have failed to.
 };
 

@@ -32,11 +32,26 @@ std::vector<LayerVersion> join(std::vector<LayerVersion> all) {
   return joined;
 }
 
-Status merge(ObjectStore& objects, std::span<const Link> links) {
+Status check_parts_are_there(ObjectStore& objects, TimeSpan span) {
+  Link link = TRY(read_link(objects, span));
+  for (const Edition& edition : link.editions) link.parts.push_back(edition.copy);
+  const std::vector<std::string> names = TRY(objects.list(folder_name(span)));
+  for (const Part& part : link.parts) {
+    const std::string name = part_name(span, part);
+    if (!std::ranges::binary_search(names, name.substr(name.rfind('/') + 1)))
+      return fail(Errc::not_found, "{} is missing", name);
+  }
+  return Done{};
+}
+
+}  // namespace
+
+Status Upkeep::merge(ObjectStore& objects, std::span<const Link> links, Format format) {
   Link merged{{links.front().span.since, links.back().span.until}, links.back().precedes_a_base};
   std::deque<Bytes> contents;
   std::vector<LayerVersion> all;
   for (const Link& link : links) {
+    last_read_ = link.span;
     std::ranges::copy(link.workspaces, std::back_inserter(merged.workspaces));
     for (const auto& [when, copy] : link.editions)
       merged.editions.push_back(
@@ -56,13 +71,27 @@ Status merge(ObjectStore& objects, std::span<const Link> links) {
     part.stage = static_cast<uint32_t>(merged.parts.size());
     part.home = Feature(some.front().feature).id().home;
   }
-  return write_link(objects, std::move(merged));
+  return write_link(objects, std::move(merged), format);
 }
 
-}  // namespace
+// Nothing expires on the word of a base that someone has removed, or a part of it.
+Result<Timestamp> Upkeep::oldest_to_keep(ObjectStore& objects, const Orders& orders) {
+  std::erase_if(ages_, [&](const auto& base) { return !links_.contains({kNever, base.first}); });
+  const std::ranges::subrange dated(links_.begin(), links_.upper_bound({kNever, orders.dated}));
+  for (const TimeSpan base : std::views::reverse(dated)) {
+    last_read_ = base;
+    if (!ages_.contains(base.until)) ages_.emplace(base.until, TRY(read_link(objects, base)).age);
+    const Duration age = ages_.at(base.until);
+    if ((age == 0s ? orders.first_age : age) >= orders.aged) continue;
+    if (base != dated.front()) TRY(check_parts_are_there(objects, base));
+    return base.until;
+  }
+  return kNever;
+}
 
 // Windows are aligned powers of two, so two archivers never make links that overlap in part.
-Result<bool> Upkeep::merge_some(ObjectStore& objects, std::span<const TimeSpan> path, uint64_t window) {
+Result<bool> Upkeep::merge_some(ObjectStore& objects, std::span<const TimeSpan> path, uint64_t window,
+                                Format format) {
   const auto window_of = [&](TimeSpan link) { return raw(link.until) / window; };
   for (auto first = path.begin(), last = first; first != path.end(); first = last) {
     last = std::ranges::upper_bound(first, path.end(), window_of(*first), {}, window_of);
@@ -71,12 +100,13 @@ Result<bool> Upkeep::merge_some(ObjectStore& objects, std::span<const TimeSpan> 
     std::vector<Link> run;
     uint64_t bytes = 0;
     for (const TimeSpan span : std::span(first, last)) {
+      last_read_ = span;
       const Link& link = run.emplace_back(TRY(read_link(objects, span)));
       bytes += link.bytes();
       if (bytes > kMostMergedBytes || !link.whole.empty()) break;
       if (!link.precedes_a_base && span.until != stretch.until) continue;
       if (run.size() > 1) {
-        TRY(merge(objects, run));
+        TRY(merge(objects, run, format));
         return true;
       }
       run.clear();
@@ -90,8 +120,9 @@ Result<bool> Upkeep::merge_some(ObjectStore& objects, std::span<const TimeSpan> 
 Result<bool> Upkeep::step(ObjectStore& objects, const Orders& orders) {
   std::set<TimeSpan> found = TRY(list_folders(objects));
   links_ = TRY(list_links(objects));
+  const Timestamp oldest = TRY(oldest_to_keep(objects, orders));
   std::erase_if(emptied_, [&](TimeSpan span) { return found.erase(span) == 0; });
-  std::erase_if(settled_, [&](TimeSpan span) { return span.until < orders.oldest; });
+  std::erase_if(settled_, [&](TimeSpan span) { return span.until < oldest; });
   found.insert(links_.begin(), links_.end());
 
   const std::vector<TimeSpan> path = path_to(links_, orders.head);
@@ -99,15 +130,13 @@ Result<bool> Upkeep::step(ObjectStore& objects, const Orders& orders) {
   for (const TimeSpan link : path) joints.insert(link.since);
   const auto is_needless = [&](TimeSpan span) {
     if (span.until > orders.head) return false;
-    if (is_base(span)) return links_.contains(span) ? span.until < orders.oldest : span.until != orders.base;
+    if (is_base(span)) return links_.contains(span) ? span.until < oldest : span.until != orders.base;
     // One from joint to joint is on the path, or is being merged.
     const bool is_bypassed =
         span.since >= *joints.begin() && !(joints.contains(span.since) && joints.contains(span.until));
-    return span.until <= orders.oldest || is_bypassed;
+    return span.until <= oldest || is_bypassed;
   };
   size_t removed = 0;
-  // Nothing expires on the word of a base that someone has removed.
-  if (orders.oldest != kNever && !links_.contains({kNever, orders.oldest})) return false;
   for (const TimeSpan span : found | std::views::filter(is_needless)) {
     TRY(objects.remove(index_name(span)));
     for (const std::string& name : TRY(objects.list(folder_name(span)))) {
@@ -119,8 +148,8 @@ Result<bool> Upkeep::step(ObjectStore& objects, const Orders& orders) {
     if (++removed >= kRemovedAtOnce) return true;
   }
   const uint64_t window = std::bit_ceil(kLinksInAWindow * static_cast<uint64_t>(orders.step.count()));
-  return removed > 0 || TRY(merge_some(objects, path, window)) ||
-         TRY(merge_some(objects, path, kLinksInAWindow * window));
+  return removed > 0 || TRY(merge_some(objects, path, window, orders.format)) ||
+         TRY(merge_some(objects, path, kLinksInAWindow * window, orders.format));
 }
 
 }  // namespace varde::archive

@@ -8,21 +8,31 @@ namespace varde::archive {
 class Upkeep {
  public:
   struct Orders {
-    Timestamp head{};    // Where the catalogue has said that a link ends.
-    Timestamp base{};    // That was in progress then.
-    Timestamp oldest{};  // Of the base that must stay. All before it goes.
+    Timestamp head{};  // Where the catalogue has said that a link ends.
+    Timestamp base{};  // That was in progress then.
     Duration step{};
+    Format format = kArchiveFormat;
+    // All before a base goes once that is old both by its date and in time that has really passed:
+    Timestamp dated{};     // it is this one or an earlier,
+    Duration aged{};       // and was whole before this age of the cluster.
+    Duration first_age{};  // For those that do not say.
   };
   // Does a few seconds of work, and says whether it found any.
   Result<bool> step(ObjectStore& objects, const Orders& orders);
   [[nodiscard]] const std::set<TimeSpan>& links() const { return links_; }  // As the last step found them.
+  [[nodiscard]] TimeSpan last_read() const { return last_read_; }  // The link in which a step met damage.
 
  private:
-  Result<bool> merge_some(ObjectStore& objects, std::span<const TimeSpan> path, uint64_t window);
+  Result<Timestamp> oldest_to_keep(ObjectStore& objects, const Orders& orders);
+  Status merge(ObjectStore& objects, std::span<const Link> links, Format format);
+  Result<bool> merge_some(ObjectStore& objects, std::span<const TimeSpan> path, uint64_t window,
+                          Format format);
 
   std::set<TimeSpan> links_;
-  std::set<TimeSpan> settled_;  // Stretches that have nothing to merge.
-  std::set<TimeSpan> emptied_;  // Some stores go on listing such folders.
+  TimeSpan last_read_;
+  std::map<Timestamp, Duration> ages_;  // Of bases.
+  std::set<TimeSpan> settled_;          // Stretches that have nothing to merge.
+  std::set<TimeSpan> emptied_;          // Some stores go on listing such folders.
 };
 
 }  // namespace varde::archive

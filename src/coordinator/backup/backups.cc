@@ -14,8 +14,7 @@ namespace varde {
 namespace {
 
 constexpr Duration kPinLifetime = 10min;
-constexpr Duration kFurthestAhead =
-    365 * 24h;  // A restore moves the cluster's clock beyond the backup's time.
+constexpr Duration kFurthestAhead = 365 * 24h;
 
 // A timestamp does not name its cluster. So a restored one leaps over those that the backup's cluster gave
 // out later, or gives out still. The leap is random, to part it from other restores of the same backup too.
@@ -112,6 +111,12 @@ std::vector<Pin> snapshots_by(const CatalogView& view, Timestamp time) {
   return pins;
 }
 
+// An override may lose parts that were acknowledged, and nobody knows which.
+Status check_not_overridden(const CatalogView& view) {
+  if (view.history.overrides.empty() || (view.restore && view.restore->finished)) return Done{};
+  return Error{Errc::exists, "a restore needs a new cluster, and this one may have lost data to an override"};
+}
+
 }  // namespace
 
 void add_catalogue_to(Manifest& manifest, const Context& context) {
@@ -137,6 +142,11 @@ void add_catalogue_to(Manifest& manifest, const Context& context) {
   for (const auto& [name, collection] : view.collections) manifest.collections.push_back(collection);
   manifest.accounts.insert(view.accounts.begin(), view.accounts.end());
   manifest.access = view.access;
+}
+
+Status check_not_far_ahead(const Manifest& manifest, Timestamp now) {
+  if (manifest.taken() <= now + kFurthestAhead) return Done{};
+  return Error{Errc::unprocessable, "the backup's time is more than a year ahead of the clock"};
 }
 
 Task<Result<RestoreRequest>> way_into(const Context& context, uint64_t restore) {
@@ -269,10 +279,8 @@ Task<Status> Backups::begin_restore(Manifest manifest) {
         "the backup has format {}, which not every node has reported that it knows; see `varde status`",
         manifest.format);
   }
-  if (manifest.taken() > context_.clock.now() + kFurthestAhead) {
-    co_return Error{Errc::unprocessable,
-                    "the backup's time is more than a year ahead of this cluster's clock"};
-  }
+  CO_TRY(check_not_overridden(context_.catalog.view()));
+  CO_TRY(check_not_far_ahead(manifest, context_.clock.now()));
   // First, because the horizon moves up to that time, and the catalogue ignores requests from below it.
   if (const CatalogView& view = context_.catalog.view();
       view.collections.empty() && view.definitions.deleted.empty())
@@ -298,6 +306,22 @@ Task<Status> Backups::restore_collections(uint64_t backup, std::vector<Collectio
   co_return co_await context_.catalog.finish_restore(std::move(some), deadline);
 }
 
+Task<Status> Backups::restore_instalment(Manifest some) {
+  const Instant deadline = context_.deadline();
+  CO_TRY(co_await await_format(context_, kDatedArchiveFormat, deadline));
+  const RestoreRequest way = CO_TRY(co_await way_into(context_, some.id));
+  if (way.arriving != 0 || way.at != some.at)
+    co_return Error{Errc::conflict, "another time is being restored"};
+  if (!some.pins.empty())
+    CO_TRY(co_await context_.catalog.begin_restore(some.id, some.at, kNever, std::move(some.pins), deadline));
+  catalog::command::FinishRestore more{.backup = some.id,
+                                       .accounts = std::move(some.accounts),
+                                       .requests = std::move(some.requests),
+                                       .more = true,
+                                       .access = std::move(some.access)};
+  co_return co_await context_.catalog.finish_restore(std::move(more), deadline);
+}
+
 Task<Status> Backups::finish_restore(Manifest manifest) {
   const Instant deadline = context_.deadline();
   CO_TRY(co_await context_.catalog.refresh(deadline));
@@ -309,6 +333,8 @@ Task<Status> Backups::finish_restore(Manifest manifest) {
     CO_TRY(co_await sweep(context_, {kEverywhere}, nothing, deadline));
   }
   CO_TRY(co_await Reader(context_, deadline).settled_time());
+  CO_TRY(co_await context_.catalog.refresh(deadline));
+  CO_TRY(check_not_overridden(context_.catalog.view()));
   if (const std::optional<Restore>& restore = context_.catalog.view().restore;
       restore && restore->resumed != kNever && context_.catalog.format() >= kHistoryFormat) {
     // Every host will keep this far ahead of the wall clocks.

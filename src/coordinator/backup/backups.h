@@ -11,6 +11,9 @@ namespace varde {
 // Adds all but the workspaces, as this host's view has it.
 void add_catalogue_to(Manifest& manifest, const Context& context);
 
+// A restore moves the cluster's clock beyond the backup's time.
+Status check_not_far_ahead(const Manifest& manifest, Timestamp now);
+
 // A request without versions, for the restore with that id: of the whole cluster, or of one collection.
 Task<Result<RestoreRequest>> way_into(const Context& context, uint64_t restore);
 // Sends checked versions to wherever they reside, in order.
@@ -29,6 +32,7 @@ class Backups {
   Task<Status> restore(uint64_t backup, BytesView page);
   // For those that do not fit in one request beside the rest of the manifest.
   Task<Status> restore_collections(uint64_t backup, std::vector<Collection> collections);
+  Task<Status> restore_instalment(Manifest some);  // Likewise for pins, accounts, groups and retry keys.
   Task<Status> finish_restore(Manifest manifest);
 
   Archives& archives() { return archives_; }

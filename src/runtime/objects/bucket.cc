@@ -1,12 +1,14 @@
 // Objects in an S3-compatible store. libcurl speaks HTTP and signs the requests.
 #include <curl/curl.h>
 #include <fmt/format.h>
+#include <openssl/evp.h>
 #include <openssl/sha.h>
 
 #include <algorithm>
 #include <boost/algorithm/string/replace.hpp>
 #include <boost/property_tree/xml_parser.hpp>
 #include <sstream>
+#include <thread>
 
 #include "base/finally.h"
 #include "runtime/http/download.h"
@@ -18,6 +20,8 @@ namespace {
 using Xml = boost::property_tree::ptree;
 
 constexpr long kSecondsToConnect = 3, kSecondsOfSilence = 6;
+constexpr Duration kFirstPause = 100ms, kLongestPause = 5s;
+constexpr size_t kLongestReason = 300;
 
 std::string escaped(const std::string& text) {
   const std::unique_ptr<char, decltype(&curl_free)> coded(curl_easy_escape(nullptr, text.c_str(), 0),
@@ -36,9 +40,23 @@ Xml parse_xml(const Bytes& text) {
   }
 }
 
+// A bucket with Object Lock demands it.
+std::string md5_in_base64(BytesView content) {
+  std::array<unsigned char, EVP_MAX_MD_SIZE> digest{}, text{};
+  unsigned size = 0;
+  VARDE_CHECK(EVP_Digest(content.data(), content.size(), digest.data(), &size, EVP_md5(), nullptr) == 1);
+  return {text.begin(), text.begin() + EVP_EncodeBlock(text.data(), digest.data(), static_cast<int>(size))};
+}
+
+std::string printable(std::string text) {
+  text.resize(std::min(text.size(), kLongestReason));
+  std::ranges::replace_if(text, [](char c) { return c < ' ' || c > '~'; }, '?');
+  return text;
+}
+
 class Bucket final : public ObjectStore {
  public:
-  explicit Bucket(Destination destination) : to_(std::move(destination)) {
+  Bucket(Destination destination, Duration patience) : to_(std::move(destination)), patience_(patience) {
     const std::string path = to_.location.substr(Destination::kBucketScheme.size()) + '/';
     bucket_ = path.substr(0, path.find('/'));
     prefix_ = path.substr(bucket_.size() + 1);
@@ -81,9 +99,21 @@ class Bucket final : public ObjectStore {
   }
 
  private:
-  // With a query, it goes to the bucket itself.
+  // With a query, it goes to the bucket itself. Each of these requests may be repeated.
   Result<Bytes> send(const char* method, const std::string& name, const std::string& query = {},
                      std::optional<BytesView> body = {}) const {
+    Result<Bytes> reply = send_once(method, name, query, body);
+    const Instant enough = Instant::clock::now() + patience_;
+    for (Duration pause = kFirstPause; reply.is(Errc::unavailable) && Instant::clock::now() + pause < enough;
+         pause = std::min(2 * pause, kLongestPause)) {
+      std::this_thread::sleep_for(pause);
+      reply = send_once(method, name, query, body);
+    }
+    return reply;
+  }
+
+  Result<Bytes> send_once(const char* method, const std::string& name, const std::string& query,
+                          std::optional<BytesView> body) const {
     const std::string target =
         query.empty() ? '/' + boost::replace_all_copy(escaped(prefix_ + name), "%2F", "/") : '?' + query;
     const BytesView content = body.value_or("");
@@ -94,6 +124,7 @@ class Bucket final : public ObjectStore {
     const auto add = [&](const std::string& header) { headers = curl_slist_append(headers, header.c_str()); };
     add(fmt::format("x-amz-content-sha256: {:02x}", fmt::join(digest, "")));
     if (body) add("Content-Type: application/octet-stream");
+    if (body) add("Content-MD5: " + md5_in_base64(content));
     if (!to_.token.empty()) add("x-amz-security-token: " + to_.token);
 
     Bytes reply;
@@ -119,21 +150,24 @@ class Bucket final : public ObjectStore {
     long status = 0;
     curl_easy_getinfo(curl, CURLINFO_RESPONSE_CODE, &status);
     if (status / 100 == 2) return reply;
-    const std::string why = escaped(parse_xml(reply).get("Error.Code", "").substr(0, 100));
-    const Errc code = why == "NoSuchKey"               ? Errc::not_found
-                      : status >= 500 || status == 429 ? Errc::unavailable
-                                                       : Errc::io;
-    return fail(code, "{} {}/{} got {} {}", method, to_.location, name, status, why);
+    const Xml error = parse_xml(reply);
+    const std::string why = printable(error.get("Error.Code", "")),
+                      message = printable(error.get("Error.Message", ""));
+    const bool passes = status >= 500 || status == 429 || status == 408 || why == "RequestTimeout";
+    const Errc code = why == "NoSuchKey" ? Errc::not_found : passes ? Errc::unavailable : Errc::io;
+    return fail(code, "{} {}/{} got {} {}{}{}", method, to_.location, name, status, why,
+                message.empty() ? "" : ": ", message);
   }
 
   Destination to_;
+  Duration patience_;
   std::string bucket_, prefix_;  // The latter is empty, or ends with a slash.
 };
 
 }  // namespace
 
-std::shared_ptr<ObjectStore> open_bucket(const Destination& destination) {
-  return std::make_shared<Bucket>(destination);
+std::shared_ptr<ObjectStore> open_bucket(const Destination& destination, Duration patience) {
+  return std::make_shared<Bucket>(destination, patience);
 }
 
 }  // namespace varde

@@ -2,7 +2,9 @@
 
 #include <gmock/gmock.h>
 
+#include "api/read/binary.h"
 #include "coordinator/archive/chain.h"
+#include "sim/backup.h"
 #include "sim/narrow.h"
 
 namespace varde::sim {
@@ -101,6 +103,27 @@ TEST(ArchiveHold, OfSecondsLeavesNoGapWhileLinksArrive) {
   ASSERT_TRUE(stage.cluster.run(start_archive(stage.cluster, {.step = 1s, .hold = 2s})).value());
   stage.world.run_for(1min);
   EXPECT_THAT(await_archive(stage.cluster, check::History{}), testing::SizeIs(1));
+}
+
+TEST(RestoreInstalments, BringPinsAfterTheBeginning) {
+  Stage source;
+  EXPECT_EQ(source.ask(1, check::post("/snapshots", "{}")).status, 201);
+  Manifest manifest = source.cluster.run(take_backup(source.cluster)).value()->manifest;
+  const Manifest some{.id = manifest.id, .at = manifest.at, .pins = std::exchange(manifest.pins, {})};
+  World world(2);
+  Cluster target(world, {});
+  world.run_for(3s);
+  const auto send = [&](const char* method, std::string_view step, const Manifest& body) {
+    return target
+        .call(1, {method, fmt::format("/cluster/restores/{:016x}{}", body.id, step), {}, binary::write(body)})
+        ->status;
+  };
+  EXPECT_EQ(send("POST", "/instalments", some), 409);
+  EXPECT_EQ(send("PUT", "", manifest), 204);
+  for (int tries = 0; tries < 2; ++tries) EXPECT_EQ(send("POST", "/instalments", some), 204);
+  EXPECT_EQ(send("POST", "/finish", manifest), 204);
+  EXPECT_THAT(target.call(1, check::get("/snapshots"))->body,
+              testing::HasSubstr(fmt::format("{:016x}", some.pins.at(0).owner)));
 }
 
 TEST(ArchiveChain, ADeposedArchiversLinkLeadsNowhereAndHidesNothing) {

@@ -9,6 +9,7 @@
 #include "bulk/backup/line.h"
 #include "bulk/loader.h"
 #include "bulk/progress.h"
+#include "coordinator/archive/destination.h"
 #include "coordinator/archive/gather.h"
 #include "coordinator/backup/backup_pages.h"
 #include "runtime/objects/object_stores.h"
@@ -50,11 +51,12 @@ class Copier {
       if (!copied) next_cut_ = index_.cuts.size();
       return copied;
     }));
+    TRY(BlockingLine(cluster_).call("PUT", path()));  // An override would have released the pins.
     progress_.finish();
     if (is_old()) return write_index(options_.place.location, index_);
     base_.editions = {
         {base_.span, TRY(write_part(*objects_, base_.span, encode(CatalogueCopy{index_.manifest})))}};
-    return write_link(*objects_, std::move(base_));
+    return write_link(*objects_, std::move(base_), index_.manifest.format);
   }
 
  private:
@@ -110,11 +112,19 @@ class Copier {
   Progress progress_{"copied"};
 };
 
+// A backup that has failed leaves only parts. They stay, since it cannot be told from one that is running.
+Result<bool> is_free(ObjectStore& objects) {
+  std::vector<std::string> names = TRY(list_top(objects));
+  std::erase(names, "parts");
+  return names.empty() && TRY(objects.list("parts")).size() == TRY(list_folders(objects)).size();
+}
+
 }  // namespace
 
 Status take_backup(const BackupOptions& options) {
   const std::string& place = options.place.location;
-  if (!TRY(open_objects(options.place)->list("")).empty())
+  TRY(check_is_plain(options.place));
+  if (!TRY(is_free(*open_objects(options.place))))
     return fail(Errc::exists, "{} is not empty; each backup needs a folder of its own", place);
   BlockingLine line(options.cluster);
   std::set<Key> cuts{0};

@@ -3,31 +3,23 @@
 
 #include "api/read/binary.h"
 #include "bulk/backup/backup_audit.h"
+#include "bulk/backup/instalments.h"
 #include "bulk/backup/line.h"
 #include "bulk/backup/source.h"
 #include "bulk/loader.h"
 #include "catalog/state/conversions.h"
+#include "coordinator/backup/backups.h"
 
 namespace varde {
 namespace {
 
-constexpr size_t kCollectionBytesAtOnce = 8 << 20, kPageBytes = 1 << 20;
+constexpr size_t kPageBytes = 1 << 20;
 constexpr size_t kPartsForAnIdleNode = 4;
 
-// Sends ahead the collections that would make the last request too large.
-Status finish_restore(BlockingLine& line, const std::string& path, Manifest manifest) {
-  std::vector<Collection> batch;
-  size_t bytes = 0;
-  for (Collection& collection : manifest.collections) {
-    if (bytes > kCollectionBytesAtOnce) {
-      TRY(line.call("POST", path + "/collections", binary::write(std::exchange(batch, {}))));
-      bytes = 0;
-    }
-    bytes += encode(collection).size();
-    batch.push_back(std::move(collection));
-  }
-  manifest.collections = std::move(batch);
-  TRY(line.call("POST", path + "/finish", binary::write(manifest)));
+Timestamp wall_time() { return kNever + std::chrono::system_clock::now().time_since_epoch(); }
+
+Status send_all(BlockingLine& line, const std::string& path, std::vector<Instalments::Request> requests) {
+  for (auto& [method, target, body] : requests) TRY(line.call(method, path + target, std::move(body)));
   return Done{};
 }
 
@@ -43,21 +35,15 @@ Result<Duration> retry_window_of(BlockingLine& line) {
 Status restore_cluster(const BackupOptions& options, RestoreSource& source, const RestoreTarget& target,
                        BlockingLine& first) {
   const Manifest& manifest = source.manifest();
-  if (!options.accepts_repeats) {
-    const Timestamp now = kNever + std::chrono::system_clock::now().time_since_epoch();
-    TRY(check_keys_can_be_honoured(manifest, TRY(retry_window_of(first)), now));
-  }
-  TRY(first.call("PUT", target.path,
-                 binary::write(Manifest{.id = manifest.id,
-                                        .at = manifest.at,
-                                        .pins = manifest.pins,
-                                        .lead = Duration(raw(manifest.at) - raw(manifest.taken())),
-                                        .format = manifest.format})));
+  if (!options.accepts_repeats)
+    TRY(check_keys_can_be_honoured(manifest, TRY(retry_window_of(first)), wall_time()));
+  Instalments instalments = TRY(instalments_of(manifest));
+  TRY(send_all(first, target.path, std::move(instalments.before_versions)));
   BlockingLine line(target.cluster);
   TRY(line.cut_and_spread(source.cuts()));  // Shards that turn out too small merge again.
   Progress progress("restored");
   TRY(source.load(target, progress));
-  TRY(finish_restore(line, target.path, manifest));
+  TRY(send_all(line, target.path, std::move(instalments.after_versions)));
   progress.finish();
   return Done{};
 }
@@ -103,6 +89,8 @@ Status send_versions(BlockingLine& line, const RestoreTarget& target,
 Status verify_backup(const BackupOptions& options) {
   while (true) {
     const std::unique_ptr<RestoreSource> source = TRY(open_source(options, {}));
+    TRY(instalments_of(source->manifest()));
+    TRY(check_not_far_ahead(source->manifest(), wall_time()));
     const Result<std::string> summary = source->check(nullptr);
     if (!summary && source->is_outdated()) continue;
     fmt::print("{}", TRY(summary));
