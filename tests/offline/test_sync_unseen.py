@@ -20,7 +20,7 @@ def clashes_of(tablet, **options):
     return {clash.mine.properties["name"]: sorted(clash.contested) for clash in refusal.value.clashes}
 
 
-def test_nothing_changes_beneath_a_program_that_is_editing(live, roads, tablet):
+def test_no_row_goes_and_no_type_changes_beneath_a_program_that_is_editing(live, roads, tablet):
     old = by_name(live, roads)
     live.commit(update(roads, old["a"]["id"], lanes=3), delete(roads, old["b"]["id"]))
     live.add(roads, line((1, 1), (2, 2), name="fits"), line((1, 1), (2, 2), name="wider", state=5))

@@ -34,6 +34,19 @@ def test_a_merge_in_qgis_keeps_every_value(live, roads, frail, monkeypatch):
     assert frail.sync().sent == 2 and values(live, roads, "a") == FRAIL | {"name": "a"}
 
 
+@pytest.mark.parametrize("program", ["gdal", pytest.param("qgis", marks=needs_qgis)])
+def test_a_renamed_field_keeps_the_types_of_its_values(live, roads, frail, program):
+    if program == "qgis":
+        frail.in_qgis("assert layer.renameAttribute(layer.fields().indexOf('code'), 'renamed')")
+    else:
+        with frail.layer() as layer:
+            layer.AlterFieldDefn(
+                layer.FindFieldIndex("code", True), ogr.FieldDefn("renamed"), ogr.ALTER_NAME_FLAG
+            )
+    frail.sync()
+    assert [values(live, roads, name)["renamed"] for name in "ac"] == ["4", 4]
+
+
 def test_values_that_qgis_would_convert_are_plain_text(live, roads, frail):
     with frail.layer() as layer:
         types = {(field.type, field.GetSubType()) for field in layer.schema}

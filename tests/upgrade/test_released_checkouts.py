@@ -3,7 +3,7 @@
 import os
 
 import pytest
-from cluster import varde
+from cluster import varde, wait_until
 from service import Service, line, point
 from tablet import Tablet, by_name, client
 
@@ -80,3 +80,32 @@ def test_after_a_restore_its_features_tell_whether_it_has_its_collection(make_cl
     with pytest.raises(client.HistoryGone, match="another collection"):
         other.sync()
     assert new.item(later, 1)["properties"]["n"] == 1
+
+
+@pytest.mark.parametrize("ids", ["server", "client"])
+def test_it_follows_a_restore_with_layers_that_are_newer_than_the_backup(make_cluster, tmp_path, ids):
+    def well(name):
+        return point(1, 1, name=name, n=1) | ({"id": 1} if ids == "client" else {})
+
+    old = Service(make_cluster(nodes=1).url)
+    empty, edited, replaced = (old.collection(ids=ids) for _ in range(3))
+    old.add(edited, well("a"))
+    old.add(replaced, well("earlier"))
+    varde("backup", "--url", old.url, tmp_path / "backup")
+    old.call("DELETE", f"/collections/{replaced}", 204)
+    wait_until(lambda: old.call("POST", "/collections", None, json={"id": replaced, "ids": ids}).ok)
+    for wells in (empty, replaced):
+        old.add(wells, well("a"))
+    tablets = [old_checkout(old, wells, tmp_path) for wells in (empty, edited, replaced)]
+    new = Service(make_cluster(nodes=1, restore=True).url)
+    varde("restore", "--url", new.url, tmp_path / "backup")
+    for tablet in tablets:
+        tablet.change("a", n=2)
+        with V040.installed():
+            varde("sync", "--url", old.url, tablet.path)
+        tablet.db = client.Client(new.url)
+    for tablet in tablets[:2]:
+        assert tablet.sync("mine").recovered == 1
+        assert by_name(new, tablet.collection)["a"]["properties"]["n"] == 2
+    with pytest.raises(client.HistoryGone, match="another collection"):
+        tablets[2].sync("mine")

@@ -9,8 +9,9 @@ from hashlib import sha256
 from operator import xor
 from typing import NamedTuple
 
-from .cells import positions, same_value, wkb_of
+from .cells import positions, wkb_of
 from .columns import to_json
+from .differences import changed_keys, changed_paths, is_moved, with_values
 from .pages import read_rows, spell_ids
 from .routing import key_of
 from .transport import Reply
@@ -30,37 +31,11 @@ class Edit(NamedTuple):
     mine: Json | None
 
 
-def _differences(base: Json, mine: Json) -> tuple[list[str], bool]:
-    """Which properties differ, and whether the geometry does."""
-    old, new = base["properties"], mine["properties"]
-    keys = [key for key in old | new if not same_value(old.get(key), new.get(key))]
-    return keys, wkb_of(base["geometry"]) != wkb_of(mine["geometry"])
-
-
-def with_changes(feature: Json | None, base: Json | None, mine: Json | None) -> Json | None:
-    """`feature` with the fields in which `mine` differs from `base`."""
-    if base is None or mine is None:
-        return feature if base is mine else mine
-    if feature is None:
-        return None
-    return _with_fields(feature, mine, *_differences(base, mine))
-
-
 def narrowed(edit: Edit, feature: Json | None) -> Json | None:
-    """The edit's base, with the feature's values in just the fields that it changes."""
+    """The edit's base, with the feature's values in just the places that it changes."""
     if not (edit.base and edit.mine and feature):
         return feature
-    return _with_fields(edit.base, feature, *_differences(edit.base, edit.mine))
-
-
-def _with_fields(feature: Json, source: Json, keys: list[str], is_moved: bool) -> Json:
-    properties = {key: value for key, value in feature["properties"].items() if key not in keys}
-    properties |= {key: source["properties"][key] for key in keys if key in source["properties"]}
-    return {
-        "id": feature["id"],
-        "geometry": (source if is_moved else feature)["geometry"],
-        "properties": properties,
-    }
+    return with_values(edit.base, feature, changed_paths(edit.base, edit.mine))
 
 
 def still_wanted(sent: Sequence[Edit], edits: Sequence[Edit]) -> bool:
@@ -71,10 +46,8 @@ def still_wanted(sent: Sequence[Edit], edits: Sequence[Edit]) -> bool:
         new = by_name.get(old[:2])
         if not (new and new.mine and old.mine):
             return new is not None and new.mine is old.mine
-        again = _with_fields(
-            new.mine, old.mine, *_differences(old.base or {"geometry": None, "properties": {}}, old.mine)
-        )
-        return _differences(new.mine, again) == ([], False)
+        paths = changed_paths(old.base or {"geometry": None, "properties": {}}, old.mine)
+        return not changed_paths(new.mine, with_values(new.mine, old.mine, paths))
 
     return all(map(stands, sent))
 
@@ -82,7 +55,8 @@ def still_wanted(sent: Sequence[Edit], edits: Sequence[Edit]) -> bool:
 def _spell(edit: Edit) -> Json:
     base, mine = edit.base, edit.mine
     whole = base or mine or {}
-    keys, is_moved = _differences(base, mine) if base and mine else (whole["properties"], True)
+    keys = changed_keys(base, mine) if base and mine else whole["properties"]
+    moves = is_moved(base, mine) if base and mine else True
 
     def fields(side: Json) -> Json:
         return {"properties": {key: side["properties"][key] for key in keys if key in side["properties"]}}
@@ -92,12 +66,12 @@ def _spell(edit: Edit) -> Json:
     )
     if base:
         spelt["base"] = fields(base)
-        if is_moved:
+        if moves:
             spelt["base"]["geometryHash"] = sha256(wkb_of(base["geometry"])).hexdigest()[:16]
     if mine:
         spelt["mine"] = {
             "type": "Feature",
-            "geometry": mine["geometry"] if is_moved else None,
+            "geometry": mine["geometry"] if moves else None,
             **fields(mine),
         }
     return spelt

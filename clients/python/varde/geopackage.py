@@ -40,6 +40,8 @@ _KINDS = (
     | dict.fromkeys(("INT", "MEDIUMINT", "SMALLINT", "TINYINT"), Kind.LONG)
     | dict.fromkeys(("FLOAT", "DOUBLE"), Kind.REAL)
 )
+# In a column's description, which follows it when a GIS renames it.
+_JSON_NOTE = "(JSON or plain text)"
 _BITS = {"TINYINT": 8, "SMALLINT": 16, "MEDIUMINT": 32}
 _HEX = re.compile("([0-9A-F]{2})*")
 _ZONE = re.compile(r"Z$|[-+]\d\d:\d\d$")
@@ -219,10 +221,13 @@ class Table:
         query = "SELECT column_name FROM gpkg_data_columns WHERE table_name = ? AND mime_type = ?"
         self._declared = {column: declared.upper() for column, declared, _ in columns}
         self.marked = {column for (column,) in db.execute(query, (name, "application/json"))}
+        query = "SELECT column_name FROM gpkg_data_columns WHERE table_name = ? AND instr(description, ?)"
+        json_columns = self.marked | {column for (column,) in db.execute(query, (name, _JSON_NOTE))}
         self.fields: dict[str, Field] = {}  # By property.
         for column, declared, is_key in columns:
             if not is_key and column not in (ID_FIELD, self._geom):
-                key, is_json = known.setdefault(column, [column, column in self.marked])
+                known.setdefault(column, [column, False])[1] |= column in json_columns
+                key, is_json = known[column]
                 kind = _KINDS.get(declared.upper(), Kind.TEXT)
                 self.fields.setdefault(
                     key, Field(column, Kind.JSON if is_json and kind is Kind.TEXT else kind)
@@ -401,9 +406,16 @@ class Table:
         self.fields[key], self._known[field.column] = field, [key, field.kind is Kind.JSON]
         self._declared[field.column] = _DECLARED[field.kind]
         self.marked.discard(field.column)
+        place, note = (self.name, field.column), _JSON_NOTE if field.kind is Kind.JSON else ""
+        if note:
+            self._db.execute(
+                "INSERT OR IGNORE INTO gpkg_data_columns (table_name, column_name) VALUES (?, ?)", place
+            )
         self._db.execute(
-            "UPDATE gpkg_data_columns SET mime_type = NULL WHERE table_name = ? AND column_name = ?",
-            (self.name, field.column),
+            "UPDATE gpkg_data_columns SET mime_type = NULL, "
+            "description = nullif(trim(trim(replace(coalesce(description, ''), ?, '')) || ' ' || ?), '') "
+            "WHERE table_name = ? AND column_name = ?",
+            (_JSON_NOTE, note, *place),
         )
 
     def _widen(self, key: str, new: list[Any]) -> None:
@@ -423,8 +435,8 @@ class Table:
         if self.is_in_use:
             raise VardeError(
                 "busy",
-                f"the field {column} of {self.name} needs another type, but another program is editing "
-                "the file: save and stop editing there, and sync again",
+                f"the field {column} of {self.name} needs another type, but another program may be editing "
+                "the file: save and close it there, and sync again",
             )
         run = self._db.execute
         query = "SELECT sql FROM sqlite_master WHERE tbl_name = ? AND sql NOTNULL ORDER BY type != 'table'"

@@ -2,8 +2,9 @@
 
 Each row of a layer is its `base` plus the user's unsent edits. Beside that the ledger has one snapshot of the
 map: each feature's `etag` there, and as `held` the feature itself where that is not the base. A row takes on
-what is held as soon as it has no unsent edit, and no program may have an unsaved one. So nothing that comes
-in can overwrite an edit, and an edit is always sent with what it was made to.
+what is held as soon as it has no unsent edit. So nothing that comes in can overwrite an edit, and an edit is
+always sent with what it was made to. While a program may have unsaved edits, no row goes, no type changes,
+and the values that do change are noted: see unseen.py.
 
 A row without a base is new to the map. If it was made from a feature, as a copy is, that is its `origin`, and
 tells what its untouched cells stand for.
@@ -20,9 +21,11 @@ from itertools import accumulate
 
 from .cells import may_be_shifted
 from .columns import ID_FIELD, Kind, to_json
-from .exchange import Edit, Holding, narrowed, new_id, shape_of, with_changes
+from .differences import with_changes
+from .exchange import Edit, Holding, narrowed, new_id, shape_of
 from .geopackage import Row, Table
-from .sharing import is_being_edited
+from .sharing import may_be_edited
+from .unseen import Unseen
 from .values import FeatureId, Json
 
 REBASE = "held = coalesce(held, base), base = ?, digest = NULL"
@@ -36,11 +39,14 @@ class Layer:
     ) -> None:
         """`under_way` has the features as the batch has them."""
         self._db, self._collection, self._about = db, collection, about
-        self.table = Table(db, about, self._meant, is_being_edited(db))
+        self.table = Table(db, about, self._meant, may_be_edited(db))
         self._fids: dict[str, int] = {}  # Of each feature that has a row.
         self.edits: dict[str, Edit] = {}  # As the transaction found them.
         self._bring_back_fields(under_way)
         self._find_edits()
+        self.unseen = Unseen(db, collection)
+        if not self.table.is_in_use:
+            self.unseen.note_all_saved(self.edits)
 
     def _select(self, columns: str, condition: str = "1", *values: str) -> sqlite3.Cursor:
         query = f"SELECT {columns} FROM gpkgext_varde_features WHERE collection = ? AND {condition}"
@@ -199,11 +205,16 @@ class Layer:
 
     def answer(self, edit: Edit, theirs: Json | None, chosen: Json | None) -> None:
         """Makes the row `chosen`, as an edit of `theirs`. What was edited after `edit` stays."""
-        if self.table.is_in_use:  # Their other changes have not been seen there.
+        is_kept = chosen is not theirs
+        if self.table.is_in_use:  # Their other changes come in as any do.
             theirs, chosen = narrowed(edit, theirs), narrowed(edit, chosen)
         now = self.edits[edit.name].mine if edit.name in self.edits else edit.base
+        result = with_changes(chosen, edit.mine, now)
+        self.unseen.note_answered(edit)
+        if self.table.is_in_use and is_kept:
+            self.unseen.note(edit.name, now, result)
         self.rebase(edit.name, theirs)
-        self.write({edit.name: with_changes(chosen, edit.mine, now)})
+        self.write({edit.name: result})
 
     def unsend(self, edit: Edit) -> None:
         """Makes an edit that had landed count as unsent."""
@@ -227,12 +238,15 @@ class Layer:
         waiting = [
             name
             for name, feature in news.items()
-            if self.table.is_in_use and (name in self._fids or feature and not self.table.fits(feature))
+            if self.table.is_in_use and (not self.table.fits(feature) if feature else name in self._fids)
         ]
         for name in (*waiting, *(due.keys() & self.edits.keys())):
             self._update(name, "etag = ?, held = ?, shape_bytes = 0", holding.etags.get(name), texts[name])
             del due[name]
             news.pop(name, None)
+        if self.table.is_in_use:
+            for name, feature in news.items():
+                self.unseen.note(name, self._base_of(name)[1], feature)
         self.write(news)
         self._db.executemany(
             "DELETE FROM gpkgext_varde_features WHERE collection = ? AND name = ?",

@@ -14,6 +14,7 @@ from .exchange import Edit, Holding
 from .geopackage import add_index_functions, create_geopackage
 from .layer import REBASE, Layer
 from .sharing import leave_wal_if_alone, without_users_rules
+from .unseen import Unseen
 from .values import Json
 
 _FORMAT = 1
@@ -30,6 +31,8 @@ CREATE TABLE gpkgext_varde_landed (at TEXT NOT NULL, edits TEXT NOT NULL);
 _LATER_TABLES = """
 CREATE TABLE IF NOT EXISTS gpkgext_varde_origins (collection TEXT NOT NULL, name TEXT NOT NULL,
   origin TEXT NOT NULL, PRIMARY KEY (collection, name));
+CREATE TABLE IF NOT EXISTS gpkgext_varde_unseen (collection TEXT NOT NULL, name TEXT NOT NULL,
+  paths TEXT NOT NULL, former TEXT NOT NULL, PRIMARY KEY (collection, name));
 CREATE TABLE IF NOT EXISTS gpkgext_varde_births (layer TEXT NOT NULL, fid INTEGER NOT NULL, tag BLOB NOT NULL,
   geometry BLOB);
 CREATE INDEX IF NOT EXISTS gpkgext_varde_births_by_row ON gpkgext_varde_births (layer, fid);
@@ -103,6 +106,11 @@ class Ledger:
         undone = [one for layer in layers for one in layer.put_back_doubtful()]
         return [edit for layer in layers for _, edit in sorted(layer.edits.items())], undone
 
+    def clashes_among(self, edits: Sequence[Edit]) -> list[Json]:
+        """With changes that the file has, but that their author may not have seen."""
+        unseen = {collection: Unseen(self.db, collection) for collection in self.state["layers"]}
+        return [clash for edit in edits if (clash := unseen[edit.collection].clash_of(edit))]
+
     def holdings(self) -> dict[str, Holding]:
         query = "SELECT name, etag FROM gpkgext_varde_features WHERE collection = ? AND etag NOTNULL"
         return {
@@ -133,6 +141,12 @@ class Ledger:
         oldest = f"{max(int(commit, 16) - _LANDED_NANOSECONDS, 0):016x}"
         self.db.execute("DELETE FROM gpkgext_varde_landed WHERE at < ?", (oldest,))
         self.db.execute("INSERT INTO gpkgext_varde_landed VALUES (?, ?)", (commit, to_json(edits)))
+
+    def former_etags(self, collection: str) -> list[str]:
+        """Of the versions that its landed edits were made to."""
+        commits = self.db.execute("SELECT edits FROM gpkgext_varde_landed")
+        edits = (Edit(*edit) for (text,) in commits for edit in json.loads(text))
+        return [edit.etag for edit in edits if edit.collection == collection and edit.etag]
 
     def go_back_to(self, snapshot: str, kept: Sequence[Json], resume: str) -> int:
         """After a restore. Edits that landed later, and are not `kept`, count as unsent. Returns how many."""

@@ -16,7 +16,7 @@ from contextlib import closing, contextmanager
 from dataclasses import dataclass
 from urllib.parse import quote
 
-from .cells import same_value
+from .cells import wkb_of
 from .columns import Kind
 from .errors import Conflict, HistoryGone, Unavailable, VardeError
 from .exchange import Edit, Holding, body_of, read_reply, still_wanted
@@ -53,7 +53,7 @@ class Synced:
     unsent: int = 0  # Edits that await approval, or were saved during the sync.
     workspace: str | None = None  # Where they await it.
     recovered: int = 0  # Earlier edits that a restore had lost, and that were sent again.
-    waiting: int = 0  # Changes that stay out of the layers until no other program is editing the file.
+    waiting: int = 0  # Changes that stay out of the layers until other programs have closed the file.
 
 
 @contextmanager
@@ -234,19 +234,23 @@ class _Sync:
         name, about = next(iter(self._state["layers"].items()))
         with self._ledger.transaction():
             edits, undone = self._ledger.edits()
+            unseen = [] if is_repeat else self._ledger.clashes_among(edits)
             # A repeat must be dated by a token from before its first try, unless an ETag can tell its fate.
             is_dated = (
                 any(edit.etag for edit in edits) or abs(time.time() - self._state["synced"]) < _TOKEN_SECONDS
             )
-            if is_dated and not is_repeat and not undone:
+            if is_dated and not is_repeat and not undone and not unseen:
                 self._state["batch"] = _new_batch(edits, about["since"])
         if undone:
             raise VardeError(
                 "invalid",
                 "nothing was sent, since QGIS may have made these changes by itself, as it does in a merge: "
-                f"{'; '.join(undone)}. They have been undone in the file. Sync again while no program is "
-                "editing it, and then redo those that you meant",
+                f"{'; '.join(undone)}. They have been undone in the file. Close it in QGIS, "
+                "sync again, and then redo those that you meant",
             )
+        if unseen:
+            self._answer_clashes(edits, {"conflicts": unseen})
+            return False
         if edits and not self._state["batch"]:
             now = self._state["area"] | {"collections": name, "since": "now"}
             reply = self._transport.send("GET", "/changes", query=now, lists_nodes=False)
@@ -322,14 +326,14 @@ class _Sync:
         if problem.get("needsApproval") and is_current:
             self._set_batch(_edits_of(batch), batch["after"], workspace=None, reviewers=self._reviewers)
         elif "conflicts" in problem and (is_current or problem.get("inDoubt")):
-            self._answer_clashes(batch, problem)
+            self._answer_clashes(_edits_of(batch), problem, batch["after"])
         elif not self._follows_restore(reply):
             self._set_batch()
             if is_current:
                 reply.checked()
 
-    def _answer_clashes(self, batch: Json, problem: Json) -> None:
-        edits = {(edit.collection, edit.name): edit for edit in _edits_of(batch)}
+    def _answer_clashes(self, batch: Sequence[Edit], problem: Json, after: str = "") -> None:
+        edits = {(edit.collection, edit.name): edit for edit in batch}
         answered, left, listed = [], [], {}
         for one in problem["conflicts"]:
             key = one["collection"], str(one["id"])
@@ -340,9 +344,7 @@ class _Sync:
             keep = self._answers.pop(key, None)
             # An answer holds only for the clash as it was listed.
             shown = [one.get("etag"), one["contested"]]
-            if _is_on_the_map(sides["merged"], theirs):
-                keep = "theirs"
-            elif keep is None or self._state["listed"].get(label) != shown:
+            if keep is None or self._state["listed"].get(label) != shown:
                 keep = self._keep if isinstance(self._keep, str) else self._keep(clash)
             if keep not in ("merge", "mine", "theirs"):
                 raise ValueError(f'an answer is "merge", "mine" or "theirs", not {keep!r}')
@@ -358,7 +360,7 @@ class _Sync:
             # A doubt must outlive this sync, or the next would send those edits as if for the first time.
             doubted = list(edits.values()) if problem.get("inDoubt") else []
             self._state |= {
-                "batch": _new_batch(doubted, batch["after"]),
+                "batch": _new_batch(doubted, after),
                 "listed": listed or self._state["listed"],
             }
         if left:
@@ -375,9 +377,7 @@ class _Sync:
         if not (snapshot := reply.json.get("restoredTo")):
             return False
         for now in reply.json.get("collections", ()):
-            if not _may_be_the_same(
-                self._state["layers"][now["id"]], self._download.holdings[now["id"]], now, snapshot
-            ):
+            if not self._may_be_the_same(now, snapshot):
                 raise HistoryGone(
                     "collection-deleted",
                     f"this cluster has been restored, and its '{now['id']}' may be another collection than "
@@ -389,6 +389,35 @@ class _Sync:
         self._result.recovered += lost
         self._download = _Download(self._transport, self._state["area"], self._ledger.holdings())
         return True
+
+    def _may_be_the_same(self, now: Json, restored_to: str) -> bool:
+        """The cluster has checked a layer's identity. One from 0.4.0 has none, so the features must tell."""
+
+        def is_in_backup(etag: str) -> bool:
+            return etag.strip('"') <= restored_to
+
+        name = now["id"]
+        about, holding = self._state["layers"][name], self._download.holdings[name]
+        if about.get("identity"):
+            return True
+        if (about["epsg"], about["ids"]) != (now["epsg"], now["ids"]):
+            return False
+        if not holding.etags or any(
+            map(is_in_backup, [*holding.etags.values(), *self._ledger.former_etags(name)])
+        ):
+            return True
+        # The cluster gives out no id twice. A client's may mean something else, anywhere on the map.
+        is_unique = now["ids"] == "server"
+        query = (self._state["area"] if is_unique else {}) | {"collections": name}
+        probe = _Download(self._transport, {}, {name: Holding(None, {})})
+        [part] = read_reply(probe.ask(query))["collections"]
+        shared = [one for one in part["features"] if str(one.id) in holding.etags]
+        # Or else the backup must have none of its features, and no id may stand for two things.
+        return (is_unique and bool(shared)) or (
+            "cursor" not in part
+            and not any(is_in_backup(one.etag) for one in part["features"])
+            and all(wkb_of(one.geometry) == wkb_of(holding.geometry_of(str(one.id))) for one in shared)
+        )
 
     def _seek_approval(self, batch: Json, is_current: bool, is_wanted: bool) -> bool:
         """Takes the batch on through a workspace. Returns whether it has landed, or must wait."""
@@ -450,21 +479,6 @@ class _Sync:
 def _tells_fate(reply: Reply) -> bool:
     """Of all the tries of a batch, or how to learn it."""
     return reply.status == 200 or "final" in reply.json or "restoredTo" in reply.json
-
-
-def _is_on_the_map(merged: Json | None, theirs: Json | None) -> bool:
-    """Such edits are listed only if there are very many."""
-    if merged is None or theirs is None:
-        return merged is theirs
-    return all(same_value(merged[part], theirs[part]) for part in ("geometry", "properties"))
-
-
-def _may_be_the_same(about: Json, holding: Holding, now: Json, restored_to: str) -> bool:
-    """The cluster has checked a layer's identity. One from 0.4.0 has none, so its contents must tell."""
-    times = [etag.strip('"') for etag in holding.etags.values()]
-    return bool(about.get("identity")) or (
-        (about["epsg"], about["ids"]) == (now["epsg"], now["ids"]) and min(times, default="") <= restored_to
-    )
 
 
 def _new_batch(edits: Sequence[Edit], after: str, **more: object) -> Json | None:

@@ -21,8 +21,11 @@ def leave_wal_if_alone(db: sqlite3.Connection) -> None:
             raise
 
 
-def is_being_edited(db: sqlite3.Connection) -> bool:
-    """In a transaction after leave_wal_if_alone(). QGIS keeps a file in WAL mode just while it edits it."""
+def may_be_edited(db: sqlite3.Connection) -> bool:
+    """In a transaction after leave_wal_if_alone().
+
+    QGIS keeps a file in WAL mode while it edits it, and with several layers loaded, until it closes it.
+    """
     return bool(db.execute("PRAGMA journal_mode").fetchall() == [("wal",)])
 
 

@@ -91,8 +91,8 @@ def sync(
     _print(f"Sent {sent} and received {_count(done.received, 'change')}, up to the snapshot {done.snapshot}.")
     if done.waiting:
         _print(
-            "Not yet in the layers, since another program is editing the file: "
-            f"{_count(done.waiting, 'change')}. Save and stop editing there, and sync again."
+            "Not yet in the layers, since another program may be editing the file: "
+            f"{_count(done.waiting, 'change')}. Save and close it there, and sync again."
         )
     if done.workspace:
         _print(f"Waiting for approval: {unsent}, in the workspace {done.workspace}. Sync again after that.")
