@@ -15,7 +15,6 @@ namespace varde::api {
 namespace {
 
 constexpr uint64_t kMostRounds = 8;
-constexpr size_t kMostUnwritten = 1000;  // Edits that the map has already. Each costs a read.
 constexpr size_t kLargestBody = 64 << 20, kSmallBody = 256 << 10, kMemoryPerByte = 16;
 
 struct Step {
@@ -78,8 +77,6 @@ class Push {
         if (may_be_forgotten) co_return found.error();
         co_return refused(problem(found.error()));
       }
-      too_many_unwritten_ =
-          std::cmp_greater(std::ranges::count(steps_, false, &Step::writes), kMostUnwritten);
       // A commit is whole, so one feature that still awaits its edit shows that there was none.
       in_doubt_ = may_be_forgotten && std::ranges::none_of(steps_, [](const Step& step) {
                     return step.writes && step.theirs && step.meets_its_base();
@@ -178,7 +175,7 @@ class Push {
   }
 
   [[nodiscard]] bool is_listed(const Step& step) const {
-    return step.clashes() || (step.writes ? in_doubt_ : too_many_unwritten_ && !too_much_);
+    return step.clashes() || (in_doubt_ && step.writes);
   }
 
   Task<Status> add_writes(Edit& edit) {
@@ -202,24 +199,14 @@ class Push {
   }
 
   // An edit that the map has already writes nothing, so the commit must rest on that feature instead.
-  Task<Status> depend_on_unwritten(Transaction& transaction) {
+  Task<> depend_on_unwritten(Transaction& transaction) {
     for (size_t index = 0; index < steps_.size(); ++index) {
       if (steps_[index].writes) continue;
-      const Search search{.workspace = call_.workspace,
-                          .query = {.collection = names_[index].first, .id = names_[index].second},
-                          .track = false};
-      if (call_.env.now() >= deadline_)
-        co_return Error{Errc::overloaded, "there was no time to read the features"};
-      Page page = CO_TRY(co_await call_.database.search(call_.session, search));
-      std::optional<Timestamp> present;
-      if (BytesView rows = page.rows; !rows.empty()) {
-        const auto [feature, version] = take_row(rows);
-        present = version;
-      }
-      if (present != steps_[index].version) co_return Error{Errc::stale};
-      transaction.receipts.push_back(std::move(page.receipt));
+      if (meter_.spent()) co_await meter_.refill();
+      charge(50ns);
+      const auto& [collection, id] = names_[index];
+      transaction.unwritten.features.push_back({collection, id, steps_[index].version});
     }
-    co_return Done{};
   }
 
   // Gives what the round's record says, which an earlier try may have made.
@@ -233,10 +220,9 @@ class Push {
       inner.workspace = call_.workspace;
       const auto add = [this](Edit& edit) { return add_writes(edit); };
       Edit edit(inner);
-      Status filled = co_await edit.fill(add);
-      if (filled) filled = co_await depend_on_unwritten(edit.transaction);
-      if (filled) {
+      if (const Status filled = co_await edit.fill(add)) {
         transaction = std::move(edit.transaction);
+        co_await depend_on_unwritten(transaction);
       } else if (is_final(filled.error()) && !filled.is(Errc::deleted)) {
         refusal = as_recorded(filled.error());
       } else {
@@ -316,7 +302,7 @@ class Push {
   std::array<uint64_t, 2> batch_{};
   std::vector<Step> steps_;
   std::vector<FeatureName> names_;  // Of each step.
-  bool in_doubt_ = false, too_much_ = false, too_many_unwritten_ = false;
+  bool in_doubt_ = false, too_much_ = false;
 };
 
 }  // namespace

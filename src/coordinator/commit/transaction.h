@@ -74,6 +74,17 @@ struct Transaction {
     static constexpr bool kLeftOutOfEncoding = true;
     bool tracked = true;
   } conditions;
+  // Features that it rests on without writing them, each with its version, or none if it must be absent.
+  // Any other state is Errc::stale. A workspace takes them as read. A retry is recognised without them.
+  struct Unwritten {
+    static constexpr bool kLeftOutOfEncoding = true;
+    struct Expected {
+      CollectionId collection = 0;
+      FeatureId id;
+      std::optional<Timestamp> version;
+    };
+    std::vector<Expected> features;
+  } unwritten;
 
   void add(Write&& write);
   [[nodiscard]] size_t size() const { return writes.size() + more.size(); }

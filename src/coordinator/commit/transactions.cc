@@ -213,6 +213,49 @@ class ShortTransaction {
     co_return Error{Errc::conflict};
   }
 
+  // Gives the reads that they stand for. The view's time must be exact, or each shard would choose its own.
+  Task<Result<std::vector<Query>>> check_unwritten(View view) {
+    const std::span features(transaction_.unwritten.features);
+    std::vector<Query> reads;
+    reads.reserve(features.size());
+    const auto check = [&](size_t first, size_t count) -> Task<Result<bool>> {
+      std::vector<FeatureKey> keys;
+      for (const auto& one : features.subspan(first, count)) keys.push_back({one.collection, one.id});
+      const Reader::Lookups lookups = CO_TRY(co_await reader_.look_up(keys, view));
+      charge(Duration(200ns) * count);
+      for (size_t i = 0; i < count; ++i) {
+        CO_TRY(lookups.found[i].check_known());
+        const std::optional<Row>& row = lookups.found[i].visible();
+        if ((row ? std::optional(row->version) : std::nullopt) != features[first + i].version)
+          co_return Error{Errc::stale, "a feature that the transaction rests on has changed"};
+        reads.push_back({.collection = keys[i].collection, .id = keys[i].id});
+      }
+      co_return true;
+    };
+    CO_TRY(co_await reader_.in_batches(features.size(), check));
+    co_return reads;
+  }
+
+  Task<Status> rest_on_unwritten(Plan& plan) {
+    Meter meter(context_.env);
+    std::vector<GridBox> homes;
+    for (const auto& feature : transaction_.unwritten.features) {
+      if (meter.spent()) co_await meter.refill();
+      charge(20ns);
+      extend(homes, box_of(feature.id.home));
+    }
+    const Timestamp at = CO_TRY(co_await reader_.fresh_time(std::move(homes)));
+    std::vector<Query> reads = CO_TRY(co_await check_unwritten({ReadTime::exactly(at)}));
+    plan.premises.reserve(plan.premises.size() + reads.size());
+    for (Query& read : reads) {
+      if (meter.spent()) co_await meter.refill();
+      charge(200ns);
+      plan.premises.push_back({std::move(read), at});
+    }
+    plan.after = std::max(plan.after, at);
+    co_return Done{};
+  }
+
   // Fails, and starts the staging, if they turn out to be too large for one commit.
   Task<Status> add_changes(Plan& plan, ReadTime time) {
     plan.changes.clear();
@@ -265,6 +308,7 @@ class ShortTransaction {
                           (has_neighbours && added.is(Errc::unprocessable))))
       CO_TRY(co_await renew_receipts(present));
     CO_TRY(added);
+    if (!transaction_.unwritten.features.empty()) CO_TRY(co_await rest_on_unwritten(plan));
     plan.after = std::max({plan.after, session_.token.value_or(kNever), transaction_.successors.since});
     Meter meter(context_.env);
     plan.premises.reserve(plan.premises.size() + receipts_.size());
@@ -310,8 +354,8 @@ class ShortTransaction {
         })) {
       CO_TRY(co_await renew_receipts(draft.view()));
     }
-    std::vector<Query> reads;
-    reads.reserve(receipts_.size());
+    std::vector<Query> reads = CO_TRY(co_await check_unwritten(draft.view()));
+    reads.reserve(reads.size() + receipts_.size());
     for (const Receipt& receipt : receipts_) reads.push_back(receipt.query);
     CO_TRY(co_await draft.depend_on(reader_, std::move(reads)));
 
