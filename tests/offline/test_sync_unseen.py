@@ -91,14 +91,14 @@ def test_a_workspace_rests_on_the_edits_that_its_base_had_already(live, roads):
     workspace.call("POST", "/commit", 409)
 
 
-def test_very_many_edits_that_the_map_has_already_need_no_answer(live, roads, tmp_path):
-    ids = live.add(roads, *(point(1, 1, name=f"{n}", n=0) for n in range(1100)))
-    tablet = Tablet(client.Client(live.url), tmp_path / "d.gpkg", roads).check_out()
-    tablet.sql("UPDATE LAYER SET n = 1")
-    tablet.remove("1")
-    live.commit(delete(roads, ids[1]), *(update(roads, id, n=1) for id in ids[2:]))
-    assert tablet.sync().unsent == 0 and live.item(roads, ids[0])["properties"]["n"] == 1
-    tablet.assert_equals(live)
+@pytest.mark.parametrize("in_workspace", [False, True])
+def test_very_many_edits_that_the_map_has_already_are_no_clashes(live, roads, in_workspace):
+    ids = live.add(roads, *(point(1, 1, n=min(n, 1)) for n in range(10_100)))
+    target = live.workspace() if in_workspace else live
+    push(target, *(change(roads, id, "n", 0, 1) for id in ids))
+    if in_workspace:
+        target.post("/commit")
+    assert live.item(roads, ids[0])["properties"]["n"] == 1
 
 
 def test_a_repeat_gets_its_first_result_after_a_collection_or_workspace_has_gone(live, roads, tablet):
@@ -180,3 +180,15 @@ def test_a_wrong_reviewer_can_be_corrected(staff, tmp_path):
     with pytest.raises(client.VardeError, match="olla"):
         tablet.sync(reviewers=["olla"])
     assert tablet.sync(reviewers=["ola"]).workspace
+
+
+@pytest.mark.parametrize("east", [182, -178])
+def test_edits_across_the_antimeridian_land_when_approved(staff, tmp_path, east):
+    roads, tablet = tablet_of(staff.kari, tmp_path)
+    staff.kari.add(roads, point(178, -17, name="west", lanes=1), point(-179, -17, name="east", lanes=1))
+    tablet.db.require_approval(roads)
+    fiji = Tablet(tablet.db, tmp_path / "fiji.gpkg", roads).check_out((176, -20, east, -15))
+    fiji.sql("UPDATE LAYER SET lanes = 2")
+    root = f"/workspaces/{fiji.sync().workspace}"
+    staff.ola.post(f"{root}/approval", {"shown": staff.ola.get(f"{root}/changes")["shown"]})
+    assert fiji.sync().sent == 2

@@ -14,6 +14,7 @@ from base64 import b64encode
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import closing, contextmanager
 from dataclasses import dataclass
+from functools import partial
 from urllib.parse import quote
 
 from .cells import wkb_of
@@ -457,10 +458,11 @@ class _Sync:
             "name": f"Offline edits of {', '.join(self._state['layers'])}"[:100],
             "reviewers": batch["reviewers"],
         }
-        if area["bbox"] and (box := list(map(float, area["bbox"].split(","))))[0] <= box[2]:
-            wanted["bbox"] = box
-        query = {"bbox-crs": area["bbox-crs"]}
-        reply = self._transport.send("POST", "/workspaces", wanted, query=query, tries=Tries(batch["key"]))
+        box = {"bbox": list(map(float, area["bbox"].split(",")))} if area["bbox"] else {}
+        send = partial(self._transport.send, "POST", "/workspaces", query={"bbox-crs": area["bbox-crs"]})
+        reply = send(wanted | box, tries=Tries(batch["key"]))
+        if box and reply.status == 400:  # Unlike a search's, its box cannot pass the edge of the world.
+            reply = send(wanted, tries=Tries(f"{batch['key']}-anywhere"))
         if reply.status >= 400 and reply.was_let_in:  # The refusal is on record under this key.
             self._set_batch()
         opened = reply.checked()
