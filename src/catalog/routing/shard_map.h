@@ -20,6 +20,7 @@ class ShardMap {
   static constexpr bool kLeftOutOfEncoding = true;  // An image of the catalogue ends with shards() instead.
 
   ShardMap() { cells_.emplace(kEndKey, Cell{}); }
+  explicit ShardMap(Cells cells) : cells_(std::move(cells)) {}  // Those of another map.
 
   [[nodiscard]] const Cell& at(Key key) const {
     return cells_.upper_bound(std::min(key, kEndKey - 1))->second;

@@ -39,6 +39,14 @@ Result<uint64_t> read_head(Decoder& decoder) {
   return edition;
 }
 
+// The claims alone do not give back a map in which some hold only in part, since what learn() then carries
+// over from one to another depends on their order. Earlier formats read no further than the claims.
+void append_map(Bytes& out, const ShardMap& map) {
+  encode_to(out, map.shards());
+  if (!std::ranges::all_of(map.cells() | std::views::values, &ShardMap::Cell::whole))
+    encode_to(out, map.cells());
+}
+
 Error malformed() { return {Errc::invalid, "the catalogue's image is malformed"}; }
 
 }  // namespace
@@ -46,7 +54,7 @@ Error malformed() { return {Errc::invalid, "the catalogue's image is malformed"}
 Bytes image_of(const CatalogState& state) {
   Bytes image = encode(Head(kImageFormat, state.view.edition));
   encode_to(image, state);
-  encode_to(image, state.shards.shards());
+  append_map(image, state.shards);
   return image;
 }
 
@@ -62,7 +70,7 @@ Pieces pieces_of(const CatalogState& state) {
   const std::vector<const SharedBytes*> apart = set_apart(state);
   Outliner writer{outline, apart};
   codec::walk(writer, state);
-  encode_to(outline, state.shards.shards());
+  append_map(outline, state.shards);
 
   Pieces pieces{outline};
   for (const SharedBytes* description : apart) pieces.push_back(*description);
@@ -80,7 +88,11 @@ Result<CatalogState> state_of(BytesView image) {
   auto state = decoder.read<CatalogState>();
   const auto shards = decoder.read<std::vector<ShardInfo>>();
   if (!decoder.ok()) return malformed();
-  for (const ShardInfo& shard : shards) state.shards.learn(shard);
+  if (decoder.rest().empty()) {
+    for (const ShardInfo& shard : shards) state.shards.learn(shard);
+  } else {
+    state.shards = ShardMap(TRY(decode<ShardMap::Cells>(decoder.rest())));
+  }
   return state;
 }
 

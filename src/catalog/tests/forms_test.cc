@@ -11,10 +11,11 @@
 namespace varde {
 
 void fill_by_hand(ShardMap& map, Random& random) {
-  for (GroupId id = 1; id <= 4; ++id) {
+  for (uint64_t epoch = 1; epoch <= 12; ++epoch) {
     ShardInfo shard;
     fill(shard, random);
-    shard.epoch = shard.id = id;
+    shard.id = 1 + random.below(3);
+    shard.epoch = epoch * 5 % 13;  // Claims come in any order.
     shard.keys.end += shard.keys.begin;
     map.learn(shard);
   }
