@@ -212,7 +212,8 @@ Task<Result<Asked>> change(Call& call, const JsonObject& body, const Collection&
   // What comes with new rules waits for them. What comes later must not be undone when they stand.
   if (is_being_checked(wanted) && (asked.proposal != 0 || wanted.proposal->terms)) {
     std::optional<Terms>& terms = wanted.proposal->terms;
-    terms = CO_TRY(amended(call, body, terms.value_or(base.terms()), schema));
+    const bool keeps_schema = terms && !CO_TRY(body.find<JsonElement>("schema"));
+    terms = CO_TRY(amended(call, body, terms.value_or(base.terms()), keeps_schema ? std::nullopt : schema));
   }
   const Terms terms = CO_TRY(amended(call, body, base.terms(), schema));
   if (asked.proposal == 0) wanted.set(terms);

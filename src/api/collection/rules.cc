@@ -190,15 +190,25 @@ Task<Result<Asked>> change_rules(Call& call, const JsonObject& body, Collection&
                         CO_TRY(body.find<JsonElement>("schema")) || concerns_indexes(body);
   if (!is_asked) co_return Asked{};
   const std::optional<Rules> rules = CO_TRY(co_await wanted_rules(call, body, collection, description));
-  if (is_being_checked(collection) && rules == collection.proposal->rules)
-    co_return Asked{collection.proposal->id, rules};
+  // What the request asks for by itself, without another's proposal.
+  Collection standing = collection;
+  standing.proposal.reset();
+  Result<std::optional<Rules>> own = rules;
+  if (is_being_checked(collection)) own = co_await wanted_rules(call, body, standing, description);
+  if (is_being_checked(collection) && rules == collection.proposal->rules) {
+    const bool is_apart =
+        own && *own == standing.rules && is_to_enforce(standing) == is_to_enforce(collection);
+    co_return is_apart ? Asked{} : Asked{collection.proposal->id, rules};
+  }
   const auto loosens = [&](const Rules* known) { return may_loosen(rules, *known); };
   if (!call.session.admin && std::ranges::any_of(collection.binding_rules(), loosens))
     co_return Error{Errc::forbidden,
                     "only an admin may end a rule or a unique key, or change a schema that is enforced"};
-  // The features obey such rules already.
-  if (!rules || !may_loosen(collection.rules, *rules)) {
-    collection.rules = rules;
+  const auto are_obeyed_already = [&](const std::optional<Rules>& wanted) {
+    return !wanted || !may_loosen(collection.rules, *wanted);
+  };
+  if (are_obeyed_already(rules) && are_obeyed_already(CO_TRY(own))) {
+    collection.rules = *own;  // Nothing of a proposal that it calls off may remain.
     collection.proposal.reset();
     co_return Asked{};
   }
