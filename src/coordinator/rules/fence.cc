@@ -31,6 +31,7 @@ Task<Canvassed> tell_every_host(const Context& context, const Definitions& defin
   std::vector<HostId> told = context.catalog.hosts();
   const auto heard = co_await context.router.hosts().ask(HostFenceRequest{definitions}, told);
   std::erase_if(told, [&](HostId host) { return heard.silent.contains(host); });
+  if (told.empty()) co_return nobody_canvassed();  // The question would take that for all.
   // A node that this host has yet to hear of joined after the change, and so knows it.
   if (heard.silent.empty()) told.clear();
   Question question;

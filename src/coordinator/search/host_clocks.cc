@@ -1,23 +1,29 @@
 #include "coordinator/search/host_clocks.h"
 
 #include "catalog/protocol.h"
-#include "replication/group.h"
 
 namespace varde {
+
+constexpr Format kRosterFormat = 5;
 
 // Like every message, the reply carries the clock.
 struct HostClockRequest {
   static constexpr Verb kVerbOfTree = 127;
   struct Reply {
     std::set<NodeId> unsure;     // They have replicas that are in doubt or missing.
-    HostId last_host = kNoHost;  // Of the cluster, as far as they know.
+    HostId last_host = kNoHost;  // Of the cluster, as far as they know. Only format 4 reads it.
+    bool knows_others = false;   // One of them has another list of the cluster's hosts than the asker.
+    static constexpr std::tuple kAdded{Added{kRosterFormat, &Reply::knows_others}};
 
     void merge(Reply other) {
       unsure.merge(other.unsure);
       last_host = std::max(last_host, other.last_host);
+      knows_others |= other.knows_others;
     }
   };
   bool checks_replicas = false;
+  std::optional<uint64_t> roster;  // Of the hosts that are asked.
+  static constexpr std::tuple kAdded{Added{kRosterFormat, &HostClockRequest::roster}};
 };
 
 // Only nodes of format 3 ask.
@@ -30,9 +36,14 @@ namespace {
 
 Task<Result<Timestamp>> tell_wall_clock(Env& env) { co_return env.wall_clock(); }
 
+uint64_t roster_of(const std::vector<HostId>& hosts) {
+  return hash64(BytesView(reinterpret_cast<const char*>(hosts.data()), hosts.size() * sizeof(HostId)));
+}
+
 Task<HostClockRequest::Reply> tell_clock(Rpc& rpc, const Catalog& catalog, HostClockRequest request) {
   const std::vector<HostId> hosts = catalog.hosts();
-  HostClockRequest::Reply reply{.last_host = hosts.empty() ? kNoHost : hosts.back()};
+  HostClockRequest::Reply reply{.last_host = hosts.empty() ? kNoHost : hosts.back(),
+                                .knows_others = request.roster && request.roster != roster_of(hosts)};
   if (!request.checks_replicas) co_return reply;
   const auto replicas = co_await rpc.call(rpc.self(), catalog::WhatWaits{}, HostTree::kTimeToAnswer);
   if (!replicas || !replicas->waiting.empty() || !catalog.has_answered())
@@ -68,18 +79,19 @@ HostClocks::HostClocks(Rpc& rpc, Router& router, const Catalog& catalog)
 
 Task<Result<Timestamp>> HostClocks::fresh_time(Instant deadline) {
   // The hosts that an old disk lists may all be as far behind as this one.
-  if (catalog_.format() < kHostCeilingFormat || !catalog_.has_answered()) co_return Error{Errc::unavailable};
+  if (catalog_.format() < kRosterFormat || !catalog_.has_answered()) co_return Error{Errc::unavailable};
   const auto round = [this] { return ask_all(); };
   co_return co_await round_.join(deadline, round);
 }
 
 Task<Result<Timestamp>> HostClocks::ask_all() {
   const std::vector<HostId> hosts = catalog_.hosts();
-  auto heard = co_await router_.hosts().ask(HostClockRequest{}, hosts);
+  const uint64_t roster = roster_of(hosts);
+  auto heard = co_await router_.hosts().ask(HostClockRequest{.roster = roster}, hosts);
   if (!heard.silent.empty())
-    heard = co_await router_.hosts().ask(HostClockRequest{.checks_replicas = true}, hosts);
-  if (hosts.empty() || heard.merged.last_host > hosts.back())
-    co_return Error{Errc::unavailable, "a node has joined"};
+    heard = co_await router_.hosts().ask(HostClockRequest{.checks_replicas = true, .roster = roster}, hosts);
+  if (hosts.empty() || heard.merged.knows_others)
+    co_return Error{Errc::unavailable, "a node has joined or left"};
   std::set<NodeId>& unsure = heard.merged.unsure;
   for (const HostId host : heard.silent) unsure.insert(node_of(host));
   // A shard that is moving has more voters than any of its majorities is taken from.

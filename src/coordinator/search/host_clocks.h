@@ -16,7 +16,8 @@ class HostClocks {
   HostClocks(Rpc& rpc, Router& router, const Catalog& catalog);
 
   [[nodiscard]] HostId self() const { return rpc_.self(); }
-  // Fails if the nodes that are silent or in doubt could be a shard's majority, and before format 4.
+  // Fails if the nodes that are silent or in doubt could be a shard's majority, if the hosts do not agree on
+  // who the hosts are, and before format 5.
   Task<Result<Timestamp>> fresh_time(Instant deadline);
 
  private:

@@ -116,7 +116,8 @@ void choose_source(const Context& context, const Search& search, const GridBox& 
   const auto& [keys, shard] = context.router.map().at(first_key(area));
   const HostId self = context.host_clocks.self();
   const bool follows = shard.leader != self && std::ranges::count(shard.replicas, self) > 0;
-  if (search.workspace == kLiveMap) view.from = search.from;
+  // A grant may be older than a collection's deletion, so it will not do for a time that the client names.
+  if (search.workspace == kLiveMap && search.cursor.empty() && !search.snapshot) view.from = search.from;
   // Either way it waits for the leader and is as fresh. But searches share a grant, and no rows travel.
   if (follows && view.from == ReadFrom::any && view.time.mode == ReadTime::Mode::fresh &&
       keys.contains(last_key(area)) && context.router.popularity().has(shard.id, context.env.turn_began()))

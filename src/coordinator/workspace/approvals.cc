@@ -61,16 +61,16 @@ const ApprovalGuard::Names& ApprovalGuard::guarded() {
 }
 
 // The requirement may just have been lifted, so it asks the catalogue before it believes in one.
-Task<std::optional<std::string>> ApprovalGuard::first_guarded(std::vector<CollectionId> collections) {
+Task<Result<std::optional<std::string>>> ApprovalGuard::first_guarded(std::vector<CollectionId> collections) {
   const auto is_guarded = [this](CollectionId id) { return guarded().contains(id); };
   if (std::ranges::none_of(collections, is_guarded)) co_return std::nullopt;
-  std::ignore = co_await context_.catalog.refresh(context_.env.now() + 1s);
+  CO_TRY(harmless(co_await context_.catalog.refresh(context_.env.now() + 1s)));
   const auto found = std::ranges::find_if(collections, is_guarded);
   co_return found == collections.end() ? std::nullopt : std::optional(guarded().at(*found));
 }
 
 Task<Status> ApprovalGuard::check_direct_writes(std::vector<CollectionId> collections) {
-  const std::optional<std::string> name = co_await first_guarded(std::move(collections));
+  const std::optional<std::string> name = CO_TRY(co_await first_guarded(std::move(collections)));
   if (!name) co_return Done{};
   co_return fail(Errc::forbidden,
                  "'{}' requires approval, so it cannot be written directly: write or import in a workspace, "
@@ -96,7 +96,7 @@ Task<Status> ApprovalGuard::check_landing(const Draft& draft, Instant deadline) 
     if (!reply.marks.empty()) written.push_back(reply.marks.front().collection);
   }
   if (written.empty()) co_return Done{};
-  const std::optional<std::string> name = co_await first_guarded(std::move(written));
+  const std::optional<std::string> name = CO_TRY(co_await first_guarded(std::move(written)));
   if (!name) co_return co_await check_landing(draft, deadline);  // Each shard has named only one.
   co_return fail(Errc::forbidden,
                  "'{}' requires approval: share the workspace, and have another editor approve its changes. "

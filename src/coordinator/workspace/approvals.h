@@ -29,7 +29,7 @@ bool is_second_person(const WorkspaceRecord& record, const Session& session);
 Status approve(WorkspaceRecord& record, const Session& session, const Shown& shown);
 Status withdraw_approval(WorkspaceRecord& record, const Session& session);
 
-// Its checks fail with Errc::forbidden.
+// Its checks fail with Errc::forbidden, once the catalogue has confirmed the requirement.
 class ApprovalGuard {
  public:
   explicit ApprovalGuard(const Context& context) : context_(context) {}
@@ -42,7 +42,7 @@ class ApprovalGuard {
   using Names = std::map<CollectionId, std::string>;
 
   const Names& guarded();
-  Task<std::optional<std::string>> first_guarded(std::vector<CollectionId> collections);
+  Task<Result<std::optional<std::string>>> first_guarded(std::vector<CollectionId> collections);
 
   const Context& context_;
   // These follow from the catalogue. It cannot change them without changing `source_`.

@@ -1,0 +1,33 @@
+#include "coordinator/search/host_clocks.h"
+
+#include "catalog/tests/test_cluster.h"
+
+namespace varde {
+namespace {
+
+using AskingHosts = catalog::TestCluster;
+
+TEST_F(AskingHosts, ANodeThatWasNotAskedIsMissedWhateverItsId) {
+  std::map<NodeId, HostClocks> clocks;
+  const auto serve = [&](NodeId id) {
+    clocks.try_emplace(id, nodes_.at(id)->rpc, nodes_.at(id)->member.router(), catalog(id));
+  };
+  const auto has_heard_all = [&] { return static_cast<bool>(run(5, clocks.at(5).fresh_time(soon(5)))); };
+  found(3);
+  start(5);
+  for (const NodeId id : {1, 2, 3, 5}) serve(id);
+  world_.run_for(5s);
+  ASSERT_TRUE(has_heard_all());
+
+  world_.isolate(5);
+  start(4);
+  serve(4);
+  world_.run_for(5s);
+  world_.heal();
+  EXPECT_FALSE(has_heard_all());
+  world_.run_for(15s);
+  EXPECT_TRUE(has_heard_all());
+}
+
+}  // namespace
+}  // namespace varde
