@@ -120,6 +120,7 @@ Task<Result<bool>> Arrivals::begin_undeleting(CollectionId id, std::string name,
                .restore = undeletion(id, name),
                .original = id};
   copy.collection.name = name;
+  copy.collection.proposal.reset();  // The deletion has refused the request for it.
   const Status begun = co_await begin(std::move(copy), catalog.view().horizon_of(id), std::move(errand));
   if (begun.is(Errc::exists) && is_back(catalog.view(), id, name)) co_return false;
   CO_TRY(begun);

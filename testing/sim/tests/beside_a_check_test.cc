@@ -44,7 +44,9 @@ class BesideACheck : public testing::Test {
     stage_.cluster.node(keeper_).for_each_catalogue(
         [&](const catalog::Editions& copy) { id = copy.state().view.shelved.begin()->first; });
     ASSERT_EQ(
-        stage_.ask(keeper_, check::post(fmt::format("/cluster/deleted/{}/undelete", id), "{}")).status / 100,
+        stage_.ask(keeper_, check::post(fmt::format("/cluster/deleted-collections/{}/undelete", id), "{}"))
+                .status /
+            100,
         2);
     stage_.world.run_for(30s);
   }
