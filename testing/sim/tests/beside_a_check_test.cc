@@ -43,11 +43,11 @@ class BesideACheck : public testing::Test {
     CollectionId id = 0;
     stage_.cluster.node(keeper_).for_each_catalogue(
         [&](const catalog::Editions& copy) { id = copy.state().view.shelved.begin()->first; });
-    ASSERT_EQ(
-        stage_.ask(keeper_, check::post(fmt::format("/cluster/deleted-collections/{}/undelete", id), "{}"))
-                .status /
-            100,
-        2);
+    ASSERT_EQ(stage_.ask(keeper_, check::post(fmt::format("/cluster/deleted-collections/{}/undelete", id),
+                                              R"({"as":"wells"})"))
+                      .status /
+                  100,
+              2);
     stage_.world.run_for(30s);
   }
   std::string get(const std::string& part) {
