@@ -11,3 +11,5 @@
 **Test.** `test_a_commit_between_two_writes_of_a_batch_is_a_clash`.
 
 **Cost.** A field in format 5.
+
+**What failed.** The first fix marked such a feature, but the coordinator never read the mark. So there was no clash if the batch had overwritten the colleague's change. A tester of the fix (a model) found that.

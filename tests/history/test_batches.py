@@ -46,3 +46,14 @@ def test_a_name_that_is_used_again_reverts_no_earlier_commit(live, roads):
     between = live.commit(insert(roads, point(11, 60)))["commit"]
     live.commit(insert(roads, point(12, 60)), headers=batch)
     assert earlier in live.post(f"/commits/{between}/revert?batch={roads}", {}, 422)["detail"]
+
+
+def test_it_is_a_clash_also_if_the_batch_has_overwritten_that_commit(live, roads):
+    live.token, batch = True, {"Varde-Batch": roads}
+    first = live.commit(*[insert(roads, point(10, 60, name="Misspelt"))] * 2)
+    deleted, renamed = first["ids"]
+    live.commit(*(update(roads, one, speed=80) for one in first["ids"]), headers=batch)
+    live.commit(*(update(roads, one, name="Corrected") for one in first["ids"]))
+    live.commit(delete(roads, deleted), update(roads, renamed, name="Job"), headers=batch)
+    refusal = revert(live, first["commit"], batch=roads).post("/commit", status=409)
+    assert {clash["id"] for clash in refusal["conflicts"]} == {deleted, renamed}
