@@ -10,10 +10,10 @@ from upgrade.test_upgrade import PATIENCE, is_well
 from upgrade.test_versions import FORMAT
 
 
-def awkward_writes(live):
+def awkward_writes(live, deleter):
     """Every kind of record. Each collection but the first is then deleted, or made anew with other ids."""
     log, freed, renewed, missing = (live.collection() for _ in range(4))
-    live.call("DELETE", f"/collections/{missing}", 204)
+    deleter.call("DELETE", f"/collections/{missing}", 204)
     well = point(10, 60) | {"id": 7}
 
     def write(status, *more):
@@ -30,10 +30,10 @@ def awkward_writes(live):
     superseded = write(200, insert(renewed, well))
     superseded.request = "POST", "/transactions", 410
     for name in (freed, renewed):
-        live.call("DELETE", f"/collections/{name}", 204)
+        deleter.call("DELETE", f"/collections/{name}", 204)
     for name in (freed, renewed, missing, f"new-{log}"):
         live.collection(id=name, ids="client")
-    live.call("DELETE", f"/collections/{freed}", 204)
+    deleter.call("DELETE", f"/collections/{freed}", 204)
     stored = live.ids(log)
 
     def check(node):
@@ -50,7 +50,9 @@ def test_each_release_answers_the_others_repeats(make_cluster, tmp_path):
     with V030.installed():
         cluster = make_cluster(nodes=3)
         wait_until(lambda: cluster.status()["format"] == V030.format)
-        checks = [awkward_writes(Service(cluster.url))]
+        # It is upgraded last. Until then, an upgraded node refuses deletions, which it could not undo.
+        deleter = Service(cluster.nodes[-1].url)
+        checks = [awkward_writes(Service(cluster.url), deleter)]
         varde("backup", "--url", cluster.url, tmp_path / "backup")
     restored = make_cluster(nodes=1)
     varde("restore", "--url", restored.url, tmp_path / "backup")
@@ -62,7 +64,7 @@ def test_each_release_answers_the_others_repeats(make_cluster, tmp_path):
         wait_until(lambda node=upgraded: is_well(node), PATIENCE)
         if upgraded.url == cluster.nodes[-1].url:
             wait_until(lambda: cluster.status()["format"] == FORMAT)
-        checks.append(awkward_writes(Service(upgraded.url)))
+        checks.append(awkward_writes(Service(upgraded.url), deleter))
         for node in cluster.nodes:
             for check in checks:
                 check(node)
