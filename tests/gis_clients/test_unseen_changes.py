@@ -62,3 +62,24 @@ def test_owslib_replaces_no_feature_with_a_partial_or_reprojected_read(live, roa
     for read in (*owslib.features(roads, **query), owslib.get(path, **query)):
         assert "properties= or crs=" in owslib.call("PUT", path, 412, json=read).text
     owslib.call("PUT", path, 204, json=owslib.get(path, crs="OGC:CRS84"))
+
+
+def test_owslib_updates_in_the_crs_of_its_read_if_it_names_that(live, roads):
+    [road] = live.add(roads, point(10, 60, lanes=1, name="Main Street"))
+    path, agent = f"/collections/{roads}/items/{road}", {"User-Agent": "OWSLib 0.35.0"}
+    owslib = client(live.url, agent | {"Content-Crs": "EPSG:4326"})
+    owslib.call("PUT", path, 412, json=owslib.get(path, crs="EPSG:4326", properties="lanes"))
+    read = owslib.get(path, crs="EPSG:4326") | {"properties": {"lanes": 2}}
+    client(live.url, agent | {"Content-Crs": "OGC:CRS84"}).call("PUT", path, 412, json=read)
+    for status in (204, 412):
+        owslib.call("PUT", path, status, json=read)
+    assert live.item(roads, road)["geometry"]["coordinates"] == [10, 60]
+
+
+def test_a_layer_is_told_that_the_feature_which_it_draws_again_was_deleted(live, roads):
+    layer = qgis_layer(live, roads)
+    drawn = draw(layer, point(1, 1))
+    live.call("DELETE", f"/collections/{roads}/items/{drawn}", 204)
+    assert "somebody has deleted" in layer.post("/items", point(1, 1), 409)["detail"]
+    layer.call("DELETE", f"/items/{drawn}", 204)
+    assert [draw(layer, point(1, 1))] == live.ids(roads)

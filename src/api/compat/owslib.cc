@@ -27,13 +27,20 @@ class OwslibSave final : public Save {
     drop_escaped_id(call_, stated);
     if (stated.op == Write::Op::replace) {
       Meter meter(call_.env);
-      const std::optional<std::string> etag =
+      std::optional<std::string> etag =
           co_await parse_text(call_.env, meter, call_.request.body, kJsonKilobyte, etag_in_feature);
       if (etag && etag->starts_with("W/")) {
-        co_return Error{
-            Errc::stale,
-            "this feature was read with properties= or crs=, so as an update it would lose fields "
-            "or move: read it with collection_item(), and change that"};
+        // That of a whole feature names the CRS that it was shown in.
+        const Crs crs = CO_TRY(crs_for(call_, edit.dataset(), call_.header("content-crs"), false));
+        const std::string ending = ';' + crs.uri() + '"';
+        if (!etag->ends_with(ending)) {
+          co_return Error{
+              Errc::stale,
+              "this feature was read with properties= or crs=, so as an update it would lose fields "
+              "or move: read it with collection_item(), and change that, or name its CRS in Content-Crs"};
+        }
+        if (call_.header("if-match") == *etag) stated.if_match.reset();
+        etag = etag->substr(2, etag->size() - 2 - ending.size()) + '"';
       }
       if (etag && !stated.if_match) stated.if_match = parse_if_match(*etag);
     }

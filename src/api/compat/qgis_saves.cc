@@ -248,7 +248,7 @@ Task<Status> QgisSave::prepare_change(Stated& stated) {
     if (stated.op != Op::erase || stated.if_match)
       co_return fail(Errc::not_found, "'{}' has no feature '{}'", call_.collection, call_.id);
     done_ = page.snapshot;  // After a failed save QGIS deletes everything again, and stops at a refusal.
-    co_return Done{};
+    co_return co_await note_deletion();
   }
   BytesView rows = page.rows;
   const auto [old, version] = take_row(rows);
@@ -277,7 +277,7 @@ Task<Status> QgisSave::prepare_change(Stated& stated) {
 // QGIS repeats an insert whose reply is lost, and all of a save's inserts if one fails. So the id follows
 // from the request. Once the layer has changed or deleted that feature, the same request means another.
 // Whatever a colleague has done to it stays, also if that is to delete it.
-Task<Status> QgisSave::choose_id(Stated& stated) {
+Task<Result<bool>> QgisSave::choose_id(Stated& stated) {
   Hasher hasher;
   Meter meter(call_.env);
   hasher.add(call_.opening->token + call_.session.user);
@@ -292,22 +292,23 @@ Task<Status> QgisSave::choose_id(Stated& stated) {
     stated.feature = with_id(Feature(stated.feature), {}, client_id);
     const Page page = CO_TRY(co_await read(id_));
     if (page.count == 0) {
-      if (!CO_TRY(co_await has(Deed::inserted, id_, kAnyVersion))) co_return Done{};
+      if (!CO_TRY(co_await has(Deed::inserted, id_, kAnyVersion))) co_return false;
       if (CO_TRY(co_await has(Deed::deleted, id_, kAnyVersion))) continue;
       done_ = page.snapshot;
-      co_return Done{};
+      co_return true;
     }
     BytesView rows = page.rows;
     const Timestamp version = take_row(rows).second;
     if (CO_TRY(co_await has(Deed::changed, id_, version))) continue;
     done_ = version;
-    co_return Done{};
+    co_return false;
   }
 }
 
 Task<Status> QgisSave::prepare_insert(Stated& stated) {
-  CO_TRY(co_await choose_id(stated));
-  CO_TRY(co_await tries_.admit(Feature(stated.feature), done_ ? std::optional(id_) : std::nullopt));
+  const bool is_deleted = CO_TRY(co_await choose_id(stated));
+  CO_TRY(
+      co_await tries_.admit(Feature(stated.feature), done_ ? std::optional(id_) : std::nullopt, is_deleted));
   if (done_) co_return Done{};
   const Bytes present = CO_TRY(co_await rows_around(Feature(stated.feature)));
   const Bytes around = present + CO_TRY(co_await former_rows_around(Feature(stated.feature), present));

@@ -46,7 +46,7 @@ class QgisSave final : public Save {
   Task<Status> check_seen(Feature old, Timestamp version);
   Task<Status> note_deletion();
   Task<Status> prepare_change(Stated& stated);
-  Task<Status> choose_id(Stated& stated);
+  Task<Result<bool>> choose_id(Stated& stated);  // Whether a colleague has deleted its feature.
   Task<Status> prepare_insert(Stated& stated);
   Task<Result<Bytes>> rows_around(Feature sent, std::optional<Timestamp> past = {}, bool at_base = false);
   Task<Result<Bytes>> kept_rows_before(BytesView present);

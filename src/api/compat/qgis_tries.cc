@@ -37,7 +37,7 @@ Task<Result<uint64_t>> count_notes(std::function<Task<Result<bool>>(uint64_t)> i
   co_return count;
 }
 
-Task<Status> InsertTries::admit(Feature sent, std::optional<FeatureId> stored) {
+Task<Status> InsertTries::admit(Feature sent, std::optional<FeatureId> stored, bool is_deleted) {
   charge(per_kilobyte(1us, sent.bytes().size()));
   const Bytes bare = with_id(Feature(with_properties(sent, "null")), {}, "");
   shape_ = sent.has_geometry() ? fmt::format("shape {:x}", hash64(bare)) : "";
@@ -53,6 +53,14 @@ Task<Status> InsertTries::admit(Feature sent, std::optional<FeatureId> stored) {
                     "reload, and delete the first form of any that you have changed or discarded since"};
   }
   call_.profile_root = kQgisRoot;  // A browser has another name.
+  if (is_deleted) {
+    co_return fail(
+        Errc::conflict,
+        "this layer stored a feature exactly like this one, and somebody has deleted that. To bring it back, "
+        "change this one, or add the layer again and paste it there. If you are repeating a save that failed "
+        "midway, open {}/repeat in a browser and save again, and it stays deleted",
+        call_.collection_url(call_.collection));
+  }
   co_return fail(Errc::conflict,
                  "this layer has already stored a feature exactly like this one. To have two, change this "
                  "one. If you are "

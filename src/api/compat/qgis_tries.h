@@ -23,7 +23,7 @@ class InsertTries {
   explicit InsertTries(Call& call) : call_(call) {}
 
   // `stored` is the feature that an equal request of the layer has made. Errc::conflict if there is doubt.
-  Task<Status> admit(Feature sent, std::optional<FeatureId> stored);
+  Task<Status> admit(Feature sent, std::optional<FeatureId> stored, bool is_deleted);
   Task<> note_insert();
   Task<> note_reply(FeatureId id);     // Before an insert or its repeat is reported as done.
   Task<Status> note_word_of_repeat();  // The user says that what has been refused as a second is a repeat.

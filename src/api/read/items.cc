@@ -25,12 +25,16 @@ std::vector<std::pair<Feature, Timestamp>> rows_of(const Page& page) {
   return rows;
 }
 
-enum class EtagMember : uint8_t { none, strong, weak };
+struct EtagMember {
+  bool is_wanted = false, is_weak = false;
+  std::optional<Crs> crs;  // In which a weak one still serves an update.
+};
 
 void append_etag_member(Bytes& text, EtagMember kind, Timestamp version) {
-  if (kind == EtagMember::none) return;
-  text.append(kind == EtagMember::weak ? R"(,"etag":"W/\")" : R"(,"etag":"\")");
-  text.append(format_timestamp(version)).append(R"(\"")");
+  if (!kind.is_wanted) return;
+  text.append(kind.is_weak ? R"(,"etag":"W/\")" : R"(,"etag":"\")").append(format_timestamp(version));
+  if (kind.crs) text.append(";").append(kind.crs->uri());
+  text.append(R"(\"")");
 }
 
 // How the rows of a page are to be shown.
@@ -46,12 +50,12 @@ struct Presentation {
 
   [[nodiscard]] bool as_stored() const { return !fields && conversion.changes_nothing(); }
 
-  // A client that reads no headers sends a feature back as it got it, and names no CRS. A weak tag meets no
-  // condition, so what was shown in part or in other coordinates cannot replace the feature.
+  // A client that reads no headers sends a feature back as it got it, and may name no CRS. A weak tag meets
+  // no condition, so what was shown in part or in other coordinates cannot replace the feature.
   [[nodiscard]] EtagMember etag_member(const Call& call, bool wanted) const {
-    if (!wanted) return EtagMember::none;
+    if (!wanted) return {};
     const bool is_unfit = call.profile->habits().reads_no_headers && (fields || crs != Crs{});
-    return is_unfit ? EtagMember::weak : EtagMember::strong;
+    return {true, is_unfit, is_unfit && !fields ? std::optional(crs) : std::nullopt};
   }
 
   Task<Status> apply(Env& env, Page& page) {
@@ -165,7 +169,7 @@ class RowsAsGeoJson {
  private:
   // Puts members of Varde's own at the end of a feature's text.
   void annotate(size_t index, Timestamp version, Bytes& text) const {
-    if (etags_ == EtagMember::none && distances_.empty()) return;
+    if (!etags_.is_wanted && distances_.empty()) return;
     text.pop_back();
     append_etag_member(text, etags_, version);
     if (!distances_.empty()) append_metres(text.append(R"(,"distance":)"), distances_[index]);
