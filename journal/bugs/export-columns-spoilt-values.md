@@ -7,3 +7,5 @@
 - **Test:** `tests/bulk/test_bulk_export_values.py`, `test_bulk_export_model.py` and `tests/upgrade/test_released_imports.py`.
 - **Cost:** Deleting a property from every feature of a GeoJSON file no longer clears it. Import says so, and null does.
 - **Rejected:** Judging by the values whether a column was retyped. That cannot tell a date that became a time from an edit.
+- **What went wrong:** an independent tester (a model) of this fix found that a CSV file without its WKT column now erased every geometry, that a second new column turned the first into text, and that a FlatGeobuf's cleared column counted as dropped. A spreadsheet's numbers could still become text.
+  A file that has lost all its geometry is now refused, values are checked wherever the base has no type, and unset fields of such formats are nulls. So clearing every geometry of an export takes `--overwrite-all`. The tests are in `test_bulk_export_values.py`.

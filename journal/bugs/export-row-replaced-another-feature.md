@@ -7,3 +7,5 @@
 - **Test:** `test_a_copied_etag_replaces_no_feature_outside_the_export` and `test_the_numbers_of_an_exports_rows_are_not_taken_for_ids`.
 - **Cost:** A file beside the base of an older export has its newer features refused. GeoJSON without any base still has the bug.
 - **Rejected:** Taking such a row for a new feature. Beside the base of a later export, it would bring back what a colleague has deleted.
+- **What went wrong:** an independent tester (a model) of this fix found that rows without etags still replaced the features of their ids, as when GeoPandas numbers them anew.
+  A changed row without an etag is now refused if others have one. A file with none is refused if a geometry has passed from one id to another (`test_rows_that_are_numbered_anew_replace_no_other_features`). That cannot see features without geometry, or whose geometry was rounded too.

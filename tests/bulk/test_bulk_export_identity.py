@@ -28,12 +28,14 @@ def drop_columns(path, *names):
 
 
 def send_and_die(houses):
-    """Leaves the base with the first block of notes, as an import does that is killed at its last reply."""
+    """Leaves the base with the time and the edits that were sent, as a kill at the last reply does."""
     base = houses.path.with_name(f"{houses.path.name}.varde")
     start = base.stat().st_size
     assert houses.send().returncode == 0
     notes = base.read_bytes()
-    base.write_bytes(notes[: start + 8 + int.from_bytes(notes[start : start + 4], "little")])
+    for _ in range(2):
+        start += 8 + int.from_bytes(notes[start : start + 4], "little")
+    base.write_bytes(notes[:start])
 
 
 def test_a_copied_etag_replaces_no_feature_outside_the_export(cluster, district):
@@ -195,3 +197,19 @@ def test_writes_that_the_cluster_never_had_are_not_passed_over_as_unedited(make_
     assert "never had" in refusal(load(cluster, roads, path, "--upsert", check=False))
     load(cluster, roads, path, "--upsert", "--overwrite-all")
     assert exported(cluster, roads) == apart
+
+
+def test_rows_that_are_numbered_anew_replace_no_other_features(cluster, district):
+    houses = district("ndjson")
+    before, rows = exported(cluster, houses.name), [row | {"etag": None} for row in rows_of(houses.path)]
+    write_lines(houses.path, [row | {"id": row["id"] - 1} for row in rows])
+    assert "numbered" in refusal(houses.send()) and exported(cluster, houses.name) == before
+    write_lines(houses.path, [row | {"properties": {"state": "mine"}} for row in rows])
+    assert houses.send().returncode == 0 and set(houses.states().values()) == {"mine"}
+
+
+def test_a_new_feature_does_not_replace_one_that_was_removed_from_the_file(district):
+    houses = district("ndjson")
+    removed, *rows = rows_of(houses.path)
+    write_lines(houses.path, [*rows, point(5, 5, state="new") | {"id": removed["id"]}])
+    assert "but not its etag" in refusal(houses.send()) and set(houses.states().values()) == {"old"}

@@ -9,8 +9,8 @@ from gis_clients import test_api_qgis
 from osgeo import gdal, ogr
 from service import line
 
-from bulk.test_bulk import exported, load
-from bulk.test_bulk_export_identity import drop_columns
+from bulk.test_bulk import exported, load, write_lines
+from bulk.test_bulk_export_identity import drop_columns, rows_of
 from bulk.test_bulk_formats import export, refusal
 
 VALUES = {
@@ -205,4 +205,63 @@ def test_real_qgis_changes_only_what_its_user_does(wells_in, tmp_path, monkeypat
     wells = wells_in(ending, first=AWKWARD)
     monkeypatch.setenv("TZ", "Europe/Oslo")
     merge_in_qgis(wells, tmp_path)
+    wells.check_only_the_name_is_stored()
+
+
+@pytest.mark.parametrize("more", [{}, {"lon": 1, "lat": 2}])
+def test_a_table_that_has_lost_its_geometry_is_refused(wells_in, more):
+    wells = wells_in("csv", first=more)
+    wells.save_table(lambda row: {key: value for key, value in row.items() if key != "WKT"})
+    assert "lost its geometry" in refusal(wells.send()) and wells.text() == wells.before
+
+
+def test_a_layer_that_has_lost_its_geometry_is_refused(wells_in, tmp_path):
+    wells = wells_in("gpkg")
+    gdal.VectorTranslate(str(tmp_path / "new.gpkg"), str(wells.path), geometryType="NONE")
+    shutil.move(tmp_path / "new.gpkg", wells.path)
+    assert "lost its geometry" in refusal(wells.send()) and wells.text() == wells.before
+
+
+def test_a_column_of_an_earlier_round_is_not_retyped(wells_in):
+    wells = wells_in("csv")
+    types = wells.path.with_suffix(".csvt")
+    types.write_text(types.read_text().strip() + ",Integer")
+    wells.save_table(lambda row: row | {"taps": "2"})
+    assert wells.send().returncode == 0 and '"taps": 2' in (before := wells.text())
+    wells.save_table(lambda row: row | {"remark": ""})
+    assert "has changed type" in refusal(wells.send()) and wells.text() == before
+
+
+def test_a_spreadsheets_numbers_are_not_stored_as_text(wells_in, tmp_path):
+    wells = wells_in("ods")
+    gdal.VectorTranslate(str(tmp_path / "new.ods"), str(wells.path), options="-mapFieldType Integer=String")
+    shutil.move(tmp_path / "new.ods", wells.path)
+    assert "has changed type" in refusal(wells.send()) and wells.text() == wells.before
+
+
+def test_the_last_value_of_a_flatgeobufs_column_can_be_cleared(wells_in):
+    wells = wells_in("fgb")
+    copy = gdal.VectorTranslate("", str(wells.path), format="Memory")
+    [hill] = [one for one in copy.GetLayer(0) if one["owner"]]
+    hill["owner"] = None
+    copy.GetLayer(0).SetFeature(hill)
+    wells.path.unlink()
+    gdal.VectorTranslate(str(wells.path), copy)
+    assert wells.send().returncode == 0 and "town" not in wells.text()
+
+
+@pytest.mark.parametrize("number", [987654321012345, 1234567890123456])
+def test_an_edit_of_a_last_digit_is_no_rounding(wells_in, number):
+    wells = wells_in("ndjson", first={"register": float(number)})
+    rows = rows_of(wells.path)
+    [mill] = [row["properties"] for row in rows if row["id"] == 1]
+    mill["register"] += 1
+    write_lines(wells.path, rows)
+    assert wells.send().returncode == 0 and str(number + 1) in wells.text()
+
+
+@pytest.mark.parametrize("ending", ["csv", "geojson"])
+def test_what_gdal_does_to_lists_and_line_breaks_is_no_edit(wells_in, ending):
+    wells = wells_in(ending, first={"levels": [0.1 + 0.2], "remark": "a\r\nb"})
+    wells.rename_in_gdal()
     wells.check_only_the_name_is_stored()

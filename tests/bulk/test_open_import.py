@@ -5,14 +5,16 @@ import re
 import shutil
 
 import pytest
+from api.test_undelete_tries import undelete
 from cluster import varde
 from gis_clients import test_api_qgis
 from gis_clients.test_open_qgis import known
 
 from bulk import test_bulk_edited_exports, test_bulk_repeats
-from bulk.test_bulk import load, point
+from bulk.test_bulk import load, point, write_lines
 from bulk.test_bulk_export_identity import send_and_die
 from bulk.test_bulk_export_values import Wells, merge_in_qgis
+from bulk.test_bulk_formats import export
 from bulk.test_bulk_markup import gml, line
 
 crowded = test_bulk_repeats.crowded
@@ -104,3 +106,29 @@ def test_gml_with_several_geometries_in_a_feature_is_read_without_a_schema(clust
     if "several geometries" in done.stderr and done.returncode != 0:
         pytest.fail("it is refused")
     assert done.returncode == 0, done.stderr
+
+
+@known("import is not told whether a collection was undeleted, or restored from an older backup")
+def test_a_deleted_addition_is_no_clash_after_an_undeletion(district, live):
+    houses = district("ndjson")
+    houses.add(point(5, 5, id=5, properties={"state": "new"}))
+    assert houses.send().returncode == 0
+    houses.delete(5)
+    live.call("DELETE", f"/collections/{houses.name}", 204)
+    undelete(live, houses.name)
+    done = houses.send()
+    assert 5 not in houses.states()
+    if "a clash" in done.stderr:
+        pytest.fail("it is named as a clash")
+
+
+@known("without etags, only a geometry shows that a row has another's id")
+def test_rows_without_geometry_that_are_numbered_anew_replace_no_others(cluster, live, tmp_path):
+    name, path = live.collection(ids="client"), tmp_path / "owners.ndjson"
+    rows = [point(0, 0, id=id, geometry=None, properties={"number": id}) for id in (1, 2)]
+    live.add(name, *rows)
+    export(cluster, name, path)
+    write_lines(path, [row | {"id": row["id"] - 1} for row in rows])
+    load(cluster, name, path, "--upsert", check=False)
+    if live.item(name, 1)["properties"] != {"number": 1}:
+        pytest.fail("its neighbour has replaced it")

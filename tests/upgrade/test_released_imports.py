@@ -11,7 +11,7 @@ from cluster import wait_until
 from service import Service, point
 
 from upgrade.releases import V030, V040
-from upgrade.test_upgrade import PATIENCE
+from upgrade.test_upgrade import PATIENCE, is_well
 from upgrade.test_versions import FORMAT
 
 
@@ -51,11 +51,26 @@ def test_what_a_release_has_added_is_not_added_again(cluster, live, roads, tmp_p
 
 def test_no_undo_is_offered_for_a_part_of_an_import(make_cluster, tmp_path):
     with V030.installed():
-        cluster = make_cluster(nodes=1)
+        cluster = make_cluster(nodes=3)
+
+    def upgrade(node):
+        node.stop()
+        node.start()
+        wait_until(lambda: is_well(node), PATIENCE)
+
+    for node in cluster.nodes[:2]:
+        upgrade(node)
     (path := tmp_path / "roads.ndjson").write_text(lines(range(500)) + "bad\n")
     stopped = load(cluster, "roads", path, "--max-refused=0", "--threads=1", check=False)
-    cluster.nodes[0].stop()
-    cluster.nodes[0].start()
-    wait_until(lambda: cluster.status()["format"] == FORMAT, PATIENCE)
+    assert cluster.status()["format"] == V030.format
+    assert 0 < len(Service(cluster.url).ids("roads")) < 500
+    upgrade(cluster.nodes[2])
+    wait_until(lambda: all(has_new_format(node) for node in cluster.nodes), PATIENCE)
     resumed = load(cluster, "roads", path, *resuming(stopped), check=False)
     assert len(Service(cluster.url).ids("roads")) == 500 and "varde revert" not in resumed.stderr
+    path.write_text(lines([0]))
+    assert "varde revert" in load(cluster, "paths", path).stderr
+
+
+def has_new_format(node):
+    return f"\nvarde_cluster_format {FORMAT}\n" in Service(node.url).call("GET", "/metrics", 200).text

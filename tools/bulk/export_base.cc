@@ -15,7 +15,7 @@ namespace {
 constexpr std::string_view kHeading = "Varde export base, format 1\n";
 constexpr char kStored = 's', kAsInFile = 'f', kAbout = 'a', kPerhaps = 'p', kLanded = 'l', kInDoubt = 'd',
                kEnd = 'e';
-constexpr char kCommitted = 'c';
+constexpr char kCommitted = 'c', kTime = 't';
 constexpr size_t kBlockBytes = 1 << 20;
 
 bool starts_with_row(BytesView rows) {
@@ -122,7 +122,7 @@ Status ExportBase::read() {
       blocks_of_rows_[size_] = block;
     }
   }
-  if (!index_all(/*trusts_landed=*/true)) return foreign;
+  if (!index_all()) return foreign;
   if (ftello(file) != size_ && ftruncate(fileno(file), size_) != 0) return system_failure("write", path_);
   return Done{};
 }
@@ -149,25 +149,32 @@ Status ExportBase::note_committed(const std::string& workspace) {
   if (fseeko(stream_.get(), 0, SEEK_END) != 0) return system_failure("write", path_);
   TRY(write_block(stream_, kCommitted + workspace));
   committed_.insert(workspace);
-  return index_all(/*trusts_landed=*/true);
+  return index_all();
 }
 
-Status ExportBase::doubt_what_has_landed() { return index_all(/*trusts_landed=*/false); }
+Status ExportBase::doubt_what_has_landed(std::map<FeatureId, bool> has_addition) {
+  has_addition_ = std::move(has_addition);
+  return index_all();
+}
 
-Status ExportBase::index_all(bool trusts_landed) {
+Status ExportBase::index_all() {
   entries_.clear();
   added_.clear();
+  Timestamp sent_after{};
   for (const auto& [offset, block] : blocks_of_rows_) {
     if (block.empty()) return Error{Errc::invalid};
+    if (block.front() == kTime && block.size() > sizeof(uint64_t)) {
+      sent_after = Timestamp{load_fixed<uint64_t>(block.data() + 1)};
+      continue;
+    }
     const bool has_landed = block.front() == kLanded ||
                             (workspaces_.contains(offset) && committed_.contains(workspaces_[offset]));
-    const char landed = trusts_landed ? kLanded : kInDoubt;
-    TRY(index(has_landed ? landed : block.front(), block.substr(1)));
+    TRY(index(has_landed ? kLanded : block.front(), block.substr(1), sent_after));
   }
   return Done{};
 }
 
-Status ExportBase::index(char kind, BytesView rows) {
+Status ExportBase::index(char kind, BytesView rows, Timestamp sent_after) {
   while (!rows.empty()) {
     if (!starts_with_row(rows)) return Error{Errc::invalid};
     const auto [feature, version] = take_row(rows);
@@ -175,7 +182,10 @@ Status ExportBase::index(char kind, BytesView rows) {
     const auto [found, is_new] = entries_.try_emplace(feature.id(), version);
     if (is_new && kind != kStored) added_.push_back(feature.id());
     Entry& entry = found->second;
-    switch (kind) {
+    bool may_be_lost = kind == kLanded && has_addition_;
+    if (may_be_lost && has_addition_->contains(feature.id()))
+      may_be_lost = entry.is_missing = !has_addition_->at(feature.id());
+    switch (may_be_lost ? kInDoubt : kind) {
       case kStored:
         entry = {version, bytes, bytes, bytes};
         break;
@@ -184,6 +194,7 @@ Status ExportBase::index(char kind, BytesView rows) {
         break;
       case kPerhaps:
       case kInDoubt:
+        entry.sent_after = entry.perhaps.empty() ? sent_after : std::min(entry.sent_after, sent_after);
         std::erase(entry.perhaps, bytes);
         entry.perhaps.push_back(bytes);
         break;
@@ -207,9 +218,14 @@ void ExportBase::land(Feature in_file, Timestamp version) {
   entries_[in_file.id()] = after;
 }
 
-Status ExportBase::note_sent(BytesView rows) {
+Status ExportBase::note_sent(BytesView rows, Timestamp after) {
   if (rows.empty()) return written_;
-  has_sent_ = true;
+  if (!std::exchange(has_sent_, true)) {
+    Bytes time(1, kTime);
+    put_fixed(time, raw(after));
+    if (fseeko(stream_.get(), 0, SEEK_END) != 0 || !write_block(stream_, time))
+      written_ = system_failure("write", path_);
+  }
   return append(kPerhaps, rows);
 }
 

@@ -12,6 +12,7 @@
 //
 // Imports append rows as the file had them, with the version that was exported:
 //
+//   t  No rows, but a time of the cluster. The edits that follow can only land after it.
 //   p  Edits that were sent, and have perhaps landed.
 //   l  Edits that have landed. Later ones count from these.
 //   d  Edits that may have landed or may still, as far as their import knew at its end.
@@ -60,6 +61,8 @@ class ExportBase {
     BytesView stored, as_in_file;    // Empty if the file added it, and that has only perhaps landed.
     BytesView exported;              // `as_in_file` before any edit landed. Empty if the file added it.
     std::vector<BytesView> perhaps;  // The edits that have perhaps landed since, the latest last.
+    Timestamp sent_after{};          // No version up to this one has any of them.
+    bool is_missing = false;         // An import added it, but the restored collection lacks it.
 
     // `stored` with the edit. What the format did to the feature is undone.
     [[nodiscard]] Bytes edited_to(BytesView in_file) const;
@@ -71,7 +74,8 @@ class ExportBase {
   ExportBase(Stream stream, std::string path) : stream_(std::move(stream)), path_(std::move(path)) {}
   [[nodiscard]] std::vector<std::string> awaited_workspaces() const;
   Status note_committed(const std::string& workspace);
-  Status doubt_what_has_landed();  // For a collection that has been restored.
+  // For a collection that has been restored, and is known to have or to lack some of the file's additions.
+  Status doubt_what_has_landed(std::map<FeatureId, bool> has_addition);
   // Any thread may call these five.
   [[nodiscard]] const Entry* find(FeatureId id) const;
   [[nodiscard]] BytesView about(std::string_view member) const;  // As JSON.
@@ -79,15 +83,15 @@ class ExportBase {
   [[nodiscard]] const Entry* newest() const;                     // Likewise. Null if there were none.
   [[nodiscard]] const std::vector<FeatureId>& added() const { return added_; }  // By the file.
 
-  Status note_sent(BytesView rows);
+  Status note_sent(BytesView rows, Timestamp after);
   // The others that were noted as sent have not landed, and never will.
   Status note_end(BytesView landed, BytesView in_doubt, std::string_view workspace);
 
  private:
   Status read();
   void end_import(BytesView block);
-  Status index_all(bool trusts_landed);
-  Status index(char kind, BytesView rows);
+  Status index_all();
+  Status index(char kind, BytesView rows, Timestamp sent_after);
   void land(Feature in_file, Timestamp version);
   Status append(char kind, BytesView rows);
 
@@ -101,6 +105,7 @@ class ExportBase {
   std::map<off_t, BytesView> blocks_of_rows_;
   std::map<off_t, std::string> workspaces_;  // Of the blocks whose edits went into one.
   std::set<std::string> committed_;
+  std::optional<std::map<FeatureId, bool>> has_addition_;  // After a restore.
   std::vector<FeatureId> added_;
   Bytes about_;
 };

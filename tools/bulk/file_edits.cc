@@ -3,6 +3,7 @@
 #include <fmt/compile.h>
 #include <fmt/format.h>
 
+#include "base/hash.h"
 #include "base/numbers.h"
 #include "map/feature/geojson.h"
 #include "map/feature/json.h"
@@ -14,8 +15,9 @@ namespace {
 constexpr size_t kVersionDigits = 16;
 constexpr Timestamp kNotExported{1};  // In the base, of a feature that the file has added. It matches none.
 
-// In the base, of a feature that was added without an id.
-FeatureId stand_in_id(uint64_t number) { return {off_map_key(number), number}; }
+uint64_t shape_of(Feature feature) {
+  return hash64(with_id(Feature(with_properties(feature, "null")), {}, {}));
+}
 
 void add_keys(PropertyKeys& keys, Feature feature) {
   json::Members members(feature.properties());
@@ -72,22 +74,46 @@ Result<std::optional<Timestamp>> etag_in(BytesView geojson) {
   });
 }
 
-void FileEdits::survey(uint64_t number, Feature in_file) {
+void FileEdits::survey(uint64_t number, Feature in_file, BytesView text) {
   const FeatureId id = id_named_by(in_file);
   if (id != FeatureId{}) ++uses_of_ids_[id];
   if (!base_) return;
   Bytes named = with_own_names(in_file, base_->about("names"));
   add_keys(columns_, Feature(named));
+  has_geometry_ |= in_file.has_geometry();
   if (id == FeatureId{}) {
     without_ids_.emplace(number, std::move(named));
   } else if (const ExportBase::Entry* entry = base_->find(id); entry != nullptr && !entry->stored.empty()) {
     add_keys(given_columns_, Feature(entry->as_in_file));
+    was_given_geometry_ |= Feature(entry->as_in_file).has_geometry();
+  }
+  if (has_etags_ || id == FeatureId{}) return;
+  const auto etag = etag_in(text);
+  has_etags_ = etag && *etag;
+  const ExportBase::Entry* own = base_->find(id);
+  if (own == nullptr || own->exported.empty()) {
+    taken_shapes_.insert(shape_of(in_file));
+  } else if (const uint64_t is = shape_of(in_file), was = shape_of(Feature(own->as_in_file)); is != was) {
+    taken_shapes_.insert(is);
+    left_shapes_.insert(was);
   }
 }
 
 // Each feature that was added without an id accounts for one record with its content.
-void FileEdits::end_survey() {
-  if (!base_) return;
+Status FileEdits::end_survey() {
+  if (!base_) return Done{};
+  if (was_given_geometry_ && !has_geometry_) {
+    return Error{Errc::unprocessable,
+                 "the export has lost its geometry, in every feature. Put that back, or export again and "
+                 "repeat the edits. To clear them all, pass --overwrite-all"};
+  }
+  const auto is_taken = [&](uint64_t shape) { return taken_shapes_.contains(shape); };
+  if (!has_etags_ && std::ranges::any_of(left_shapes_, is_taken)) {
+    return Error{
+        Errc::unprocessable,
+        "the export has lost its etags, and a geometry has passed from one id to another, so its rows may "
+        "have been numbered anew. Put the ids and etags back, or export again and repeat the edits"};
+  }
   const auto place_of = [](Feature feature) {
     return feature.has_geometry() ? feature.birthplace() : kOffMap;
   };
@@ -116,6 +142,7 @@ void FileEdits::end_survey() {
     feature = with_id(Feature(feature), stand_in_id(last_id), {});
   }
   lacks_an_addition_ = !added.empty();
+  return Done{};
 }
 
 PropertyKeys FileEdits::dropped_columns() const {
@@ -138,6 +165,10 @@ Result<std::optional<FileEdit>> FileEdits::edit_of(uint64_t number, Feature in_f
   Bytes named = with_own_names(in_file, base_->about("names"));
   Bytes mine = with_id(Feature(named), id, in_file.client_id());
   const ExportBase::Entry* entry = base_->find(id);
+  const auto as_edited = [&] {
+    return with_untouched_as_given(Feature(mine), Feature(entry->as_in_file), columns_,
+                                   options_.is_table ? SavedAs::table : form_of_geojson(text));
+  };
   // All the features of a commit have one version, so an etag vouches for no other id than it came with.
   if (etag && (entry == nullptr || *etag != entry->version)) {
     return Error{
@@ -145,29 +176,40 @@ Result<std::optional<FileEdit>> FileEdits::edit_of(uint64_t number, Feature in_f
         "a clash: the .varde file has no feature with this id and etag. If it is new, clear its etag. "
         "Otherwise the .varde file is that of another export"};
   }
+  if (!etag && entry != nullptr && !entry->exported.empty() && has_etags_ &&
+      !same_feature(Feature(as_edited()), Feature(entry->as_in_file))) {
+    return Error{Errc::unprocessable,
+                 "a clash: it has the id of an exported feature, but not its etag. If it is new, give it "
+                 "another id. Otherwise put its etag back"};
+  }
   if (entry == nullptr || entry->stored.empty()) {
+    TRY(check_not_missing(id));
     note_edit(number, Feature(mine), kNotExported);
     FileEdit edit{std::move(named)};
     if (entry != nullptr) edit.origin.perhaps = {entry->perhaps.begin(), entry->perhaps.end()};
     return std::optional(std::move(edit));
   }
-  mine = with_untouched_as_given(Feature(mine), Feature(entry->as_in_file), columns_,
-                                 options_.is_table ? SavedAs::table : form_of_geojson(text));
+  mine = as_edited();
   const bool is_outdated = entry->as_in_file != entry->exported;
   if (entry->perhaps.empty() && same_feature(Feature(mine), Feature(entry->as_in_file))) {
     ++unedited_;
     if (is_outdated) ++imported_before_;
     return std::optional<FileEdit>();
   }
-  // The converter has checked the columns' types if the base has them.
-  if (options_.is_table && base_->about("columns").empty()) {
-    if (const BytesView key = first_retyped(Feature(mine), Feature(entry->as_in_file)); !key.empty())
+  // The converter has checked the columns whose types the base has.
+  if (options_.is_table) {
+    if (const BytesView key =
+            first_retyped(Feature(mine), Feature(entry->as_in_file), base_->about("columns"));
+        !key.empty())
       return fail(Errc::unprocessable,
-                  "{} has changed type since the export; give the column its type and place back", key);
+                  "{} has changed type since the export or the last import; give the column its type and "
+                  "place back. A .csvt file must name a type for every column",
+                  key);
   }
   note_edit(number, Feature(mine), entry->version);
   FileEdit edit{entry->edited_to(mine),
                 {entry->version, Bytes(entry->stored), entry->is_taken_back_by(mine), is_outdated}};
+  edit.origin.sent_after = entry->sent_after;
   for (const BytesView sent : entry->perhaps) edit.origin.perhaps.push_back(entry->edited_to(sent));
   return std::optional(std::move(edit));
 }
@@ -187,8 +229,17 @@ Result<std::optional<FileEdit>> FileEdits::addition_of(uint64_t number) {
         "it has no id, and may be an edit of a feature that an earlier import added. To edit that, export "
         "again. If this one is new, pass --allow-duplicates"};
   }
+  TRY(check_not_missing(mine.id()));
   note_edit(number, mine, kNotExported);
   return std::optional(FileEdit{with_id(mine, {}, {})});
+}
+
+Status FileEdits::check_not_missing(FeatureId id) const {
+  const ExportBase::Entry* entry = base_->find(id);
+  if (entry == nullptr || !entry->is_missing || options_.wins_clashes) return Done{};
+  return Error{Errc::unprocessable,
+               "a clash: an earlier import added it, but it has been deleted, or the restored backup is "
+               "older. --overwrite adds it again"};
 }
 
 bool FileEdits::was_added(uint64_t number) const {
@@ -205,9 +256,9 @@ void FileEdits::note_edit(uint64_t number, Feature in_file, Timestamp version) {
   unsent_ += sent.row;
 }
 
-Status FileEdits::note_sending() {
+Status FileEdits::note_sending(Timestamp after) {
   const std::scoped_lock lock(mutex_);
-  return base_ ? base_->note_sent(std::exchange(unsent_, {})) : Done{};
+  return base_ ? base_->note_sent(std::exchange(unsent_, {}), after) : Done{};
 }
 
 void FileEdits::note_outcome(uint64_t number, Landed landed) {

@@ -18,6 +18,7 @@ struct EditOrigin {
   bool takes_back = false;
   bool is_outdated = false;    // An earlier import has replaced that version.
   std::vector<Bytes> perhaps;  // What earlier imports have perhaps made of it.
+  Timestamp sent_after{};      // They began after this.
 };
 
 struct FileEdit {
@@ -30,6 +31,9 @@ enum class EtagForm : uint8_t { http, table };
 void append_etag(Bytes& out, Timestamp version, EtagForm form);
 Result<std::optional<Timestamp>> etag_in(BytesView geojson);  // In either form.
 
+// In the base, of a feature that was added without an id.
+inline FeatureId stand_in_id(uint64_t number) { return {off_map_key(number), number}; }
+
 enum class Landed : uint8_t { no, perhaps, yes };
 
 // One thread shows it the whole file, since what a record means depends on the others. Then any may call it.
@@ -38,13 +42,14 @@ class FileEdits {
   struct Options {
     bool all_are_new = false;  // No feature without an id is suspected of being one that was added before.
     bool is_table = false;
+    bool wins_clashes = false;
   };
 
   // Without a base, every feature counts as edited.
   FileEdits(std::unique_ptr<ExportBase> base, Options options) : base_(std::move(base)), options_(options) {}
 
-  void survey(uint64_t number, Feature in_file);
-  void end_survey();
+  void survey(uint64_t number, Feature in_file, BytesView text);
+  Status end_survey();
 
   [[nodiscard]] bool has_base() const { return base_ != nullptr; }
   [[nodiscard]] PropertyKeys dropped_columns() const;
@@ -57,7 +62,7 @@ class FileEdits {
   [[nodiscard]] uint64_t imported_before() const { return imported_before_; }
 
   // These keep the base up to date for the next import.
-  Status note_sending();  // Before any edit that edit_of() has given is sent.
+  Status note_sending(Timestamp after);  // Before any edit that edit_of() has given is sent.
   void note_outcome(uint64_t number, Landed landed);
   // No edit has landed more surely than `at_most`. If the import is not `finished`, its new features stay in
   // doubt, so that the next run gives them the same ids. A finished one may have loaded a `workspace`.
@@ -71,12 +76,16 @@ class FileEdits {
   };
 
   Result<std::optional<FileEdit>> addition_of(uint64_t number);
+  [[nodiscard]] Status check_not_missing(FeatureId id) const;
   void note_edit(uint64_t number, Feature in_file, Timestamp version);
 
   std::unique_ptr<ExportBase> base_;
   Options options_;
   boost::unordered_flat_map<FeatureId, uint32_t, FeatureIdHash> uses_of_ids_;
   PropertyKeys columns_, given_columns_;
+  bool has_etags_ = false;
+  std::set<uint64_t> left_shapes_, taken_shapes_;  // Without etags: hashes of those that ids lost and gained.
+  bool has_geometry_ = false, was_given_geometry_ = false;
   std::map<uint64_t, Bytes> without_ids_;  // By number. After the survey, each has an id for the base.
   bool lacks_an_addition_ = false;         // Of those that earlier imports have sent without an id.
   std::atomic<uint64_t> unedited_ = 0, imported_before_ = 0;

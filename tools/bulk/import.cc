@@ -108,7 +108,7 @@ class Import {
 
  private:
   using Ids = ImportOptions::Ids;
-  using Visit = FunctionRef<void(uint64_t number, Feature feature)>;
+  using Visit = FunctionRef<void(uint64_t number, Feature feature, BytesView text)>;
   struct NumberedChunk {
     uint64_t index = 0;
     RecordChunk chunk;
@@ -194,17 +194,20 @@ class Import {
                   kOverwriteAllAdvice);
     if (base_) source_ = TRY(block_on(io, source_of(*base_, client, cluster_.cluster, options_)));
     if (base_) TRY(block_on(io, follow_workspaces(*base_, client)));
-    if (source_ == ExportSource::before_a_restore) TRY(base_->doubt_what_has_landed());
-    edits_.emplace(std::move(base_), FileEdits::Options{options_.duplicates, !options_.conversion.empty()});
+    if (source_ == ExportSource::before_a_restore)
+      TRY(block_on(io, follow_restore(*base_, client, options_.collection)));
+    edits_.emplace(std::move(base_),
+                   FileEdits::Options{options_.duplicates, !options_.conversion.empty(), options_.overwrite});
     return Done{};
   }
 
   Status survey_edits() {
-    const auto survey = [&](uint64_t number, Feature feature) { edits_->survey(number, feature); };
+    const auto survey = [&](uint64_t number, Feature feature, BytesView text) {
+      edits_->survey(number, feature, text);
+    };
     visit_features(*first_chunk_, survey);
     TRY(visit_later_features(survey));
-    edits_->end_survey();
-    return Done{};
+    return edits_->end_survey();
   }
 
   Status note_end_of_edits(bool finished) {
@@ -238,7 +241,7 @@ class Import {
     if (collection_.client_ids || !options_.resume.empty() || options_.duplicates) return Done{};
     RepeatFinder finder(client, workspace_, options_.collection);
     if (TRY(block_on(io, finder.is_collection_empty()))) return Done{};
-    const auto add_if_new = [&](uint64_t number, Feature feature) {
+    const auto add_if_new = [&](uint64_t number, Feature feature, BytesView /*text*/) {
       if (is_new(feature) && !(edits_ && edits_->was_added(number))) finder.add(number, feature);
     };
     visit_features(*first_chunk_, add_if_new);
@@ -265,7 +268,7 @@ class Import {
   void visit_features(const RecordChunk& chunk, Visit visit) const {
     for (const RecordChunk::Record& record : chunk.records) {
       const Result<Bytes> feature = parse_record(chunk.text_of(record));
-      if (feature) visit(record.number, Feature(*feature));
+      if (feature) visit(record.number, Feature(*feature), chunk.text_of(record));
     }
   }
 
@@ -391,7 +394,7 @@ class Import {
       if (const Status added = add_record(record.number, chunk.text_of(record), records); !added)
         TRY(refuse(record.number, added.error()));
     }
-    if (edits_) TRY(edits_->note_sending());
+    if (edits_) TRY(edits_->note_sending(logbook_->opened()));
     return records;
   }
 

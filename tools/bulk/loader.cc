@@ -3,6 +3,7 @@
 #include <thread>
 
 #include "api/http/url.h"
+#include "bulk/export_source.h"
 #include "bulk/progress.h"
 #include "bulk/repeats.h"
 #include "map/feature/merge.h"
@@ -219,7 +220,12 @@ Async<Status> Loader::merge_with_present(std::span<const LoadRecord> edits, int 
     const auto is_stored = [&] {
       return theirs->feature && same_feature(Feature(*theirs->feature), Feature(*merged));
     };
-    if (!is_stored()) merged = merge_edit(record.feature, *record.origin, theirs->feature, mode_.on_clash);
+    EditOrigin origin = *record.origin;
+    if (!origin.perhaps.empty() && mode_.workspace.empty()) {
+      const Result<bool> is_settled = co_await never_landed(origin, *theirs, client_, collection_);
+      if (CO_TRY(is_settled)) origin.perhaps.clear();
+    }
+    if (!is_stored()) merged = merge_edit(record.feature, origin, theirs->feature, mode_.on_clash);
     if (!merged) {
       const Error clash = fail(Errc::stale, "{} (id {})", merged.error().detail, name_of(mine));
       if (Status goes_on = on_refusal_(record.number, clash); !goes_on) co_return goes_on;

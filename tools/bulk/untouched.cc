@@ -1,5 +1,6 @@
 #include "bulk/untouched.h"
 
+#include <boost/algorithm/string/replace.hpp>
 #include <cmath>
 #include <map>
 #include <regex>
@@ -12,8 +13,8 @@
 namespace varde {
 namespace {
 
-// Shares of a number. GDAL also drops the last digits of a coordinate where they follow a run of 0 or 9.
-constexpr double kRoundingOfValues = 1e-14, kRoundingOfCoordinates = 1e-13;
+// A share of the number. GDAL also drops the last digits of a coordinate where they follow a run of 0 or 9.
+constexpr double kRoundingOfCoordinates = 1e-13;
 
 constexpr size_t kLongestTime = 48;
 
@@ -57,13 +58,48 @@ bool is_text_of_list(Bytes saved, BytesView given) {
   return is_same_value(saved, given);
 }
 
+double to_digits(double number, int digits) {
+  return parse_number<double>(fmt::format("{:.{}g}", number, digits)).value_or(number);
+}
+
+// A number that has 15 digits or fewer needs no rounding. Spreadsheets may cut a longer one off.
+bool is_rounding(double is, double was, SavedAs form) {
+  if (is == was || is == to_digits(was, 16)) return true;
+  if (form == SavedAs::geojson_of_gdal && is == to_digits(was, 14)) {
+    const std::string digits = fmt::format("{:.17g}", was);
+    for (const char* run : {"000000", "999999"}) {
+      if (digits.find(run, digits.find('.')) != std::string::npos) return true;
+    }
+  }
+  return was != to_digits(was, 15) && is == to_digits(is, 15) &&
+         std::abs(is - was) < std::pow(10, std::floor(std::log10(std::abs(was))) - 14);
+}
+
+// Those of an object, or the elements of an array without keys.
+std::vector<json::Member> parts_of(BytesView value) {
+  std::vector<json::Member> parts = json::members(value);
+  if (value.starts_with('['))
+    json::for_each_element(value, [&](BytesView one) { parts.push_back({{}, one}); });
+  return parts;
+}
+
 bool is_untouched(BytesView saved, BytesView given, SavedAs form) {
   if (saved == given) return true;
+  // GDAL reads a line break in a CSV file as LF.
+  if (form == SavedAs::table && saved.starts_with('"') && given.starts_with('"') &&
+      json::unquote(saved) == boost::replace_all_copy(json::unquote(given), "\r\n", "\n"))
+    return true;
+  const auto is_same_part = [&](const json::Member& is, const json::Member& was) {
+    return is.key == was.key && is_untouched(is.value, was.value, form);
+  };
+  if (const auto parts = parts_of(given);
+      !parts.empty() && std::ranges::equal(parts_of(saved), parts, is_same_part))
+    return true;
   if (form >= SavedAs::table && is_text_of_list(Bytes(saved), given)) return true;
   if (form >= SavedAs::geojson_of_gdal && is_retyped_by_gdal(saved, given)) return true;
   if (const auto was = parse_number<double>(given), is = parse_number<double>(saved);
       was && is && given.find_first_of(".eE") != BytesView::npos)
-    return std::abs(*is - *was) <= kRoundingOfValues * std::abs(*was);
+    return is_rounding(*is, *was, form);
   return is_same_value(saved, given);
 }
 
@@ -127,13 +163,19 @@ SavedAs form_of_geojson(BytesView record) {
   return record.starts_with(R"({ "type": "Feature", )") ? SavedAs::geojson_of_gdal : SavedAs::geojson;
 }
 
-BytesView first_retyped(Feature saved, Feature given) {
-  std::map<BytesView, bool> was_text;
+BytesView first_retyped(Feature saved, Feature given, BytesView types) {
+  std::map<BytesView, BytesView> was;
   for (const auto& [key, value] : json::members(given.properties())) {
-    if (value != "null") was_text[key] = value.starts_with('"');
+    if (value != "null") was[key] = value;
   }
   for (const auto& [key, value] : json::members(saved.properties())) {
-    if (value != "null" && was_text.contains(key) && was_text[key] != value.starts_with('"')) return key;
+    const bool is_text = value.starts_with('"');
+    if (value == "null" || !was.contains(key) || was[key].starts_with('"') == is_text) continue;
+    if (types.empty()) return key;
+    const BytesView type = json::find(types, key);
+    if (!type.empty() && type != R"("")") continue;
+    const std::string text = json::unquote(is_text ? value : was[key]);
+    if (parse_number<double>(text) || make_feature({}, fmt::format(R"({{"":{}}})", text))) return key;
   }
   return {};
 }

@@ -19,6 +19,7 @@ SavedAs form_of_geojson(BytesView record);
 // the file's `columns` is put back too.
 Bytes with_untouched_as_given(Feature saved, Feature given, const PropertyKeys& columns, SavedAs form);
 // The key of a property that is text in just one of the two, and null in neither. Empty if there is none.
-BytesView first_retyped(Feature saved, Feature given);
+// If the object `types` has any columns, it is one without a type there, and its text must spell a value.
+BytesView first_retyped(Feature saved, Feature given, BytesView types);
 
 }  // namespace varde

@@ -29,6 +29,8 @@ from .opened import DAMAGED, Opened
 ROW_NUMBERS = ("fid", "ogc_fid", "objectid", "rowid", "_rowid_")
 # Their headers say how many features there are, and a cut between two gives no error.
 COUNTED = ("FlatGeobuf",)
+# They leave a field unset where it is empty.
+WITHOUT_NULLS = ("FlatGeobuf", "GML", "MapInfo File")
 
 
 @dataclass
@@ -38,7 +40,9 @@ class Contents:
     columns: Columns
 
 
-def read_layer(path: str, name: str, given: int | None, id_property: str) -> Contents:
+def read_layer(
+    path: str, name: str, given: int | None, id_property: str, is_edited: bool = False
+) -> Contents:
     opened = open_layer(path, name, given)
     crs = opened.layer.GetSpatialRef() or opened.crs
     if opened.layer.GetGeomType() == ogr.wkbNone:
@@ -49,7 +53,7 @@ def read_layer(path: str, name: str, given: int | None, id_property: str) -> Con
         if columns.get(mixed) == "String":
             columns[mixed] = "String(JSON)"
             opened.getters[mixed] = lambda feature, index: json_or_text(feature.GetFieldAsString(index))
-    return Contents(crs, _features(opened, id_property), columns)
+    return Contents(crs, _features(opened, id_property, is_edited), columns)
 
 
 def _type_of(field: ogr.FieldDefn) -> str:
@@ -84,7 +88,7 @@ def _key_property(opened: Opened, names: list[str], id_property: str) -> str:
     return ""
 
 
-def _features(opened: Opened, id_property: str) -> Iterator[Json | Refusal]:
+def _features(opened: Opened, id_property: str, is_edited: bool) -> Iterator[Json | Refusal]:
     layer = opened.layer
     driver, definition = opened.dataset.GetDriver().ShortName, layer.GetLayerDefn()
     own, names = [field.GetName() for field in fields_of(layer)], _property_names(layer)
@@ -95,6 +99,8 @@ def _features(opened: Opened, id_property: str) -> Iterator[Json | Refusal]:
     shapes = [(i, definition.GetGeomFieldDefn(i).GetName()) for i in range(1, definition.GetGeomFieldCount())]
     key = _key_property(opened, own, id_property)
     keyed = driver == "GPKG" and not {ID_FIELD, ETAG_FIELD} & set(own)
+    # Or else a column whose values have all been cleared would look dropped.
+    unset_is_null = is_edited and driver in WITHOUT_NULLS
     has_value, is_null = _ogr.Feature_IsFieldSetAndNotNull, _ogr.Feature_IsFieldNull
 
     def record_of(feature: ogr.Feature) -> Json:
@@ -102,7 +108,7 @@ def _features(opened: Opened, id_property: str) -> Iterator[Json | Refusal]:
         for index, name, get in columns:
             if has_value(feature, index):
                 properties[name] = get(feature, index)
-            elif name in opened.getters or is_null(feature, index):
+            elif unset_is_null or name in opened.getters or is_null(feature, index):
                 properties[name] = None
         if opened.amend:
             opened.amend(feature, properties)

@@ -15,6 +15,7 @@ from .exported import Columns, check_columns
 from .layers import Contents, read_layer
 from .library import Json, Refusal, distrust_warnings, from_json, to_json
 from .opened import DAMAGED
+from .places import Places
 from .sheets import read_sheet
 from .sources import SPREADSHEETS, TEXT_TABLES, Source, choose, ending_of
 
@@ -36,7 +37,7 @@ def contents_of(
         return read_csv(source.path, given, exported)
     if ending_of(source.path) in SPREADSHEETS:
         return read_sheet(source.path, source.layer, given)
-    return read_layer(source.path, source.layer, given, id_property)
+    return read_layer(source.path, source.layer, given, id_property, exported is not None)
 
 
 def _print(source: Source, given: int | None, id_property: str, exported: Columns | None) -> None:
@@ -47,6 +48,11 @@ def _print(source: Source, given: int | None, id_property: str, exported: Column
         contents = contents_of(source, given, id_property, exported)
         if exported is not None:
             check_columns(contents.columns, exported, numbers_rows=ending_of(source.path) == ".gpkg")
+            # Properties such as lon and lat would take its place.
+            if "WKT" in exported.keys() - contents.columns.keys() and Places(
+                list(exported.keys() & contents.columns.keys())
+            ):
+                raise Refusal("the export has lost its geometry, the column WKT. Put that back")
         code = crs.resolve(contents.crs, given)
         member = {"type": "name", "properties": {"name": f"EPSG:{code}"}} if code else None
         output.write(f'{{"type":"FeatureCollection","crs":{to_json(member)},"features":[\n'.encode())
