@@ -48,7 +48,7 @@ test-qgis: export QGIS_PREFIX_PATH ?= $(CURDIR)/.cache/qgis
 test-qgis: build
 	@scripts/install-packages test
 	test -d $(QGIS_PREFIX_PATH) || micromamba create -q -y -p $(QGIS_PREFIX_PATH) -c conda-forge qgis=3.44
-	/usr/bin/python3 -m pytest tests/gis_clients/test_api_qgis.py tests/gis_clients/test_open_qgis.py tests/gis_clients/test_qgis_indexes.py tests/gis_clients/test_profiles.py tests/offline
+	/usr/bin/python3 -m pytest tests/gis_clients/test_api_qgis.py tests/gis_clients/test_open_qgis.py tests/gis_clients/test_open_real_qgis.py tests/gis_clients/test_qgis_indexes.py tests/gis_clients/test_profiles.py tests/offline
 
 # Emulated machines that lose power, links and time. It needs root.
 test-guests: export GUEST_IMAGE = $(CURDIR)/.cache/guest

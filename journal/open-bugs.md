@@ -1,0 +1,67 @@
+# Open bugs from the testing of 0.5.0
+
+These are not fixed. Each cause is suspected from reading the source or the requests, and no fix has confirmed it.
+Each test is a strict expected failure.
+
+## The core
+
+Found by an independent tester (a model) of the core.
+
+- **A landing's repeat is judged by present rights.** A demoted admin's keyed repeat gets a final 403 though it has landed, and a refused one lands once its sender is an editor.
+  `Lander::land` (`src/coordinator/workspace/landing.cc`) checks rights before the key's record, and does not record that refusal.
+  Tests: `test_a_demoted_admins_repeat_of_a_landing_gets_no_final_refusal`, `test_a_landing_that_got_a_final_refusal_does_not_land_later`.
+- **The committer of an approved workspace is not credited,** and his message goes under the owner's name.
+  `Lander::plan_landing` (`src/coordinator/workspace/landing.cc`) makes the owner the author, and does not add the session's user.
+  Test: `test_the_committer_of_an_approved_workspace_is_credited`.
+- **A commit with a used key and another body gets the old 409,** after a rebase has answered the clash.
+  `commit_workspace` (`src/api/write/landing.cc`) records the refusal under the key without the body.
+  Test: `test_a_used_key_with_another_body_makes_a_new_commit`.
+- **An admin can approve someone else's workspace that he has handed over.** The guide says he cannot, and may be what is wrong.
+  `Workspaces::share` (`src/coordinator/workspace/workspaces.cc`) bars the former owner, and not the session's user.
+  Test: `test_an_admin_cannot_approve_what_he_has_handed_over`.
+- **A revert clashes over a change that is taken back after the revert was opened.**
+  `Reverter::write_back` (`src/coordinator/history/revert.cc`) marks the edit at the opening, whatever the map has later.
+  Test: `test_a_revert_does_not_clash_over_a_change_that_was_taken_back`.
+- **A colleague's save that changes nothing is credited to the committer.**
+  `Authorship` (`src/coordinator/workspace/authorship.cc`) records no writer, so the version gets the whole commit's people.
+  Test: `test_a_save_that_changes_nothing_is_not_credited_to_the_committer`.
+- **With one replica, nodes that crash in turn, a second or two apart, date commits up to 1.3 s late.**
+  `ClusterClock::hear_majority` (`src/base/rpc/clock.cc`) follows a time that is still ahead from the last restart, without counting that debt.
+  No test: it is a race that takes some of 40 restarts.
+
+## The operator's tools
+
+Found by an independent tester (a model) of the operator's tools.
+
+- **A collection without `historySeconds` that `restore --collection` has loaded has a false history:** commits are missing, and a deletion never happened.
+  The start of its arrival (`src/catalog/state/safekeeping_commands.cc`) sets a horizon before the moment from which the copy is whole.
+  Test: `test_a_restored_collection_has_a_true_history_back_to_its_since`.
+- **A batch that spans an upgrade from 0.3.0 is reverted in part.**
+  0.3.0 ignores `Varde-Batch`, and `Reverter::choose` (`src/coordinator/history/revert.cc`) does not refuse a timestamp from before format 4.
+  Test: `test_a_batch_across_an_upgrade_is_reverted_whole_or_not_at_all`.
+
+## The clients
+
+Found by an independent tester (a model) of the clients.
+
+- **A split in QGIS across the border of an editor's area loses the outer piece.**
+  The shortened road touches her area and is stored first. The piece does not, and is refused (`src/coordinator/rights.cc`).
+  Test: `test_a_split_across_an_editors_border_loses_no_piece`.
+- **A merge in QGIS that keeps the other feature's unique key stays half done.**
+  QGIS sends the shape, the values and the deletion apart, and stops when the values get 422.
+  Test: `test_a_merge_that_keeps_the_others_key_is_not_left_half_done`.
+- **A 401 names a node and a shard's borders,** if the request has `Varde-Near`.
+  `correct_routes` (`src/api/corrections.cc`) checks neither the status nor the caller.
+  Test: `test_a_request_without_a_token_is_told_no_route`.
+- **A guest who opens a public layer as GDAL or QGIS makes every replica store notes,** with no quota.
+  `record_step` (`src/api/compat/gdal.cc`) and its like for QGIS write for any caller.
+  Test: `test_a_guests_reads_store_nothing`.
+- **Commands exit with 0 when a short output meets a full disk.**
+  `tools/cli/main.cc` does not flush and check standard output.
+  Test: `test_a_command_fails_if_its_output_is_lost`.
+- **A QGIS layer whose node restarts between two pages keeps only the first pages,** and "Save as" succeeds with them.
+  QGIS's own cache takes a failed download for a finished one.
+  Test: `test_a_layer_that_lost_a_page_is_saved_whole_or_not_at_all`.
+- **QGIS counts 1,000 features in any larger layer.**
+  Pages have no `numberMatched`, so QGIS counts by itself, and stops there.
+  Test: `test_a_large_layer_has_its_true_count`.
