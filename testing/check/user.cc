@@ -22,7 +22,7 @@ Duration extra_time(const HttpRequest& request, const WorkloadOptions& options) 
 // Format 3 could not keep the collection.
 bool is_a_deletion_in_an_upgrade(std::string_view summary, const Error& refusal) {
   return summary.starts_with("DELETE /collections/") && std::ranges::count(summary, '/') == 2 &&
-         refusal.detail.find("needs every node to be upgraded") != std::string::npos;
+         refusal.detail.find("at format 3, this needs every node to be upgraded") != std::string::npos;
 }
 
 }  // namespace

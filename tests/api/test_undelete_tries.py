@@ -1,5 +1,7 @@
 """Retry keys, rules and the original of an undeletion."""
 
+import time
+
 from backup.test_archive import refusal
 from cluster import varde, wait_until
 from service import feature, insert, line, point
@@ -84,3 +86,27 @@ def test_a_line_that_was_drawn_meanwhile_is_reported(live):
     undelete(live, houses)
     found = wait_until(lambda: live.get(f"/collections/{houses}")["proposedRules"].get("violations"), 60)
     assert [violation["rule"] for violation in found] == ["notCrossedBy"]
+
+
+def test_an_old_copy_under_another_name_refuses_no_line(live):
+    roads = live.collection()
+    houses = live.collection(enforce=True, notCrossedBy=[roads])
+    live.add(houses, HOUSE)
+    remove(live, houses)
+    said = varde("collection", "undelete", "--url", live.url, houses, "--as", f"old-{houses}").stderr
+    live.add(roads, THROUGH_THE_HOUSE)
+    assert "notCrossedBy" in said and live.get(f"/collections/old-{houses}")["enforce"]
+
+
+def test_the_rule_finds_undeleted_lines_whose_original_was_purged(live):
+    roads = live.collection()
+    houses = live.collection(enforce=True, notCrossedBy=[roads])
+    live.add(houses, HOUSE)
+    remove(live, houses)
+    for _ in range(2):
+        remove(live, roads)
+        undelete(live, roads)
+        varde("collection", "purge", "--url", live.url, roads, "--confirm", roads)
+    time.sleep(2)  # What is purged is hidden at once, and dropped at the catalogue's next tick.
+    undelete(live, houses)
+    live.commit(insert(roads, THROUGH_THE_HOUSE), status=422)

@@ -64,3 +64,12 @@ def test_lines_keep_out_of_it_only_under_its_own_name(saved, make_cluster):
     varde(*restore, "houses", "--as", "houses", "--url", other.url)
     other.add("paths", THROUGH_THE_HOUSE)
     other.commit(insert("roads", THROUGH_THE_HOUSE), status=422)
+
+
+def test_its_rule_is_not_bound_to_lines_of_another_crs(saved, make_cluster):
+    *_, restore = saved
+    other = Service(make_cluster(nodes=1).url)
+    other.collection(id="roads", storageCrs="EPSG:25833")
+    assert "same storageCrs" in refusal(*restore, "houses", "--as", "houses", "--url", other.url)
+    other.get("/collections/houses", 404)
+    varde(*restore, "houses", "--as", "old-houses", "--url", other.url)

@@ -73,3 +73,19 @@ def test_a_backups_accounts_may_add_up_to_more_than_a_request_holds(make_cluster
     restored = root_of(make_cluster(nodes=1, memory="2GB", tls=True))
     restored.run("restore", tmp_path / "backup")
     assert sorted(one["name"] for one in restored.get("/accounts")["accounts"]) == sorted(names)
+
+
+def test_a_backup_during_an_upgrade_is_one_that_the_release_restores(make_cluster, tmp_path):
+    with V040.installed():
+        cluster = make_cluster(nodes=3)
+    live = Service(cluster.url)
+    live.collection(id="roads")
+    add_road(live)
+    cluster.nodes[0].stop()
+    cluster.nodes[0].start()
+    wait_until(lambda: all(map(is_well, cluster.nodes)), PATIENCE)
+    varde("backup", "--url", cluster.nodes[0].url, tmp_path / "backup")
+    with V040.installed():
+        restored = Service(make_cluster(nodes=1).url)
+        varde("restore", "--url", restored.url, tmp_path / "backup")
+    assert restored.features("roads") == live.features("roads") != []

@@ -7,11 +7,12 @@ import time
 from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
+from pathlib import Path
 from typing import Any
 
 import pytest
 import requests
-from cluster import Cluster, Node, wait_until
+from cluster import Cluster, Node, varde, wait_until
 from service import Service, point
 
 from upgrade.releases import Release, from_each_release
@@ -152,6 +153,32 @@ def test_a_collection_that_has_lost_its_crs_is_closed_until_that_is_named(
     site.live.call("PATCH", WELLS, 200, json={"title": "again", "storageCrs": "EPSG:25833"})
     site.expect_everywhere("again")
     site.live.call("PATCH", WELLS, 400, json={"storageCrs": "EPSG:25832"})
+
+
+def test_a_closed_collection_takes_no_workspace_and_is_restored_closed(
+    site: Site, release: Release, make_cluster: Callable[..., Cluster], tmp_path: Path
+) -> None:
+    site.make_large()
+    with release.installed(), site.checking():
+        site.checkpoint()
+        restart(site.keepers)
+    sound, commits = site.live.collection(), {}
+    for name in ("wells", sound):
+        workspace = "/workspaces/" + site.live.post("/workspaces", {"name": name}, 201)["id"]
+        site.live.call("POST", f"{workspace}/collections/{name}/items", 201, json=point(15, 60))
+        commits[name] = workspace + "/commit"
+    site.upgrade()
+
+    varde("backup", "--url", site.live.url, tmp_path / "backup")
+    assert "is closed" in site.live.call("POST", commits["wells"], 503).text
+    for _ in range(2):
+        site.live.call("POST", commits[sound], 200)
+
+    restored = Service(make_cluster(nodes=1).url)
+    varde("restore", "--url", restored.url, tmp_path / "backup")
+    assert "is closed" in restored.search("wells", 503)["detail"]
+    restored.call("PATCH", WELLS, 200, json={"storageCrs": "EPSG:25833"})
+    assert len(restored.features("wells", bbox="14,59,16,61")) == FEATURES
 
 
 def change_after_a_bad_checkpoint(site: Site) -> None:

@@ -128,6 +128,8 @@ Status undelete(const Options& options) {
     if (first) fmt::print(stderr, "Copying the features. That goes on if you interrupt this.\n");
   }
   fmt::print(stderr, "'{}' is back as '{}'.\n", options.name, options.new_name);
+  if (options.new_name != options.name)
+    fmt::print(stderr, "Under another name, it has no rule notCrossedBy.\n");
   return Done{};
 }
 

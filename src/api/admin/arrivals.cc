@@ -3,6 +3,7 @@
 
 #include "api/admin/archive.h"
 #include "api/admin/manifest.h"
+#include "api/collection/damage.h"
 #include "api/collection/fixed_conversions.h"
 #include "api/http/json_object.h"
 #include "api/names.h"
@@ -24,13 +25,22 @@ Result<CollectionId> named_number(const Call& call) {
 }
 
 // The backup's numbers may be another cluster's, so its lines are known by their names.
-void find_lines(const CatalogView& view, std::span<const Collection> backed_up, Rules& rules) {
+Status find_lines(const CatalogView& view, std::span<const Collection> backed_up, Crs storage, Rules& rules) {
   const std::set<CollectionId> named = std::exchange(rules.not_crossed_by, {});
   for (const Collection& lines : backed_up) {
     const auto ours = view.collections.find(lines.name);
-    if (named.contains(lines.id) && ours != view.collections.end())
-      rules.not_crossed_by.insert(ours->second.id);
+    if (!named.contains(lines.id) || ours == view.collections.end()) continue;
+    const Crs theirs = Description::of(ours->second).storage;
+    TRY(check_undamaged(ours->second, theirs));
+    if (theirs.epsg != storage.epsg) {
+      return fail(Errc::unprocessable,
+                  "its rule notCrossedBy needs '{}' to have the same storageCrs. Under another name it is "
+                  "restored without that rule",
+                  lines.name);
+    }
+    rules.not_crossed_by.insert(ours->second.id);
   }
+  return Done{};
 }
 
 JsonText describe(const CatalogView& view, const Shelved& shelved) {
@@ -60,8 +70,10 @@ Reply begin_arrival(Call& call) {
   CO_TRY(check_collection(collection));
   CO_TRY(co_await fix_conversions(call.env, call.catalog, manifest.collections));
   CO_TRY(harmless(co_await call.catalog.refresh(deadline)));
-  if (collection.rules) find_lines(call.catalog.view(), lines, *collection.rules);
-  if (collection.proposal) find_lines(call.catalog.view(), lines, collection.proposal->rules);
+  const Crs storage = Description::of(collection).storage;
+  if (collection.rules) CO_TRY(find_lines(call.catalog.view(), lines, storage, *collection.rules));
+  if (collection.proposal)
+    CO_TRY(find_lines(call.catalog.view(), lines, storage, collection.proposal->rules));
   const Timestamp whole_from =
       manifest.history.horizons.try_emplace(collection.id, manifest.at).first->second;
   const uint64_t number = CO_TRY(co_await arrivals_of(call).begin_restore(

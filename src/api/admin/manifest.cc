@@ -21,10 +21,11 @@ bool is_known(const Crs& crs) {
   return known && *known == crs;
 }
 
+// The two systems differ in a collection that is closed, and comes back so: see api/collection/damage.h.
 bool is_convertible(const Collection& collection, const Crs& storage) {
   const std::optional<FixedConversion>& fixed = collection.conversion;
-  return is_known(storage) &&
-         (!fixed || (fixed->epsg == storage.epsg && (fixed->recipe.empty() || fixed->is_well_formed())));
+  return is_known(storage) && (!fixed || (Crs::parse(fmt::format("EPSG:{}", fixed->epsg)) &&
+                                          (fixed->recipe.empty() || fixed->is_well_formed())));
 }
 
 bool is_described(const Collection& collection) {

@@ -1,5 +1,6 @@
 // The routes that bring a workspace to the live map: its changes and clashes, rebase, hold and commit.
-#include "api/collection/dataset.h"
+#include "api/collection/damage.h"
+#include "api/http/first_steps.h"
 #include "api/http/json_object.h"
 #include "api/names.h"
 #include "api/routes.h"
@@ -53,6 +54,31 @@ Result<Rebase> parse_rebase(const Call& call) {
       return fail(Errc::invalid, "the feature '{}' has two different answers", name);
   }
   return rebase;
+}
+
+// A commit names no collection, so it passes no find_dataset(). No edit of a closed one can follow this.
+Task<Status> check_changes_none_closed(Call& call) {
+  std::map<CollectionId, Error> closed;
+  for (const auto& [name, collection] : call.catalog.view().collections) {
+    const Status open = check_undamaged(collection, Description::of(collection).storage);
+    if (!open) closed.emplace(collection.id, open.error());
+  }
+  if (closed.empty()) co_return Done{};
+  const Result<Workspace> workspace =
+      co_await as_a_first_step(call, call.database.workspace(call.session, call.workspace));
+  // The commit itself answers for a workspace that has ended.
+  if (workspace.is(Errc::not_found) || (workspace && workspace->commit)) co_return Done{};
+  if (!workspace) co_return workspace.error();
+  for (std::string cursor;;) {
+    const Result<OwnChanges> page =
+        co_await call.database.own_changes(call.session, call.workspace, kDefaultConflictLimit, cursor);
+    if (!page) co_return Error{Errc::unavailable, page.error().detail};  // Another try may have committed it.
+    for (const Conflict& change : page->list) {
+      if (closed.contains(change.collection)) co_return closed.at(change.collection);
+    }
+    cursor = page->next;
+    if (cursor.empty()) co_return Done{};
+  }
 }
 
 }  // namespace
@@ -117,6 +143,7 @@ Reply commit_workspace(Call& call) {
   CO_TRY(crs_of_conflicts(call));
   const std::string key = CO_TRY(call.retry_key());
   std::string message = CO_TRY(parse_message(call));
+  CO_TRY(co_await check_changes_none_closed(call));
   const Outcome outcome =
       CO_TRY(co_await call.database.land(call.session, call.workspace, key, std::move(message)));
   if (outcome.refused) co_return co_await refuse(call, *outcome.refused);

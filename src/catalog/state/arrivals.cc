@@ -80,6 +80,15 @@ void follow_lines(const CatalogView& view, Rules& rules) {
   }
 }
 
+// Only an original tells what it has come back as, so rules that name it must learn that before it goes.
+void outlive_originals(const CatalogView& view, Rules& rules) {
+  const auto is_going = [](const Shelved& lines) { return lines.left <= 0s && heir_of(lines) != 0; };
+  for (CollectionId id : std::exchange(rules.not_crossed_by, {})) {
+    while (view.shelved.contains(id) && is_going(view.shelved.at(id))) id = heir_of(view.shelved.at(id));
+    rules.not_crossed_by.insert(id);
+  }
+}
+
 // Lines were free to cross it while it was away. So that rule binds at once, and stands after a check.
 void propose_rules_again(const CatalogView& view, Collection& collection) {
   if (collection.proposal) follow_lines(view, collection.proposal->rules);
@@ -201,6 +210,10 @@ void settle_arrivals(CatalogState& state) {
   for (auto& [id, shelved] : std::views::reverse(view.shelved)) {  // Heirs come first.
     if (shelved.is_arriving()) copies.push_back(id);
     if (heir_of(shelved) != 0) settle_original(view, shelved);
+  }
+  for (auto& [id, shelved] : view.shelved) {
+    if (shelved.collection.rules) outlive_originals(view, *shelved.collection.rules);
+    if (shelved.collection.proposal) outlive_originals(view, shelved.collection.proposal->rules);
   }
   for (const CollectionId id : copies) settle_copy(state, id);
 }

@@ -119,7 +119,11 @@ Task<Result<bool>> Arrivals::begin_undeleting(CollectionId id, std::string name,
                .at = original->at,
                .restore = undeletion(id, name),
                .original = id};
-  copy.collection.name = name;
+  // An old copy beside the real one must not refuse edits of the lines.
+  if (std::exchange(copy.collection.name, name) != name) {
+    if (copy.collection.rules) copy.collection.rules->not_crossed_by.clear();
+    if (copy.collection.proposal) copy.collection.proposal->rules.not_crossed_by.clear();
+  }
   copy.collection.proposal.reset();  // The deletion has refused the request for it.
   const Status begun = co_await begin(std::move(copy), catalog.view().horizon_of(id), std::move(errand));
   if (begun.is(Errc::exists) && is_back(catalog.view(), id, name)) co_return false;
