@@ -5,4 +5,4 @@
 - **Cause.** Tears were found only by comparing copies, and rows that lay wholly in the area left none.
 - **Fix.** The mending records all the past of a lost area as torn. A workspace that has used the area is refused until it has been rebased.
 - **Test.** `Override.ALostAreaEndsThePinsAndWorkspacesThatItWouldLeaveInPart`.
-- **Cost.** The time of a loss is not stored, so each later override tears that area's past again.
+- **Cost.** As first written, [each later override tore that area's past again](override-tears-an-old-loss-again.md), and [a rebase hid the loss](rebase-hides-a-lost-area.md).

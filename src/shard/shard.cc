@@ -108,8 +108,9 @@ Task<> Shard::prepare_handover() {
 // It may never be dismissed, since those who held its tombstone may all have lost it.
 Task<> Shard::go_if_replaced() {
   const bool dismissed = group_.is_dismissed();
-  if (co_await is_replaced(context_.env, context_.router, info(), dismissed))
-    dismissed ? group_.leave() : group_.dissolve();
+  if (!co_await is_replaced(context_.rpc, context_.router, info(), dismissed)) co_return;
+  if (!dismissed) group_.dissolve();
+  group_.leave();
 }
 
 void Shard::tick(Timestamp long_ago) {

@@ -89,11 +89,22 @@ class Pass {
     for (const auto& [name, collection] : context_.catalog.view().collections) {
       for (auto edge = edges.begin(); *edge != kEndKey; ++edge)
         stretches_.push_back({live_layer(collection.id), {*edge, *std::next(edge)}});
-      for (const KeyRange keys : lost_)
-        losses_.push_back(tear_of_lost_keys(collection.id, keys, context_.clock.now()));
+      for (const KeyRange keys : lost_) {
+        if (!is_recorded(collection.id, keys))
+          losses_.push_back(tear_of_lost_keys(collection.id, keys, context_.clock.now()));
+      }
     }
     begun_ = true;
     co_return Done{};
+  }
+
+  // A shard records a loss as it takes on the keys. Those from before kTearsFormat fall to the first pass
+  // that compares the past.
+  [[nodiscard]] bool is_recorded(CollectionId collection, KeyRange lost) const {
+    const LongHistory& history = context_.catalog.view().history;
+    return !history.compared.empty() || std::ranges::any_of(history.tears, [&](const Tear& tear) {
+      return tear.from == kNever && tear.collection == collection && tear.homes == lost;
+    });
   }
 
   Task<Status> mend_page() {

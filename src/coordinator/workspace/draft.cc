@@ -268,6 +268,9 @@ void Draft::note_losses(const Catalog& catalog) {
       record.written[id] = name;
     }
   }
+  if (!record.lost.contains(WorkspaceRecord::kLostArea) &&
+      has_lost_keys(view.history.tears, record.extent, record.about.base))
+    lose(WorkspaceRecord::kLostArea);
   if (record.written_is_whole || record.content() == 0) return;
   // Its earlier writes may have been to any collection that is not newer than its newest.
   for (const Tombstone& deleted : view.tombstones) {

@@ -30,6 +30,7 @@ struct WorkspaceRecord {
   bool written_is_whole = false;                // and whether it had no earlier writes.
   // Collections that were deleted with its edits, and whether a commit has been refused for that.
   std::map<std::string, bool> lost;
+  static constexpr const char* kLostArea = "";  // Stands among those for keys that no disk had.
   // Around the geometries that it has written or replaced since format 4, and when its changes last altered.
   std::map<CollectionId, std::vector<GridBox>> places;
   Timestamp last_write{};

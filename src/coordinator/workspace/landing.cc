@@ -120,11 +120,6 @@ Task<Result<Plan>> Lander::plan_landing() {
   if (past_limit_) co_return plan_denial(std::move(draft), *past_limit_);
   draft.note_losses(context_.catalog);
   if (!draft.record.lost.empty()) co_return plan_refusal_for_losses(std::move(draft));
-  if (has_lost_keys(context_.catalog.view().history.tears, draft.record.extent, draft.record.about.base)) {
-    co_return plan_denial(std::move(draft), Error{Errc::unprocessable,
-                                                  "an area that this workspace has used was lost, with its "
-                                                  "edits there: rebase it, and review its changes"});
-  }
 
   // A lack is told only after clashes, merges and broken rules, since mending those would end a new approval.
   const Status approved = co_await workspaces_.guard().check_landing(draft, deadline_);

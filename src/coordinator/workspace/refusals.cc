@@ -82,12 +82,16 @@ Plan Lander::plan_refusal_for_losses(Draft draft) {
   std::set<std::string> names;
   for (auto& [name, told] : draft.record.lost) {
     told = true;
+    if (name == WorkspaceRecord::kLostArea) continue;
     names.insert(session_.may_read(name) ? fmt::format("'{}'", name) : "a collection that you may not read");
   }
-  const Error reason = fail(Errc::deleted,
-                            "nothing was written: {} has been deleted, and with it whatever the workspace "
-                            "wrote there. Look over its changes, and rebase if the rest should land",
-                            fmt::join(names, ", "));
+  std::vector<std::string> causes;
+  if (draft.record.lost.contains(WorkspaceRecord::kLostArea)) causes.emplace_back("an area was lost");
+  if (!names.empty()) causes.push_back(fmt::format("{} has been deleted", fmt::join(names, ", ")));
+  const Error reason = fail(names.empty() ? Errc::unprocessable : Errc::deleted,
+                            "nothing was written: {}, and with it whatever the workspace wrote there. Look "
+                            "over its changes, and rebase if the rest should land",
+                            fmt::join(causes, " and "));
   Plan plan = std::move(draft).touch();
   if (!retry_key_.empty()) plan.changes.push_back(refusal_record(encode(Refusal{.error = reason})));
   denied_ = reason;

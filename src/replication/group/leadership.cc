@@ -199,7 +199,6 @@ void Replica::dissolve() {
   // Its fellows' tombstones may name forks that it has missed.
   if (core_.leader() == kNoHost && !has_inquired_) return inquire();
   learn({.version = kDissolved});
-  leave();
 }
 
 bool Replica::is_dismissed() const {
@@ -223,9 +222,10 @@ void Replica::learn(const Membership& roster) {
   if (!roster.has(hub_.self)) {
     if (!dismissal_ || roster.version > dismissal_->version) dismissal_ = roster;
     // One that has kept up with a living leader has missed no split or merge, and has that leader's word.
+    // But the keys of a dissolved group are in another's log, which may not have reached this node.
     const bool has_kept_up = core_.leader() != kNoHost && !core_.leading() && core_.sound() &&
                              !core_.wants_snapshot() && core_.log().last().term == core_.term();
-    if (has_kept_up || !may_be_last_copy()) leave();
+    if ((has_kept_up && roster.version != kDissolved) || !may_be_last_copy()) leave();
     hub_.advance_soon(*this);
   } else if (roster.version > std::exchange(newest_roster_, std::max(newest_roster_, roster.version))) {
     // Everyone that this replica knows may have left since, so follow the trail.

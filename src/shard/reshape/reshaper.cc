@@ -71,6 +71,15 @@ uint64_t features_to_hold(const Store& store) {
   return features_in(store.stats()) - all + largest;
 }
 
+// No ledger says when keys were lost, so the catalogue must know before any shard answers for them again.
+Task<Status> record_loss(Rpc& rpc, Catalog& catalog, KeyRange keys) {
+  if (keys.begin == keys.end || catalog.format() < kTearsFormat) co_return Done{};
+  std::vector<Tear> tears;
+  for (const auto& [name, collection] : catalog.view().collections)
+    tears.push_back(tear_of_lost_keys(collection.id, keys, rpc.clock().now()));
+  co_return co_await catalog.confirm_mended({}, std::move(tears), rpc.env().now() + 5s);
+}
+
 }  // namespace
 
 Reshaper::Reshaper(Context context)
@@ -129,7 +138,9 @@ Task<> Reshaper::answer_successors() {
     if (reclaim != nullptr && reclaim->end == shard.keys.end) {
       std::ignore = co_await raise_epoch(*reclaim);
     } else if (reclaim == nullptr || !awaits_acceptance(*reclaim)) {
-      std::ignore = co_await reshape({*answer}, kHotDrainPatience);
+      const KeyRange lost{shard.keys.end, reclaim != nullptr ? reclaim->end : shard.keys.end};
+      const Status recorded = co_await record_loss(rpc_, catalog_, lost);
+      if (recorded && is_still(shard)) std::ignore = co_await reshape({*answer}, kHotDrainPatience);
     }
   }
   answering_ = false;
@@ -323,7 +334,11 @@ Task<> Reshaper::hand_to_neighbour() {
     const Result<ShardInfo> heir = co_await router_.call(request, env_.now() + 10s);
     if (heir) {
       router_.learn(*heir);
+      // A replica that is not replaced yet stays dismissed, and its shard asks again.
+      const bool replaced =
+          co_await is_replaced(rpc_, router_, describe_shard(group_, ledger()), /*dismissed=*/false);
       group_.dissolve();
+      if (replaced) group_.leave();
       co_return;
     }
     if (heir.is(Errc::conflict) && co_await tenure_.replicate(command::Thaw{request.epoch})) co_return;

@@ -30,6 +30,17 @@ Task<Holdings> ask_hosts(Rpc& rpc, std::vector<HostId> hosts, const ShardInfo& s
   co_return holdings;
 }
 
+// Whether this node has a replica of the owner that has yet to get the key from the shard.
+Task<bool> lags_here(Rpc& rpc, const ShardInfo& owner, const ShardInfo& shard, Key key) {
+  std::vector<HostId> hosts(owner.replicas.begin(), owner.replicas.end());
+  std::erase_if(hosts, [&](HostId host) { return node_of(host) != node_of(rpc.self()); });
+  if (hosts.empty()) co_return false;
+  const Holdings holdings = co_await ask_hosts(rpc, std::move(hosts), shard, {key, key + 1});
+  co_return std::ranges::none_of(holdings.replicas, [&](const ShardInfo& held) {
+    return held.keys.contains(key) && held.epoch > shard.epoch;
+  });
+}
+
 // What it absorbed may have been split off again, and then stayed on the same hosts.
 Key end_of_lost_team(const ShardInfo& shard, const ShardMap& map) {
   const ShardInfo& last = map.at(shard.keys.end - 1).shard;
@@ -78,13 +89,14 @@ Task<> find_successors(Rpc& rpc, Router& router, Catalog& catalog, ShardInfo sha
   }
 }
 
-Task<bool> is_replaced(Env& env, Router& router, ShardInfo shard, bool dismissed) {
+Task<bool> is_replaced(Rpc& rpc, Router& router, ShardInfo shard, bool dismissed) {
   for (Key key = shard.keys.begin; key < shard.keys.end;) {
-    const Result<ShardInfo> owner = co_await router.call(OwnerRequest{key}, env.now() + kAnswerTime);
+    const Result<ShardInfo> owner = co_await router.call(OwnerRequest{key}, rpc.env().now() + kAnswerTime);
     if (!owner) co_return false;
     const bool is_later =
         owner->id == shard.id ? dismissed && owner->epoch >= shard.epoch : owner->epoch > shard.epoch;
     if (!is_later) co_return false;
+    if (owner->id != shard.id && co_await lags_here(rpc, *owner, shard, key)) co_return false;
     key = owner->keys.end;
   }
   co_return true;

@@ -46,7 +46,7 @@ Task<> find_successors(Rpc& rpc, Router& router, Catalog& catalog, ShardInfo sha
 
 // The proof that lets a replica be deleted: confirmed leaders have all its keys, as of a later time. Its own
 // group counts only if that has `dismissed` it.
-Task<bool> is_replaced(Env& env, Router& router, ShardInfo shard, bool dismissed);
+Task<bool> is_replaced(Rpc& rpc, Router& router, ShardInfo shard, bool dismissed);
 
 // For a leader with successors: a Split without its child, or a Reclaim. Nothing if it must wait.
 Task<std::optional<Command>> answer_to_successors(Rpc& rpc, Router& router, Catalog& catalog,

@@ -433,6 +433,26 @@ TEST_F(RecoveryOfThree, ASurvivorThatMissedMergesKeepsItsShards) {
   expect_houses(size_t{2} * kTowns);
 }
 
+// A merge needs only two nodes, and reaches the third later.
+class MergeOfThree : public RecoveryOfThree, public testing::WithParamInterface<NodeId> {};
+INSTANTIATE_TEST_SUITE_P(Survivors, MergeOfThree, testing::Values(1, 2, 3));
+
+TEST_P(MergeOfThree, LeavesEveryKeyOnARunningSurvivor) {
+  const auto replicas = [&] {
+    size_t held = 0;
+    node(GetParam()).for_each_group([&](const Group& /*group*/) { ++held; });
+    return held;
+  };
+  const size_t before = replicas();
+  for (const Duration end = world_.now() + 10min; replicas() == before; world_.run_for(500us))
+    ASSERT_LT(world_.now(), end);
+  std::vector<NodeId> others{1, 2, 3};
+  std::erase(others, GetParam());
+  lose_disks(others);
+  start_and_overrule(others);
+  expect_houses(kTowns);
+}
+
 // The survivor's leftover of the parent is the child's only copy.
 TEST_F(RecoveryOfThree, ServesAChildWhoseParentHasMovedOffTheSurvivor) {
   ASSERT_EQ(stage_.commit(4, {house_in({5, 5, 5, 5})}).status, 200);
@@ -1057,6 +1077,43 @@ TEST_F(Override, ALostAreaEndsThePinsAndWorkspacesThatItWouldLeaveInPart) {
   EXPECT_EQ(stage_.ask(1, {"POST", workspace + "/commit"}).status, 200);
 }
 
+TEST_F(Override, ARebaseDoesNotHideTheLossOfEdits) {
+  const std::string workspace = stage_.open_workspace();
+  for (int32_t index = 0; index < kTowns; ++index) {
+    const Bytes insert = check::transaction_body({}, {house_in(town(index))});
+    ASSERT_EQ(stage_.ask(1, check::post(workspace + "/transactions", insert)).status, 200);
+  }
+  lose_an_area();
+  accept_losses();
+  rebase(1, workspace);
+  const Answered refused = stage_.ask(1, {"POST", workspace + "/commit"});
+  ASSERT_EQ(refused.status, 422) << refused.body;
+  EXPECT_THAT(refused.body, HasSubstr("was lost"));
+  rebase(1, workspace);
+  EXPECT_EQ(stage_.ask(1, {"POST", workspace + "/commit"}).status, 200);
+}
+
+TEST_F(Override, ALaterOneThatLosesNothingLeavesTheNewPastOfALostArea) {
+  lose_an_area();
+  accept_losses();
+  build_in_every_town();
+  const Timestamp pin = stage_.ask(1, check::post("/snapshots", "{}")).document.snapshot.value();
+  const std::string workspace = stage_.open_workspace();
+  for (int32_t index = 0; index < kTowns; ++index) {
+    const Bytes insert = check::transaction_body({}, {house_in(town(index))});
+    ASSERT_EQ(stage_.ask(1, check::post(workspace + "/transactions", insert)).status, 200);
+  }
+  world_.run_for(2s);
+  std::vector<NodeId> returning;
+  for (NodeId id = 1; id <= stage_.cluster.nodes(); ++id) {
+    node(id).crash(Crash::power);
+    if (id != team_[2]) returning.push_back(id);
+  }
+  start_and_overrule(returning);
+  EXPECT_EQ(stage_.search(team_[0], kValley, fmt::format("&snapshot={:016x}", raw(pin))).status, 200);
+  EXPECT_EQ(stage_.ask(team_[0], {"POST", workspace + "/commit"}).status, 200);
+}
+
 TEST_F(Override, ALossIsNotAcceptedByALeaderThatMerelyFallsSilent) {
   lose_an_area();
   NodeId other = 1;
@@ -1306,6 +1363,58 @@ TEST_F(OpenOverrideOfThree, LeavesADiscardedWorkspaceOutOfTheWayOfBackups) {
   override_after_a_discard();
   const Answered begun = stage_.ask(1, {"POST", "/cluster/backups"});
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(begun.status / 100, 2) << "status " << begun.status, "status 409");
+}
+
+// Only the lost disks knew of node 5, so nothing waits for it.
+TEST_F(OpenOverrideOfThree, WaitsForANodeThatJoinedWhileTheSurvivorWasDown) {
+  for (const NodeId id : {1, 4}) node(id).crash(Crash::process);
+  stage_.cluster.add_node();
+  world_.run_for(10s);
+  ASSERT_EQ(stage_.ask(2, {"PUT", "/cluster/nodes/1/drain"}).status, 204);
+  world_.run_for(20s);
+  ASSERT_THAT(stage_.shard_of(0, 2).replicas, testing::Contains(5));
+  node(5).crash(Crash::process);
+  lose_disks({2, 3});
+  for (const NodeId id : {1, 2, 3, 4}) node(id).start();
+  world_.run_for(10s);
+  const int status = overrule(1);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status, 409), "200");
+}
+
+// The last copy keeps its membership, of which a majority can never vote again.
+TEST_F(OpenOverrideOfThree, ServesALastCopyWhoseFellowsWereRemoved) {
+  for (int added = 0; added < 2; ++added) stage_.cluster.add_node();
+  node(1).crash(Crash::process);
+  drain(4, "DELETE");
+  for (const NodeId id : {2, 3}) {
+    drain(id);
+    world_.run_for(20s);
+    ASSERT_EQ(stage_.ask(4, {"DELETE", fmt::format("/cluster/nodes/{}", id)}).status, 204);
+  }
+  std::vector<NodeId> lost = stage_.shard_of(0, 4).replicas;
+  ASSERT_EQ(std::erase(lost, 1), 1);
+  lose_disks(lost);
+  lost.push_back(1);
+  for (const NodeId id : lost) node(id).start();
+  for (int round = 0; round < 2; ++round) {
+    world_.run_for(10s);
+    for (const NodeId id : lost) overrule(id);
+  }
+  const int status = stage_.search(4, kValley).status;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status, 200), "503");
+}
+
+// The catalogue has no keys, so the drained nodes' tombstones delete its last copy.
+TEST_F(OpenOverrideOfThree, RevivesACatalogueWhoseOtherReplicasMovedAndWereLost) {
+  for (int added = 0; added < 2; ++added) stage_.cluster.add_node();
+  node(1).crash(Crash::process);
+  for (const NodeId id : {2, 3}) drain(id);
+  world_.run_for(30s);
+  ASSERT_THAT(stage_.shard_of(0, 4).replicas, testing::UnorderedElementsAre(1, 5, 6));
+  lose_disks({5, 6});
+  start_and_overrule({1, 5, 6});
+  const int status = create(4, "lakes");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status, 201), "503");
 }
 
 // The parent keeps a majority with the survivor, which is too far behind to replay the split.
