@@ -175,10 +175,15 @@ void find_last_copies(const std::vector<Remains>& groups, std::optional<NodeId> 
     if (node && !group->concerns(*node)) continue;
     if (!all_serve) {
       plan.recovering = true;
-    } else if (group->stock.silent.empty()) {
-      plan.last_copies.emplace(group->id, host);
-    } else {
+    } else if (!group->stock.silent.empty()) {
       await_the_silent(*group, plan);
+    } else if (copy->members.is_majority([&](HostId voter) { return group->stock.hosts.contains(voter); })) {
+      plan.last_copies.emplace(group->id, host);
+    } else {  // A new group would have the same members, and be over at once.
+      plan.objection = fmt::format(
+          "the last copy of shard {}, on node {}, cannot go on since its other nodes have been removed: "
+          "restore a backup",
+          group->id, node_of(host));
     }
   }
 }

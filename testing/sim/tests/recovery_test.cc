@@ -1400,6 +1400,7 @@ TEST_F(OpenOverrideOfThree, ServesALastCopyWhoseFellowsWereRemoved) {
     world_.run_for(10s);
     for (const NodeId id : lost) overrule(id);
   }
+  EXPECT_EQ(overrule(1), 409);
   const int status = stage_.search(4, kValley).status;
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status, 200), "503");
 }
@@ -1408,11 +1409,18 @@ TEST_F(OpenOverrideOfThree, ServesALastCopyWhoseFellowsWereRemoved) {
 TEST_F(OpenOverrideOfThree, RevivesACatalogueWhoseOtherReplicasMovedAndWereLost) {
   for (int added = 0; added < 2; ++added) stage_.cluster.add_node();
   node(1).crash(Crash::process);
+  drain(4, "DELETE");
   for (const NodeId id : {2, 3}) drain(id);
   world_.run_for(30s);
-  ASSERT_THAT(stage_.shard_of(0, 4).replicas, testing::UnorderedElementsAre(1, 5, 6));
-  lose_disks({5, 6});
-  start_and_overrule({1, 5, 6});
+  std::vector<NodeId> lost;
+  for (const NodeId id : {4, 5, 6}) {
+    node(id).for_each_group([&](const Group& group) {
+      if (group.id() == kCatalogGroup) lost.push_back(id);
+    });
+  }
+  ASSERT_THAT(lost, testing::SizeIs(2));
+  lose_disks(lost);
+  start_and_overrule({1, lost[0], lost[1]});
   const int status = create(4, "lakes");
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status, 201), "503");
 }
