@@ -334,12 +334,12 @@ Task<> Reshaper::hand_to_neighbour() {
     const Result<ShardInfo> heir = co_await router_.call(request, env_.now() + 10s);
     if (heir) {
       router_.learn(*heir);
-      // A replica that is not replaced yet stays dismissed, and its shard asks again.
-      const bool replaced =
-          co_await is_replaced(rpc_, router_, describe_shard(group_, ledger()), /*dismissed=*/false);
-      group_.dissolve();
-      if (replaced) group_.leave();
-      co_return;
+      // Until this node has the merge, an override may lose it, and it must then be made again.
+      if (co_await is_replaced(rpc_, router_, describe_shard(group_, ledger()), /*dismissed=*/false)) {
+        group_.dissolve();
+        group_.leave();
+        co_return;
+      }
     }
     if (heir.is(Errc::conflict) && co_await tenure_.replicate(command::Thaw{request.epoch})) co_return;
     co_await sleep(env_, 100ms);

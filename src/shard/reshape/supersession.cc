@@ -93,8 +93,10 @@ Task<bool> is_replaced(Rpc& rpc, Router& router, ShardInfo shard, bool dismissed
   for (Key key = shard.keys.begin; key < shard.keys.end;) {
     const Result<ShardInfo> owner = co_await router.call(OwnerRequest{key}, rpc.env().now() + kAnswerTime);
     if (!owner) co_return false;
+    // An override may have revived a dissolved group from this very replica.
+    const bool is_out = dismissed && std::ranges::count(owner->replicas, rpc.self()) == 0;
     const bool is_later =
-        owner->id == shard.id ? dismissed && owner->epoch >= shard.epoch : owner->epoch > shard.epoch;
+        owner->id == shard.id ? is_out && owner->epoch >= shard.epoch : owner->epoch > shard.epoch;
     if (!is_later) co_return false;
     if (owner->id != shard.id && co_await lags_here(rpc, *owner, shard, key)) co_return false;
     key = owner->keys.end;
