@@ -63,11 +63,12 @@ class Overridden : public testing::TestWithParam<int> {
     return survey && survey->from_the_catalogue && survey->waiting == 0 &&
            survey->up.size() == cluster_.nodes() && stage_.search(at, kValley).status == 200;
   }
-  void overrule_until_well(NodeId at) {
+  void overrule_until_well(NodeId at, bool accept_losses = false) {
     for (int round = 0; round == 0 || !is_well(at); ++round) {
       ASSERT_LT(round, 10) << stage_.search(at, kValley).body;
       for (const NodeId id : shuffled_nodes()) overrule(id, at);
       world_.run_for(3s);
+      if (!accept_losses) continue;
       simdjson::dom::parser parser;
       for (const auto area : parser.parse(stage_.ask(at, check::get("/cluster")).body)["lostAreas"])
         stage_.ask(at, {"DELETE", "/cluster/lost-areas/" + std::string(area["id"])});
@@ -223,7 +224,7 @@ TEST_P(OverriddenAfterMerges, TheSurvivorKeepsEveryShardThatItHeld) {
   world_.run_for(5s);
   for (const NodeId id : team) node(id).start();
   world_.run_for(5s);
-  ASSERT_NO_FATAL_FAILURE(overrule_until_well(survivor));
+  ASSERT_NO_FATAL_FAILURE(overrule_until_well(survivor, /*accept_losses=*/true));
   expect_every_house(survivor);
 }
 

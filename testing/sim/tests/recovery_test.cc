@@ -824,15 +824,21 @@ TEST_P(TornCommits, AreMendedThroughCrashesAndWrites) {
   for (const NodeId id : team_) node(id).start();
   world_.run_for(10s);
   // Its reply may come only after the mending.
-  Scope requests;
+  bool crashed = false;
   const std::string path = fmt::format("/cluster/nodes/{}/trust-disk", team_[1]);
-  std::ignore = start(stage_.cluster.clients(), requests,
-                      stage_.cluster.send(team_[0] - 1, check::post(path, R"({"acceptLoss":true})"), 20s));
+  const auto request = [&]() -> Task<> {
+    const auto reply =
+        co_await stage_.cluster.send(team_[0] - 1, check::post(path, R"({"acceptLoss":true})"), 20s);
+    EXPECT_TRUE(reply ? reply->status == 200 : crashed);
+  };
+  Scope requests;
+  requests.spawn(request());
   for (int tries = 0; !is_mending(); ++tries) {
     ASSERT_LT(tries, 1000);
     world_.run_for(20ms);
   }
   world_.run_for(GetParam() * 100ms);
+  crashed = true;
   for (NodeId id = 1; id <= 7; ++id) node(id).crash(Crash::process);
   for (NodeId id = 1; id <= 7; ++id) node(id).start();
   for (int32_t step = 0; step < 200; ++step) {
