@@ -39,6 +39,8 @@ One file for each key decision: the problem, the options with their figures, and
 
 ## Replication
 
+- [An override is one election](one-override.md)
+- [Comparing copies of the catalogue](comparing-copies-of-the-catalogue.md)
 - [Consensus: what a replicated write may cost](consensus.md)
 - [Fewer rounds for the same commits](rounds.md)
 - [A silent leader, replaced within a second](failover.md)
@@ -77,6 +79,7 @@ One file for each key decision: the problem, the options with their figures, and
 
 ## The tail and overload
 
+- [One deadline around every request](one-deadline.md)
 - [Why the gates failed with CPU to spare](stalls.md)
 - [Keeping long edits out of the tail](bulky-work.md)
 - [Costly filters and many receipts](costly-requests.md)
@@ -137,6 +140,10 @@ One file for each key decision: the problem, the options with their figures, and
 - [Offline sync in one request, without history](offline-sync.md)
 - [Several editors in one workspace](shared-workspaces.md)
 - [An archive is a chain of versions](archive.md)
+- [Dating the catalogue's changes for the archive](dated-catalogue-changes.md)
+- [One mechanism for undeleting, and for restoring one collection](arrivals.md)
+- [A checkout beside QGIS](checkouts-beside-qgis.md)
+- [What counts as an edit of an export](edits-of-an-export.md)
 
 ## Testing
 
