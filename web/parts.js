@@ -21,20 +21,20 @@ const liesOn = (position, edge) =>
 
 const endsOf = ({ geometry }) => [positions(geometry)[0], positions(geometry).at(-1)].filter(Boolean);
 
+const runsAlong = ([a, b], line) => edges(line?.geometry).some((edge) => liesOn(a, edge) && liesOn(b, edge));
+const isLost = (edge, whole, kept) => !coincide(...edge) && runsAlong(edge, whole) && !runsAlong(edge, kept);
+
 // Whether a feature has a stretch of `whole` that `kept` has lost, or else spans just the gap that is left.
 function isPart(feature, whole, kept) {
   if (!isLine(feature.geometry)) return false;
-  const [before, after] = [edges(whole.geometry), edges(kept?.geometry)];
-  const runsAlong = ([a, b], others) => others.some((other) => liesOn(a, other) && liesOn(b, other));
-  const isLost = (edge) => !coincide(...edge) && runsAlong(edge, before) && !runsAlong(edge, after);
-  if (edges(feature.geometry).some(isLost)) return true;
+  if (edges(feature.geometry).some((edge) => isLost(edge, whole, kept))) return true;
   const gap = kept && [endsOf(kept)[1], endsOf(whole)[1]];
   return same(endsOf(feature), gap) && !same(...gap) && same(feature.properties, kept.properties);
 }
 
 const isReshaped = (base, version) => isLine(base?.geometry) && !same(base.geometry, version?.geometry);
 
-// They follow on from the ends of what is left of the line.
+// They follow on from the ends of what is left of the line. Only a spare one may go: it has nothing but what the line had.
 async function theirParts(root, { collection, id, base, theirs }) {
   if (!theirs || !isReshaped(base, theirs)) return [];
   const [parts, seen, ends] = [[], new Set([idText(id)]), endsOf(theirs)];
@@ -45,10 +45,12 @@ async function theirParts(root, { collection, id, base, theirs }) {
       if (seen.has(idText(feature.id)) || !endsOf(feature).some((own) => coincide(own, end))) continue;
       seen.add(idText(feature.id));
       if (!isPart(feature, base, theirs)) continue;
+      const isCopy =
+        same(feature.properties, base.properties) && edges(feature.geometry).every((edge) => isLost(edge, base, theirs));
+      const isNew = !(await get(`${itemPath(root, collection, feature.id)}?track=false`).catch(unlessAbsent));
       // The workspace of an undo is younger than the split, and so has the part.
-      const isCopy = [base, theirs].some(({ properties }) => same(properties, feature.properties));
-      if (!isCopy && (await get(`${itemPath(root, collection, feature.id)}?track=false`).catch(unlessAbsent))) continue;
-      parts.push(feature);
+      if (!isNew && !isCopy) continue;
+      parts.push({ feature, isSpare: isNew && isCopy });
       ends.push(...endsOf(feature).filter((own) => !coincide(own, end)));
     }
   }
@@ -78,8 +80,9 @@ export async function addParts(root, clashes) {
     clash.parts = own.map(({ mine: feature }) => {
       return { feature, side: "mine", merged: mine && merged ? patchFor(feature, mine, merged) : {}, theirs: null };
     });
-    for (const feature of await theirParts(root, clash)) {
-      const patch = isMyShape || !merged ? null : patchFor(feature, theirs, merged);
+    for (const { feature, isSpare } of await theirParts(root, clash)) {
+      const beside = isSpare ? null : {};
+      const patch = isMyShape || !merged ? beside : patchFor(feature, theirs, merged);
       clash.parts.push({ feature, side: "theirs", merged: patch, theirs: {} });
     }
   };

@@ -8,3 +8,6 @@
 - **Cost.** Clashes of reshaped lines take a listing of the changes, and a small search at each end.
 - **Rejected.** Remembering the halves in the tab misses splits by co-editors and QGIS. Deleting the parts before the rebase loses them if it is refused, and cannot reach the colleague's part, which is not in the workspace yet.
 - **Left.** The rebase and the parts are two steps, and another program can commit between them. A part that was moved wholly off the line is not recognised. Both need the server to record which writes belong together.
+
+**What failed.** The first fix deleted every line that it took for a colleague's part. A tester of the fix (a model) lost a line that only shared one edge, and a field that the colleague had set on their half.
+A colleague's part now goes only if it is new, lies wholly on the old line and has that line's values. Any other stays, so a stretch can be doubled, but nothing is lost.

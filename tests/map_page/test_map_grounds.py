@@ -135,6 +135,23 @@ def test_the_parts_follow_a_rebase_that_was_cut_short(own_map, road, workspace, 
     assert roads(own_map) == []
 
 
+def test_an_answer_deletes_no_part_with_a_colleagues_values(own_map, road, workspace, page):
+    split(page)
+    split_live(own_map, road, highway="track", maxspeed=30)
+    page.click("#commit", then="Clashes: 1")
+    land(page, "mine")
+    assert {"highway": "track", "maxspeed": 30} in [properties for *_, properties in roads(own_map)]
+
+
+def test_an_answer_deletes_no_line_that_only_shares_a_stretch(own_map, road, workspace, page):
+    split(page)
+    (other,) = own_map.add("roads", line(HERE, (9.52, HERE[1]), THERE, highway="track"))
+    own_map.commit(reshape(road, HERE, ABOVE, YONDER))
+    page.click("#commit", then="Clashes: 1")
+    land(page, "mine")
+    own_map.item("roads", other)
+
+
 def test_a_line_depends_on_the_vertex_that_it_snapped_to(own_map, road, workspace, page):
     page.draw("LineString", THERE, YONDER)
     page.click("#save", then="Saved")
