@@ -124,7 +124,10 @@ Task<Result<bool>> Arrivals::begin_undeleting(CollectionId id, std::string name,
     if (copy.collection.rules) copy.collection.rules->not_crossed_by.clear();
     if (copy.collection.proposal) copy.collection.proposal->rules.not_crossed_by.clear();
   }
-  copy.collection.proposal.reset();  // The deletion has refused the request for it.
+  // The deletion has refused the request for a proposal. That of an earlier arrival has rules that stood.
+  if (auto& proposal = copy.collection.proposal;
+      proposal && proposal->id != hash64(encode(id), copy.collection.request))
+    proposal.reset();
   const Status begun = co_await begin(std::move(copy), catalog.view().horizon_of(id), std::move(errand));
   if (begun.is(Errc::exists) && is_back(catalog.view(), id, name)) co_return false;
   CO_TRY(begun);
