@@ -74,3 +74,14 @@ def test_an_answer_does_not_cover_other_members_of_an_object(live, roads, tmp_pa
         assert tablet.sync("mine").sent == 1
         tablet.sql(put, json.dumps(dict(first, x=2, z=2)))
     assert clashes_of(tablet) == {"a": ["/properties/o/y"]}
+
+
+def test_a_dropped_edit_does_not_return_with_an_unsaved_one(live, roads, tablet):
+    road = by_name(live, roads)["a"]["id"]
+    live.commit(update(roads, road, lanes=3))
+    with tablet.being_edited():
+        tablet.sql("UPDATE LAYER SET lanes = 5 WHERE name = 'a'")
+        assert clashes_of(tablet) == {"a": ["/properties/lanes"]}
+        tablet.sync(answers={(roads, road): "theirs"})
+        tablet.sql("UPDATE LAYER SET lanes = 6 WHERE name = 'a'")
+    assert clashes_of(tablet) == {"a": ["/properties/lanes"]}

@@ -205,13 +205,12 @@ class Layer:
 
     def answer(self, edit: Edit, theirs: Json | None, chosen: Json | None) -> None:
         """Makes the row `chosen`, as an edit of `theirs`. What was edited after `edit` stays."""
-        is_kept = chosen is not theirs
         if self.table.is_in_use:  # Their other changes come in as any do.
             theirs, chosen = narrowed(edit, theirs), narrowed(edit, chosen)
         now = self.edits[edit.name].mine if edit.name in self.edits else edit.base
         result = with_changes(chosen, edit.mine, now)
         self.unseen.note_answered(edit)
-        if self.table.is_in_use and is_kept:
+        if self.table.is_in_use:
             self.unseen.note(edit.name, now, result)
         self.rebase(edit.name, theirs)
         self.write({edit.name: result})
