@@ -65,3 +65,24 @@ Found by an independent tester (a model) of the clients.
 - **QGIS counts 1,000 features in any larger layer.**
   Pages have no `numberMatched`, so QGIS counts by itself, and stops there.
   Test: `test_a_large_layer_has_its_true_count`.
+
+## Left by the testers of the fixes
+
+Independent testers (models) found these. None has a test yet.
+
+- **`archive start` can go back to an earlier `--keep`.** Only the archiver writes `standing`, after a link, so `claim` in `coordinator/archive/archives.cc` may read stale terms.
+- **A second lost part of an archive is not noticed.** `Upkeep::merge_some` stops at the first damaged link until that has expired.
+- **A `PATCH` that drops a key gets 422 for another request's key.** `change_rules` joins the proposal unless the request's rules equal the standing ones.
+- **Deletions wait while QGIS has two layers open.** The file stays in WAL mode after editing has stopped. 0.4.0 brought them in, and could overwrite a colleague.
+
+Seen, and not traced:
+
+- Three of 95 random runs of overrides on real processes failed before the fix to merged shards: two stayed stuck, and one lost ten features. They were not run again.
+- `varde-sim --zones --seed 65` at 60629c38: a pin at a node that had just started took over 4.5 s. Later commits change that seed's schedule.
+- A commit on many shards failed in little memory after unrelated changes. It now tries again after an overload.
+
+Checks that are weaker than they should be:
+
+- `Unheard.AChangeIsNotAcknowledged*` passes without its fix.
+- `TornInAnUpgrade.*` and two cases of `RecoveryInAnUpgrade` ask a simulated old node that runs the new override, which no release does. No test of real processes mends in mixed versions.
+- `tests/browser.py` ignores every 404 of a workspace's polls.
