@@ -153,6 +153,7 @@ One file for each key decision: the problem, the options with their figures, and
 - [The last known losses and wrong answers](remaining-rows.md)
 - [What the fixes of 0.3.0 cost on the mix](cost-of-the-fixes.md)
 - [What 0.4.0 costs, and what a fault costs it](cost-of-0.4.0.md)
+- [What the fixes of 0.5.0 cost on the mix](cost-of-0.5.0.md)
 - [What outside input could do to a node](outside-input.md)
 - [The seeds of 0.4.0, and the last wrong answers](last-seeds.md)
 - [Open bugs from the testing of 0.5.0](open-bugs.md)

@@ -80,6 +80,7 @@ Seen, and not traced:
 - Three of 95 random runs of overrides on real processes failed before the fix to merged shards: two stayed stuck, and one lost ten features. They were not run again.
 - `varde-sim --zones --seed 65` at 60629c38: a pin at a node that had just started took over 4.5 s. Later commits change that seed's schedule.
 - A commit on many shards failed in little memory after unrelated changes. It now tries again after an overload.
+- By reading: a slow check of a count has no session to earn time through, so the deadline may always end it. The limit on patterns may block updates of long texts that 0.4.0 took.
 
 Checks that are weaker than they should be:
 
