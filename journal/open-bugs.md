@@ -73,11 +73,13 @@ Independent testers (models) found these. None has a test yet.
 - **`archive start` can go back to an earlier `--keep`.** Only the archiver writes `standing`, after a link, so `claim` in `coordinator/archive/archives.cc` may read stale terms.
 - **A second lost part of an archive is not noticed.** `Upkeep::merge_some` stops at the first damaged link until that has expired.
 - **A `PATCH` that drops a key gets 422 for another request's key.** `change_rules` joins the proposal unless the request's rules equal the standing ones.
+- **A commit that waits for a lost area lands in part after `accept-loss`.** `plan_landing` looks for losses before it waits, and not afterwards. By reading, `record_loss` also skips deleted collections.
+- **With one disk nearly full during merges, idle nodes exchange 1 to 2 GB a second.** 0.4.0 does too. The cause is unknown.
 - **Deletions wait while QGIS has two layers open.** The file stays in WAL mode after editing has stopped. 0.4.0 brought them in, and could overwrite a colleague.
 
 Seen, and not traced:
 
-- Three of 95 random runs of overrides on real processes failed before the fix to merged shards: two stayed stuck, and one lost ten features. They were not run again.
+- Three of 95 random runs of overrides on real processes failed before the fix to merged shards: two stayed stuck, and one lost ten features. Those three passed afterwards. One of 21 later runs left a merged shard with a majority and no leader; it was not tried on 0.4.0.
 - `varde-sim --zones --seed 65` at 60629c38: a pin at a node that had just started took over 4.5 s. Later commits change that seed's schedule.
 - A commit on many shards failed in little memory after unrelated changes. It now tries again after an overload.
 - By reading: a slow check of a count has no session to earn time through, so the deadline may always end it. The limit on patterns may block updates of long texts that 0.4.0 took.
@@ -87,3 +89,4 @@ Checks that are weaker than they should be:
 - `Unheard.AChangeIsNotAcknowledged*` passes without its fix.
 - `TornInAnUpgrade.*` and two cases of `RecoveryInAnUpgrade` ask a simulated old node that runs the new override, which no release does. No test of real processes mends in mixed versions.
 - `tests/browser.py` ignores every 404 of a workspace's polls.
+- `test_no_row_goes_and_no_type_changes_beneath_*` takes its two clashes in two refusals, where it once demanded one.
