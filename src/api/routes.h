@@ -8,6 +8,16 @@ namespace varde::api {
 struct Route {
   // Whether the path starts at the root, below /workspaces/{workspaceId}, or both.
   enum class Root : uint8_t { live, workspace, both };
+  // Where the result of a request with an Idempotency-Key is recorded. See api/write/keys.h.
+  enum class Retry : uint8_t {
+    reads,           // A GET, and nothing else.
+    its_own,         // The handler passes the key on, and its commit makes the record.
+    catalogue,       // By the handler's one command, which needs Call::errand(). Repeats get its note.
+    catalogue_anew,  // Likewise, but the handler answers repeats, from Call::earlier.
+    home,            // By the commit that rewrites the workspace's home record.
+    opening,         // By the new workspace itself.
+    unrecorded,      // Nowhere. Only for a change whose second try undoes nothing.
+  };
 
   static constexpr std::string_view kBinary = "binary";  // A body that has no schema.
 
@@ -15,6 +25,7 @@ struct Route {
   std::string_view path;
   Root root{};
   Reply (*handler)(Call&) = nullptr;
+  Retry retry{};  // Before the summary, so that no row can leave it out.
   std::string_view summary;
   // These name components of the OpenAPI document. Any other query parameter is refused, and so is a change
   // with a body, if none is named.
@@ -27,6 +38,7 @@ struct Route {
   [[nodiscard]] bool writes_features() const {
     return method != "GET" && (path == "/transactions" || path.find("/items") != std::string_view::npos);
   }
+  [[nodiscard]] bool records_keys() const { return retry != Retry::reads && retry != Retry::unrecorded; }
   [[nodiscard]] bool serves(WorkspaceId workspace) const {
     return root != (workspace == kLiveMap ? Root::workspace : Root::live);
   }

@@ -61,7 +61,13 @@ class Qgis final : public Profile {
                                             {get_schema, get_schema_for_qgis}});
       own.push_back({"GET", kRepeatPath, Route::Root::both, take_word_of_repeat});
       own.back().decides_a_save = true;
-      own.push_back({"GET", kDigitsPath, Route::Root::both, take_word_on_digits, "", {"numbers", "text"}});
+      own.push_back({"GET",
+                     kDigitsPath,
+                     Route::Root::both,
+                     take_word_on_digits,
+                     Route::Retry::reads,
+                     "",
+                     {"numbers", "text"}});
       own.back().decides_a_save = true;
       return own;
     }();

@@ -41,16 +41,12 @@ JsonText operation(const Route& route, std::string_view path) {
   names.emplace_back("Varde-Session");
   if (route.handler == search_items) names.emplace_back("Varde-Read");
   if (route.handler == get_tile) names.emplace_back("If-None-Match");
+  if (route.records_keys()) names.emplace_back("Idempotency-Key");
   if (route.writes_features()) {
-    names.insert(names.end(), {"Idempotency-Key", "Varde-Withdraw"});
+    names.emplace_back("Varde-Withdraw");
     if (route.method != "DELETE") names.emplace_back("Content-Crs");
     if (route.method != "POST") names.insert(names.end(), {"If-Match", "If-None-Match"});
   }
-  if (route.method == "POST" &&
-      (route.path == "/collections" || route.path == "/workspaces" || route.path == "/snapshots" ||
-       route.path == "/commit" || route.handler == revert_commit))
-    names.emplace_back("Idempotency-Key");
-  if (route.handler == delete_collection) names.emplace_back("Idempotency-Key");
   const JsonText success = JsonText::object({{"description", "Done"}, {"content", content(route.reply)}});
   return JsonText::object({
       {"summary", route.summary},

@@ -2,7 +2,6 @@
 
 #include <simdjson.h>
 
-#include "api/admin/archive.h"
 #include "api/collection/rules.h"
 #include "api/write/conflicts.h"
 #include "base/hash.h"
@@ -16,32 +15,7 @@ constexpr Duration kTimeToRecord = 1500ms;  // Beyond the request's deadline.
 constexpr size_t kLongestDetail = 1000;     // A refusal may quote the request.
 constexpr uint32_t kConflictsInRefusal = 1000;
 
-using Handler = decltype(Route::handler);
-
-bool is_one_of(const Route& route, std::initializer_list<Handler> handlers) {
-  return std::ranges::count(handlers, route.handler) > 0;
-}
-
-bool is_about_a_pin(const Route& route) {
-  return is_one_of(route, {create_snapshot, renew_snapshot, delete_snapshot});
-}
-
-// These look at Call::earlier. The reply of the others is their note.
-bool answers_its_repeats(const Route& route) {
-  return is_one_of(route, {create_collection, patch_collection, delete_collection, undelete_collection,
-                           create_snapshot, issue_token});
-}
-
-bool changes_the_catalogue(const Route& route) {
-  return answers_its_repeats(route) || is_about_a_pin(route) ||
-         is_one_of(route, {revoke_account, set_group, remove_group, set_issuer, remove_issuer, patch_settings,
-                           drain_node, remove_node, purge_collection, start_archive, stop_archive});
-}
-
-bool changes_a_workspace(const Route& route) {
-  return is_one_of(route, {share_workspace, approve_workspace, withdraw_approval, discard_workspace,
-                           drop_dependencies, rebase_workspace});
-}
+bool is_about_a_pin(const Route& route) { return route.path.starts_with("/snapshots"); }
 
 // A request over very many shards may have taken longer than others have.
 Instant unless_overrun(const Call& call, Instant deadline) {
@@ -70,7 +44,7 @@ Reply run_without_key(Call& call, const Route& route) {
 
 Reply replay(Call& call, const Route& route, KeyedRequest record) {
   if (record.refusal) co_return refusal_in(call, record);
-  if (answers_its_repeats(route)) {
+  if (route.retry == Route::Retry::catalogue_anew) {
     call.earlier = std::move(record);
     co_return co_await route.handler(call);
   }
@@ -160,9 +134,20 @@ Reply run_once(Call& call, const Route& route) {
   if (route.method == "GET") return route.handler(call);
   // A malformed key is refused before this.
   if (!call.header("idempotency-key")) return run_without_key(call, route);
-  if (changes_the_catalogue(route)) return run_once_in_the_catalogue(call, route);
-  if (changes_a_workspace(route)) return run_once_in_a_workspace(call, route);
-  return route.handler == open_workspace ? open_once(call, route) : run_if_awaited(call, route);
+  switch (route.retry) {
+    case Route::Retry::catalogue:
+    case Route::Retry::catalogue_anew:
+      return run_once_in_the_catalogue(call, route);
+    case Route::Retry::home:
+      return run_once_in_a_workspace(call, route);
+    case Route::Retry::opening:
+      return open_once(call, route);
+    case Route::Retry::reads:
+    case Route::Retry::its_own:
+    case Route::Retry::unrecorded:
+      break;
+  }
+  return run_if_awaited(call, route);
 }
 
 Task<RequestDigest> digest_of(const Call& call) {

@@ -1,8 +1,7 @@
 // The Idempotency-Key. A request's result is recorded where its change is made, in the same step, and a
 // refusal is recorded there before it is told. So once any try has been answered, no other has an effect.
 //
-// Writes of features, commits and reverts make their own records, in db/. Holds, splits, trust-disk and the
-// routes of backups and of joining have none, since a second try of theirs undoes nothing.
+// Each row of the table of routes says where its record is made: see Route::Retry.
 #pragma once
 
 #include "api/routes.h"
