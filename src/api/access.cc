@@ -1,11 +1,14 @@
 #include "api/access.h"
 
 #include <openssl/evp.h>
+#include <simdjson.h>
 #include <spdlog/spdlog.h>
 
 #include "api/auth/callers.h"
 #include "api/collection/dataset.h"
 #include "api/http/first_steps.h"
+#include "api/names.h"
+#include "catalog/admin.h"
 
 namespace varde::api {
 namespace {
@@ -93,13 +96,14 @@ Status check_grants(Call& call, const Route& route) {
 }
 
 Status admit(Call& call, const Route& route, const Caller& caller) {
-  if (caller.expires != kForever && caller.expires <= call.env.wall_clock())
+  if (caller.expires != kForever && caller.expires <= call.admin.latest_date())
     return Error{Errc::unauthenticated, "the token has expired"};
   if (const auto meant = call.header("varde-account");
       meant && TRY(percent_decode(*meant, /*in_query=*/false)) != caller.name)
     return fail(Errc::forbidden, "the token is {}'s, but Varde-Account names someone else", caller.name);
   Session& session = call.session;
   session.user = caller.name;
+  call.is_stranger = caller.is_guest;
   session.role = caller.role;
   session.rights = caller.rights;
   session.admin = caller.role == Role::admin && has_role(session, Role::admin);
@@ -124,13 +128,28 @@ Task<Status> authorize_afresh(Call& call, const Route& route, std::string token)
 }
 
 bool is_administration(const Call& call, const Route& route) {
-  if (route.method == "GET" || route.writes_features() || call.session.user.empty()) return false;
+  if (route.method == "GET" || (call.session.user.empty() && !call.header("authorization"))) return false;
+  if (route.handler == admit_node && call.session.user.empty()) return false;
+  if (route.writes_features()) return call.session.admin && call.workspace != kLiveMap;
   // A backup or a restore has thousands of these between its beginning and its end.
   if (route.handler == renew_backup || route.path.ends_with("/pages") || route.path.ends_with("/parts") ||
       route.path.ends_with("/mark"))
     return false;
   if (role_needed(route) == Role::admin || defines_a_collection(route)) return true;
   return call.session.admin && (call.workspace != kLiveMap || first_segment(route) == "/snapshots");
+}
+
+// A token that is refused still names the account that it was made for, or pretends to have been.
+std::string unverified_sender(const Call& call) {
+  std::vector<unsigned char> decoded;
+  const std::string_view token = token_in(find_header(call.request.headers, "authorization"), decoded);
+  const size_t dot = token.rfind('.');
+  const std::string_view name = token.substr(0, dot);
+  constexpr size_t kSecretDigits = 32;
+  if (dot == std::string_view::npos || token.size() - dot - 1 != kSecretDigits ||
+      !simdjson::validate_utf8(name) || !check_account_name(name))
+    return "unverified";
+  return "unverified " + json::quote(name);
 }
 
 }  // namespace
@@ -157,6 +176,15 @@ Soon<Status> authorize(Call& call, const Route& route) {
 void log_if_administration(Call& call, const Route& route) {
   if (!is_administration(call, route)) return;
   constexpr size_t kLongestBody = 4096;
+  // Anyone can send a wrong token, so that must not make a long line.
+  if (call.session.user.empty()) {
+    constexpr size_t kLongestTarget = 300;
+    const std::string_view target = call.request.target;
+    call.logged = fmt::format("{} {} {}", unverified_sender(call), route.method,
+                              json::quote(target.size() <= kLongestTarget ? target : route.path));
+    spdlog::info("audit: {} asked", call.logged);
+    return;
+  }
   // Other bodies may hold an archive's secret, or features.
   const bool shows_body = manages_access(route) || defines_a_collection(route) ||
                           route.handler == patch_settings || route.handler == share_workspace;

@@ -44,6 +44,7 @@ void list_changes(const Call& call, std::string_view after, HttpResponse& respon
 }  // namespace
 
 void correct_routes(const Call& call, HttpResponse& response) {
+  if (call.is_stranger) return;
   correct_route(call, response);
   if (const auto after = call.header("varde-changes"); after && response.status < 400)
     list_changes(call, *after, response);

@@ -97,6 +97,8 @@ class Admin {
   [[nodiscard]] virtual std::vector<NodeInfo> known_nodes() const = 0;
   [[nodiscard]] virtual Timestamp clock() const = 0;  // The cluster's, as this host has it.
   [[nodiscard]] virtual std::vector<ShardInfo> known_shards() const = 0;  // In key order.
+  // For what expires: the later of this host's wall clock and a majority's, as far as it knows that.
+  [[nodiscard]] virtual Timestamp latest_date() const = 0;
   // Nothing if it is not known who leads the key's shard. Nor if this host does, unless `even_here`.
   [[nodiscard]] virtual std::optional<Lead> route_of(Key key, bool even_here) const = 0;
   [[nodiscard]] virtual const LeadChanges& lead_changes() const = 0;

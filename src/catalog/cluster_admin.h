@@ -12,6 +12,10 @@ class ClusterAdmin final : public Admin {
   Task<ClusterStatus> status(Instant deadline) override;
   [[nodiscard]] std::vector<NodeInfo> known_nodes() const override;
   [[nodiscard]] Timestamp clock() const override { return rpc_.clock().now(); }
+  [[nodiscard]] Timestamp latest_date() const override {
+    const std::optional<Duration> lead = rpc_.clock().lead();
+    return std::max(rpc_.env().wall_clock(), lead ? clock() - *lead : kNever);
+  }
   [[nodiscard]] std::vector<ShardInfo> known_shards() const override { return router_.map().shards(); }
   [[nodiscard]] std::optional<Lead> route_of(Key key, bool even_here) const override;
   [[nodiscard]] const LeadChanges& lead_changes() const override { return router_.lead_changes(); }

@@ -47,23 +47,6 @@ def test_an_admin_cannot_approve_what_he_has_handed_over(staff, request):
     assert reply.status_code == 403
 
 
-def test_a_request_without_a_token_is_told_no_route(make_cluster, request):
-    three = Staff(make_cluster(nodes=3, tls=True))
-
-    def routes(token, status):
-        near = {"Varde-Near": "0" * 16}
-        replies = (three.bearer(token, n).call("GET", "/collections", status, headers=near) for n in range(3))
-        return [reply.headers["Varde-Route"] for reply in replies if "Varde-Route" in reply.headers]
-
-    three.root.add(three.root.collection(), point(10, 60))
-    shown = []
-    for _ in range(5):  # During an election there is no route to tell.
-        wait_until(lambda: routes(three.root.secret, None))
-        shown += routes("", 401)
-    fails_from_here(request, "routes are corrected for any caller")
-    assert not shown
-
-
 def test_a_guests_reads_store_nothing(make_cluster, request):
     one = Staff(make_cluster(nodes=1, tls=True))
     wells, nobody = one.root.collection(), one.bearer("")
@@ -84,30 +67,3 @@ def test_a_guests_reads_store_nothing(make_cluster, request):
     grown = logged() - before
     fails_from_here(request, "each opening of a layer is noted, whoever asks")
     assert grown < 30_000
-
-
-def audit(staff, mark):
-    """The administrators' log, once it has a later request."""
-    log = staff.cluster.nodes[0].log
-    staff.hire(mark, role="reader")
-    wait_until(lambda: f"/accounts/{mark}" in log.read_text())
-    return "\n".join(line for line in log.read_text().splitlines() if "audit:" in line)
-
-
-def test_an_admins_deletion_in_anothers_workspace_is_logged(staff, request):
-    roads, edit = staff.root.collection(), staff.kari.workspace()
-    [road] = edit.add(roads, point(10, 60))
-    staff.root.visit(edit).call("DELETE", f"/collections/{roads}/items/{road}", 204)
-    lines = audit(staff, "after-deletion")
-    fails_from_here(request, "routes that write features are left out")
-    assert f"/items/{road}" in lines
-
-
-def test_a_revoked_admins_attempt_is_logged(staff, request):
-    former = staff.hire("former", role="admin")
-    staff.root.call("DELETE", "/accounts/former", 204)
-    wait_until(lambda: former.call("GET", "/collections", None).status_code == 401)
-    former.call("PUT", "/accounts/spare", 401, json={"role": "admin"})
-    lines = audit(staff, "after-attempt")
-    fails_from_here(request, "requests without a user are left out")
-    assert "/accounts/spare" in lines

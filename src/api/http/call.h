@@ -40,10 +40,11 @@ struct Call : Services {
   const HttpRequest& request;
   Session session;
   const Profile* profile = &plain_profile();
-  RecentSteps* recent_steps = nullptr;  // This host's.
-  Callers* callers = nullptr;           // Likewise, with `access`.
-  bool is_barred = false;               // By its rights, and before its retry key was looked up.
-  std::string logged;                   // How the log of administrators' actions names it, if at all.
+  RecentSteps* recent_steps = nullptr;   // This host's.
+  Callers* callers = nullptr;            // Likewise, with `access`.
+  bool is_barred = false;                // By its rights, and before its retry key was looked up.
+  bool is_stranger = access != nullptr;  // Until a token has shown more rights than everyone has.
+  std::string logged;                    // How the log of administrators' actions names it, if at all.
 
   // From the path, decoded.
   WorkspaceId workspace = kLiveMap;

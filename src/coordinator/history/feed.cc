@@ -129,16 +129,16 @@ Task<GridBox> with_homes(const Context& context, Feed feed, FeedCursor& cursor,
 }
 
 // The time may be kept only in the pin's own area.
-Task<Status> add_widened_pin(const Context& context, Pin pin, GridBox wider) {
+Task<Status> add_widened_pin(const Context& context, const Session& session, Pin pin, GridBox wider) {
   Pin widened = pin;
   widened.area = wider;
-  const Status added = co_await add_cursor_pin(context, std::move(widened));
+  const Status added = co_await add_cursor_pin(context, session, std::move(widened));
   if (!added.is(Errc::history_gone) || pin.area == wider) co_return added;
-  co_return co_await add_cursor_pin(context, std::move(pin));
+  co_return co_await add_cursor_pin(context, session, std::move(pin));
 }
 
 // A net feed compares two moments. Any other needs all the commits from its cursor on.
-Task<> renew_pins(const Context& context, const Feed& feed, const Reads& reads,
+Task<> renew_pins(const Context& context, const Session& session, const Feed& feed, const Reads& reads,
                   const std::vector<GridBox>& areas, FeedCursor& cursor) {
   const Timestamp since = feed.net ? feed.since : cursor.from.at - 1ns;
   if (!needs_pinning(context, std::max(since, cursor.pinned.value_or(kNever)), cursor.lifetime)) co_return;
@@ -154,10 +154,10 @@ Task<> renew_pins(const Context& context, const Feed& feed, const Reads& reads,
   const Duration lifetime = first.lifetime;
   if (!feed.net) first.until = cursor.until;
   std::vector<Task<Status>> pins;
-  pins.push_back(add_widened_pin(context, std::move(first), feed.net ? area : wider));
+  pins.push_back(add_widened_pin(context, session, std::move(first), feed.net ? area : wider));
   if (feed.net)
     pins.push_back(add_widened_pin(
-        context, cursor_pin(context, cursor.feed_hash, cursor.until, area, collections), wider));
+        context, session, cursor_pin(context, cursor.feed_hash, cursor.until, area, collections), wider));
   for (const Status& pinned : co_await all(context.env, std::move(pins))) {
     if (!pinned && !pinned.is(Errc::history_gone)) co_return;
   }
@@ -257,7 +257,7 @@ Task<Result<FeedPage>> read_feed(const Context& context, Session& session, Feed 
   }
   cursor.from = marks[page.changes.size()].first;
   page.up_to = feed.net ? feed.since : unfinished - 1ns;
-  co_await renew_pins(context, feed, reads, areas, cursor);
+  co_await renew_pins(context, session, feed, reads, areas, cursor);
   page.next = sign(context, cursor);
   co_return std::move(page);
 }

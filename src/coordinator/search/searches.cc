@@ -24,6 +24,25 @@ Pin pin_of(const Context& context, const Predicate& read, const Cursor& cursor, 
   return cursor_pin(context, owner, cursor.at, read.area(), std::move(collections));
 }
 
+// Any reader can cause these pins. They must leave room for snapshots and workspaces, and for other readers.
+bool has_room_for_cursor(const CatalogView& view, const Pin& wanted) {
+  constexpr size_t kForAnyone = 10'000, kForReadsUnderWay = 15'000, kForModestReaders = 25'000, kModest = 100;
+  if (view.pins.size() < kForAnyone) return true;
+  charge(10ns * view.pins.size());
+  size_t all = 0, own = 0;
+  bool is_under_way = false;
+  for (const Pin& pin : std::views::values(view.pins)) {
+    if (pin.kind != Pin::Kind::cursor) continue;
+    if (pin.owner == wanted.owner && pin.at == wanted.at && pin.area == wanted.area &&
+        pin.until == wanted.until)
+      return true;
+    ++all;
+    own += pin.holder == wanted.holder ? 1 : 0;
+    is_under_way |= pin.owner == wanted.owner;
+  }
+  return all < (own < kModest ? kForModestReaders : is_under_way ? kForReadsUnderWay : kForAnyone);
+}
+
 void note_pin(Cursor& cursor, Timestamp when, Duration lifetime) {
   cursor.pinned = when;
   cursor.lifetime = lifetime;
@@ -31,7 +50,7 @@ void note_pin(Cursor& cursor, Timestamp when, Duration lifetime) {
 
 // Most first pages are never followed, so they must not cost a pin each. They rely on a user's pin if there
 // is one. Otherwise those of one snapshot share a pin for a third of the window, whose owner tells which.
-Task<> share_pin(const Context& context, const Predicate& read, Cursor& cursor) {
+Task<> share_pin(const Context& context, const Session& session, const Predicate& read, Cursor& cursor) {
   if (!needs_pinning(context, cursor.pinned, cursor.lifetime)) co_return;
   const CatalogView& view = context.catalog.view();
   const uint64_t now = raw(context.clock.now());
@@ -51,15 +70,15 @@ Task<> share_pin(const Context& context, const Predicate& read, Cursor& cursor) 
     is_shared |= pin.kind == Pin::Kind::cursor && pin.owner == owner && pin.lifetime >= wanted.lifetime;
     if (kept.contains(*wanted.area)) wanted.area = kept;
   }
-  if (!is_shared) is_shared = static_cast<bool>(co_await add_cursor_pin(context, wanted));
+  if (!is_shared) is_shared = static_cast<bool>(co_await add_cursor_pin(context, session, wanted));
   if (is_shared) note_pin(cursor, period, wanted.lifetime);
 }
 
-Task<> renew_pin(const Context& context, const Predicate& read, Cursor& cursor) {
+Task<> renew_pin(const Context& context, const Session& session, const Predicate& read, Cursor& cursor) {
   if (!needs_pinning(context, cursor.pinned, cursor.lifetime)) co_return;
   const Timestamp now = context.clock.now();
   const Pin pin = pin_of(context, read, cursor, cursor.query_hash);
-  if (co_await add_cursor_pin(context, pin)) note_pin(cursor, now, pin.lifetime);
+  if (co_await add_cursor_pin(context, session, pin)) note_pin(cursor, now, pin.lifetime);
 }
 
 // Whether a host that has just started may have chosen a snapshot that will soon expire. The shards' replies
@@ -145,15 +164,10 @@ Pin cursor_pin(const Context& context, uint64_t owner, Timestamp at, GridBox are
   return pin;
 }
 
-Task<Status> add_cursor_pin(const Context& context, Pin pin) {
-  // Any reader can cause these, and they must leave room for snapshots and workspaces.
-  constexpr ptrdiff_t kMostOfCursors = 10'000;
-  const auto& pins = context.catalog.view().pins;
-  if (std::ssize(pins) >= kMostOfCursors && !context.catalog.pin_of(Pin::Kind::cursor, pin.owner)) {
-    charge(10ns * pins.size());
-    if (std::ranges::count(std::views::values(pins), Pin::Kind::cursor, &Pin::kind) >= kMostOfCursors)
-      co_return Error{Errc::overloaded, "too many searches are keeping old snapshots"};
-  }
+Task<Status> add_cursor_pin(const Context& context, const Session& session, Pin pin) {
+  if (context.catalog.format() >= kRightsFormat) pin.holder = session.user;
+  if (!has_room_for_cursor(context.catalog.view(), pin))
+    co_return Error{Errc::overloaded, "too many searches are keeping old snapshots"};
   co_return co_await context.catalog.add_pin(std::move(pin), context.env.now() + 1s);
 }
 
@@ -177,14 +191,14 @@ Task<Status> await_snapshot(const Context& context, Timestamp snapshot) {
 namespace {
 
 // For a first page that outlasts a short recent window. A shard may choose its time, so the pin has a span.
-Task<> keep_present_pinned(const Context& context) {
+Task<> keep_present_pinned(const Context& context, const Session& session) {
   const Duration window = context.catalog.view().settings.recent_window;
   const Timestamp began = context.clock.now();
   Pin pin = cursor_pin(context, context.env.random().next(), began - window / 4, kEverywhere, {});
   pin.until = began + kAnswerWithin;
   while (true) {
     co_await sleep(context.env, window / 3);
-    std::ignore = co_await add_cursor_pin(context, pin);
+    std::ignore = co_await add_cursor_pin(context, session, pin);
   }
 }
 
@@ -195,7 +209,7 @@ Task<Result<Page>> find_page(const Context& context, Workspaces& workspaces, Ses
   Scope pinning;
   if (search.cursor.empty() && !search.snapshot &&
       context.catalog.view().settings.recent_window < kAnswerWithin + kMostTimeForShards)
-    pinning.spawn(keep_present_pinned(context));
+    pinning.spawn(keep_present_pinned(context, session));
   Reader reader(context, context.deadline() - session.spent, &session);
   const Result<Predicate> compiled = co_await reader.compile(search.query);
   if (!compiled) co_return compiled.error();
@@ -213,7 +227,7 @@ Task<Result<Page>> find_page(const Context& context, Workspaces& workspaces, Ses
     if (cursor.query_hash != query_hash())
       co_return Error{Errc::invalid, "the cursor belongs to another search"};
     view = {ReadTime::exactly(cursor.at), cursor.overlay};
-    co_await renew_pin(context, read, cursor);
+    co_await renew_pin(context, session, read, cursor);
   } else if (search.snapshot) {
     CO_TRY(co_await await_snapshot(context, *search.snapshot));
     view.time = ReadTime::exactly(*search.snapshot);
@@ -313,7 +327,7 @@ Task<Result<Page>> find_page(const Context& context, Workspaces& workspaces, Ses
     cursor.began = began;
     cursor.lifetime = lifetime;
     if (edge != answer.next) cursor.edge = edge;
-    if (search.cursor.empty()) co_await share_pin(context, read, cursor);
+    if (search.cursor.empty()) co_await share_pin(context, session, read, cursor);
     page.next = sign(context, cursor);
   }
   co_return page;

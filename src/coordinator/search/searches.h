@@ -18,6 +18,6 @@ bool needs_pinning(const Context& context, Timestamp pinned, Duration lifetime);
 // For a read of these collections of the live map, or of anything if they are none.
 Pin cursor_pin(const Context& context, uint64_t owner, Timestamp at, GridBox area,
                std::set<CollectionId> collections);
-Task<Status> add_cursor_pin(const Context& context, Pin pin);
+Task<Status> add_cursor_pin(const Context& context, const Session& session, Pin pin);
 
 }  // namespace varde

@@ -165,6 +165,27 @@ TEST(Cursors, LeaveMostPinsToOthers) {
   EXPECT_THAT(stage.cluster.call(1, check::get("/metrics"))->body, testing::HasSubstr("varde_pins 10000\n"));
 }
 
+TEST(Cursors, OfOneReaderDoNotShortenAnothers) {
+  Stage stage({.nodes = 1, .settings = {.recent_window = 1h}, .accounts = true});
+  const std::string issued = stage.ask(1, {"PUT", "/accounts/ola", {}, R"({"role":"reader"})"}).body;
+  const std::string token = issued.substr(issued.find("ola."), 36);
+  const Timestamp at = stage.commit(1, {house_in(town(0)), house_in(town(0))}).document.commit.value();
+  stage.world.run_for(21min);
+  const auto search = [&](uint64_t later) {
+    return check::get(
+        fmt::format("{}&snapshot={:016x}", check::items_target({.area = town(0)}, 1), raw(at) + later));
+  };
+  for (uint64_t later = 0; later < 10'100; ++later) {
+    HttpRequest request = search(later);
+    request.headers.emplace_back("authorization", "Bearer " + token);
+    ASSERT_EQ(stage.cluster.call(1, std::move(request))->status, 200);
+  }
+  const Answered first = stage.ask(1, search(20'000));
+  ASSERT_NE(first.document.next, "");
+  stage.world.run_for(50min);
+  EXPECT_EQ(stage.ask(1, check::get(first.document.next)).status, 200);
+}
+
 TEST(OldReceipts, AreRenewedSideBySide) {
   Stage stage({.nodes = 5});
   const check::Write house = house_in(town(0));
