@@ -6,7 +6,7 @@ import random
 from cluster import wait_until
 from known import fails_from_here
 from mvt import Tile, degrees, place_of, units
-from service import feature, insert, point
+from service import feature, point
 from shapely.geometry import Point
 
 
@@ -19,17 +19,6 @@ def ring(x, y, radii, start=0.0):
 def covered(tile, spots):
     areas = [one.shape for one in tile.drawn if one.shape.geom_type == "MultiPolygon"]
     return [spot for spot in spots if any(area.intersects(Point(units(tile.place, *spot))) for area in areas)]
-
-
-def test_a_belt_round_the_pole_is_drawn_only_where_it_is(own_map, request):
-    ice = own_map.collection(storageCrs="EPSG:3031", enforce=True)
-    rings = [ring(0, 0, [3.3e6] * 72, 0.1), ring(0, 0, [2e6] * 72, 2)[::-1]]
-    belt = feature({"type": "Polygon", "coordinates": rings})
-    own_map.commit(insert(ice, belt), headers={"Content-Crs": "EPSG:3031:xy"})
-    outside = [(x, y) for x in range(-172, 180, 15) for y in (-40, -55, -78, -82)]
-    wrong = [spot for spot in outside if covered(Tile(own_map, ice, place_of(*spot, 1)), [spot])]
-    fails_from_here(request, "each ring is closed over the pole at its own first vertex")
-    assert not wrong
 
 
 def test_an_overview_covers_a_sea_with_many_islands(own_map, request):

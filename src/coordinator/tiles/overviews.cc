@@ -25,7 +25,9 @@ constexpr Duration kShortestPeriod = 4s, kLongestPeriod = 38s, kPoll = 2s;
 constexpr double kWeightPerSecond = 15e6;
 constexpr Duration kLongestSweep = 15s;
 // A sheet that no round has reached renews itself, and a client waits for that once it is old.
-constexpr Duration kOverdue = 50s, kOld = 1min;
+constexpr Duration kOverdue = 50s, kOld = 58s;
+// One that is still old after a renewal has a shard that does not answer. It is shown as it is for a while.
+constexpr Duration kRest = 5s, kExcused = 20s;
 constexpr Duration kPatience = 1s;     // Then the asker comes again.
 constexpr Duration kSilence = 2500ms;  // Then it asks another host.
 constexpr Duration kKeptUp = 24h, kUnused = 10min, kTidying = 1s;
@@ -54,6 +56,13 @@ Task<Result<std::optional<std::vector<FeatureId>>>> changed_features(const Conte
   std::ranges::sort(changed);
   changed.erase(std::unique(changed.begin(), changed.end()), changed.end());
   co_return changed;
+}
+
+// Fails unless every shard under the query answers.
+Task<Status> await_shards(const Context& context, const Query& query, Timestamp at) {
+  const SheetRequest::News news{at, at, {KeyRange{}}};
+  CO_TRY(co_await changed_features(context, query, at - 1ns, news, 0));
+  co_return Done{};
 }
 
 }  // namespace
@@ -92,7 +101,7 @@ struct Overviews::Sheet {
   bool is_renewing = false, is_making_tile = false;
   // Of the last renewal:
   Timestamp until{};
-  Instant began;
+  Instant began, ended;
   Duration took{};
   Status outcome = Done{};
 
@@ -240,14 +249,18 @@ Task<Result<SheetRequest::Reply>> Overviews::serve(const SheetRequest& request) 
   }
 
   const bool for_a_client = purpose != Purpose::sketch;
-  if (for_a_client && is_older_than(kOverdue)) begin(true);
+  const auto lags_by = [&](Duration lag) { return context_.clock.now() > sheet->as_of() + lag; };
+  const auto was_renewed_within = [&](Duration time) {
+    return sheet->until != kNever && env.now() < sheet->ended + time;
+  };
+  if (for_a_client && lags_by(kOverdue) && !was_renewed_within(kRest)) begin(true);
   const Instant deadline = env.now() + kPatience;
   for (bool has_waited = false;; has_waited = true) {
     const bool is_drawn = sheet->as_of() != kNever;
     if (purpose == Purpose::peek && is_drawn && sheet->weight() <= kLightTile)
       co_return SheetRequest::Reply{State::absent};
-    const bool is_current =
-        for_a_client ? !is_older_than(kOld) || env.now() >= deadline : sheet->until >= request.news.until;
+    const bool is_excused = was_renewed_within(kExcused) && (!sheet->is_renewing || env.now() >= deadline);
+    const bool is_current = for_a_client ? !lags_by(kOld) || is_excused : sheet->until >= request.news.until;
     const bool has_enough =
         sheet->is_whole() || (for_a_client ? sheet->has_tile() : request.known == sheet->digest());
     if (is_drawn && is_current && has_enough) {
@@ -319,6 +332,7 @@ Task<> Overviews::renew(std::shared_ptr<Sheet> sheet, std::optional<News> news, 
     sheet->took = context_.env.now() - began;  // The first says nothing of later ones.
   sheet->until = std::max(sheet->until, news->until);
   sheet->began = began;
+  sheet->ended = context_.env.now();
   sheet->is_renewing = false;
   sheet->renewed.notify();
 }
@@ -336,6 +350,8 @@ Task<Status> Overviews::renew_quarter(const Look& look, TileId id, Quarter& quar
     if (!is_lacking && quarter.overrides == overrides && context_.env.now() < quarter.drawn + kRedrawnAfter &&
         CO_TRY(co_await amend(look, id, quarter, news)))
       co_return Done{};
+    // Or it would hold its turn until its deadline, while quarters wait that could be drawn.
+    CO_TRY(co_await await_shards(context_, *quarter.query, news.until));
     if (std::optional<Drawing> drawing =
             CO_TRY(co_await in_turn(draughtsman_.sketch(look, id, news.until)))) {
       quarter.take(std::move(drawing->bytes));

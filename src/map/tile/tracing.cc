@@ -127,21 +127,57 @@ Figure Tracing::projected(const Figure& stored, int halvings) const {
         bends += path.size() - before - 1;
         if (bends > kMostBends && halvings > 1) return projected(stored, halvings / 2);
       }
-      if (const Vertex first = path.front(), last = path.back(); part.type == GeometryType::polygon) {
-        const double pole = (first.y + corner_.y < world_ / 2 ? -world_ : 2 * world_) - corner_.y;
-        if (std::abs(last.x - first.x) > world_ / 2)
-          path.insert(path.end(), {{last.x, pole}, {first.x, pole}, first});
-        path.back() = first;
-      }
+      const bool is_ring = part.type == GeometryType::polygon;
+      if (is_ring && !goes_round(path)) path.back() = path.front();
       if (const Box box = bounds_of(path); shown.paths.empty()) beside = std::midpoint(box.min_x, box.max_x);
       shown.paths.push_back(std::move(path));
     }
+    if (part.type == GeometryType::polygon && goes_round(shown.paths.front())) {
+      figure.is_clipped = true;
+      figure.parts.push_back(unrolled(part.paths.front(), std::move(shown.paths)));
+      continue;
+    }
+    if (part.type == GeometryType::polygon)
+      std::erase_if(shown.paths, [&](const Path& hole) { return goes_round(hole); });
     const Box bounds = bounds_of(shown.paths.front());
     figure.is_clipped |= !units_.contains(bounds);
     for (const double turn : turns_touching(bounds))
       for_each_vertex(figure.parts.emplace_back(shown), [&](Vertex& vertex) { vertex.x += turn; });
   }
   return figure;
+}
+
+bool Tracing::goes_round(const Path& ring) const {
+  return std::abs(ring.back().x - ring.front().x) > world_ / 2;
+}
+
+// A polygon round a pole has no ends in this projection. So its rings are repeated for each turn of the earth
+// that the tile can show, and those that go round are closed outside the tile.
+Geometry Tracing::unrolled(const Path& stored_shell, std::vector<Path> rings) const {
+  const Box stored = bounds_of(stored_shell);
+  const std::optional<Point> middle =
+      point_at(midpoint({stored.min_x, stored.min_y}, {stored.max_x, stored.max_y}), 0);
+  const double inside = middle ? middle->units.y : rings.front().front().y;
+  const double pole = (inside + corner_.y < world_ / 2 ? -2 * world_ : 3 * world_) - corner_.y;
+  Geometry polygon{GeometryType::polygon, {}, {}};
+  for (Path& ring : rings) {
+    const bool is_round = goes_round(ring);
+    if (is_round && ring.back().x < ring.front().x) std::ranges::reverse(ring);
+    const Box box = bounds_of(ring);
+    Path repeated;
+    for (double turn = std::ceil((units_.min_x - 1 - box.max_x) / world_) * world_;
+         box.min_x + turn <= units_.max_x + 1; turn += world_) {
+      spend(10ns * ring.size());
+      if (!repeated.empty()) repeated.pop_back();
+      for (const Vertex& vertex : ring) repeated.push_back({vertex.x + turn, vertex.y});
+      if (!is_round) polygon.paths.push_back(std::exchange(repeated, {}));
+    }
+    if (!is_round) continue;
+    const Vertex first = repeated.front(), last = repeated.back();
+    repeated.insert(repeated.end(), {{last.x, pole}, {first.x, pole}, first});
+    polygon.paths.push_back(std::move(repeated));
+  }
+  return polygon;
 }
 
 void Tracing::trace(Feature feature, std::vector<Figure>& figures) const {

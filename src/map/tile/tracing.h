@@ -29,6 +29,8 @@ class Tracing {
   };
 
   [[nodiscard]] Figure projected(const Figure& stored, int halvings = 12) const;
+  [[nodiscard]] bool goes_round(const Path& ring) const;  // A pole.
+  [[nodiscard]] Geometry unrolled(const Path& stored_shell, std::vector<Path> rings) const;
   void follow(const Point& from, Point to, int halvings_left, Path& path) const;
   [[nodiscard]] std::optional<Point> point_at(const Vertex& stored, double beside) const;
   [[nodiscard]] Vertex turned(Vertex units, double beside) const;

@@ -41,9 +41,11 @@ class WideTiles : public testing::TestWithParam<uint64_t> {
     return stage_.ask(node, check::post("/transactions", hut)).document.commit;
   }
 
-  Seen world_tile(NodeId node) {
+  Seen world_tile(NodeId node) { return tile(node, "0/0/0"); }
+
+  Seen tile(NodeId node, const std::string& place) {
     const Result<HttpResponse> reply =
-        stage_.cluster.call(node, check::get("/collections/huts/tiles/WebMercatorQuad/0/0/0"));
+        stage_.cluster.call(node, check::get("/collections/huts/tiles/WebMercatorQuad/" + place));
     if (!reply) return {};
     return {reply->status, reply->body,
             Timestamp{parse_hex(find_header(reply->headers, "varde-overview")).value_or(0)},
@@ -98,6 +100,54 @@ TEST_P(WideTiles, ATileHasEveryCommitThatItClaimsWhileNodesAreCutOff) {
   EXPECT_GE(last.as_of, huts_by.rbegin()->first);
   EXPECT_GE(last.bytes.size(), empty + 2 * huts_by.rbegin()->second);
   EXPECT_LT(last.lag, 60);
+}
+
+// Rounds end with the node that was asked, and distant nodes then take seconds over a renewal.
+TEST_P(WideTiles, AnOldPictureIsNotShownWhileItsRenewalTakesLong) {
+  for (const NodeId asked : {1, 2}) {
+    ASSERT_EQ(world_tile(asked).status, 200);
+    stage_.cluster.node(asked).crash(Crash::process);
+    stage_.cluster.node(asked).start();
+    stage_.world.run_for(2min);
+    const std::optional<Timestamp> added = add(3, 6 * asked);
+    stage_.world.run_for(61s);
+    stage_.for_each_env([](SimEnv& env) { env.send_delay = 150ms; });
+    Seen seen = world_tile(asked);
+    for (int repeat = 0; repeat < 20 && seen.status == 503; ++repeat) seen = world_tile(asked);
+    ASSERT_EQ(seen.status, 200);
+    EXPECT_GE(seen.as_of, added.value());
+    stage_.for_each_env([](SimEnv& env) { env.send_delay = 0s; });
+    stage_.cluster.node(asked).crash(Crash::process);
+    stage_.cluster.node(asked).start();
+    stage_.world.run_for(10s);
+  }
+}
+
+TEST_P(WideTiles, ShardsWithoutAMajorityDoNotHoldUpOtherTowns) {
+  constexpr std::array kTowns{-75, -50, -30, -10, 10, 30, 50, 75};
+  for (const int town : kTowns) {
+    for (int i = 0; i < 34; ++i) ASSERT_TRUE(add(1, town + i * 0.002, 50'000));
+  }
+  cut_finely();
+  stage_.world.run_for(30s);
+  ASSERT_EQ(world_tile(1).status, 200);
+  stage_.world.isolate(4);
+  stage_.world.isolate(5);
+  size_t checked = 0;
+  for (const Duration end = stage_.world.now() + 4min; stage_.world.now() < end; stage_.world.run_for(5s)) {
+    for (const int town : kTowns) {
+      const int column = (town + 180) * 256 / 360;
+      const std::string count = fmt::format("/collections/huts/count?bbox={},39.8,{},41.1",
+                                            column * 360. / 256 - 180.1, (column + 1) * 360. / 256 - 179.9);
+      if (stage_.ask(1, check::get(count)).status != 200) continue;
+      const Seen seen = tile(1, fmt::format("8/96/{}", column));
+      EXPECT_EQ(seen.status, 200) << town;
+      EXPECT_LT(seen.lag, 60) << town;
+      ++checked;
+      add(1, town + 0.1);
+    }
+  }
+  EXPECT_GT(checked, 3);
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, WideTiles, testing::Values(1, 2, 3));
