@@ -57,7 +57,8 @@ bool Core::quiet() const {
 
 void Core::slow_tick() {
   if (auto* leader = std::get_if<Leader>(&role_)) {
-    for (Progress& follower : leader->followers) follower.slow_due = !settled(follower) && !follower.probing;
+    for (Progress& follower : leader->followers)
+      follower.slow_due = !settled(follower) && !follower.probing && !follower.refuses;
   } else if (has_deferred()) {
     reply_soon();
   }

@@ -189,9 +189,13 @@ class Core {
     Index urged{};    // It has been asked to sync this much at once.
     Index commit{};
     uint64_t backlog_bytes = 0;
-    bool probing = false;   // Until it accepts a position, it is sent no entries.
-    bool due = false;       // Send it something and have it answer, even if there is nothing new.
-    bool slow_due = false;  // Likewise, but let it take its time.
+    bool probing = false;         // Until it accepts a position, it is sent no entries.
+    bool due = false;             // Send it something and have it answer, even if there is nothing new.
+    bool slow_due = false;        // Likewise, but let it take its time.
+    std::optional<Index> probed;  // The position that it last accepted.
+    // It has since dropped what followed, as for want of room. It gets one entry at a time, and ever more
+    // rarely.
+    bool refuses = false;
     uint32_t silent_ticks = 0, backoff = 0;
     Doubt doubt{};
     std::optional<DiskId> sound_disk;  // On which it last answered soundly.

@@ -14,6 +14,16 @@ constexpr uint32_t kReluctantTicks = 20;
 constexpr uint64_t kTermsThatMayBeForgotten = 1 << 16;
 constexpr uint64_t kLongBacklogBytes = 16 << 20;
 
+// The end of a joint membership may have reached only a voter that it makes a standby. That one cannot stand,
+// and the others may need its vote. The joint membership is committed, so every later commit is on a majority
+// of the new half. A candidate that holds it needs such a majority too.
+bool leaves_it_to_the_new_half(const Log& log, HostId self, EntryId candidates_last) {
+  if (log.members().votes(self) || log.members_index() <= log.start().index) return false;
+  const Index joint = std::max(log.earlier_members_index(), log.start().index);
+  return std::ranges::count(log.members_at(joint).leaving, self) > 0 &&
+         candidates_last >= EntryId{log.id(log.members_index()).term, joint};
+}
+
 }  // namespace
 
 bool Core::could_win() const {
@@ -119,7 +129,8 @@ void Core::answer_trial(HostId from, Term term, const RequestVote& request) {
 
 void Core::handle(HostId from, const RequestVote& request) {
   const bool unspent = ballot_.vote == from || (ballot_.vote == kNoHost && leader() == kNoHost);
-  if (!unspent || request.last < log_.last()) return;
+  if (!unspent || (request.last < log_.last() && !leaves_it_to_the_new_half(log_, self_, request.last)))
+    return;
   ballot_.vote = from;
   effects_.write_ballot = true;
   if (leader() == kNoHost) {

@@ -171,6 +171,7 @@ std::optional<uint64_t> Core::lag(HostId follower) const {
   const std::vector<Progress>& followers = as_leader().followers;
   const auto found = std::ranges::find(followers, follower, &Progress::host);
   if (found == followers.end() || !reachable_(follower) || found->probing || found->doubt != kSound ||
+      (found->refuses && found->backoff == kMostDoublings) ||
       found->held < std::max(log_.start().index, std::min(commit_, log_.members_index()))) {
     return std::nullopt;
   }
@@ -192,11 +193,15 @@ void Core::handle(HostId from, const Appended& appended) {
     if (follower->probing) probe(from);
     return;
   }
-  if (follower->probing || appended.durable > follower->held || appended.commit > follower->commit ||
-      appended.backlog_bytes < follower->backlog_bytes) {
+  if (follower->probing || appended.matched > follower->probed)
+    follower->refuses = appended.matched == follower->probed && appended.matched < log_.last().index;
+  if ((follower->probing && !follower->refuses) || appended.durable > follower->held ||
+      appended.commit > follower->commit || appended.backlog_bytes < follower->backlog_bytes) {
     follower->silent_ticks = follower->backoff = 0;
   }
   if (std::exchange(follower->probing, false)) {
+    follower->probed = appended.matched;
+    follower->due |= follower->refuses;
     follower->next = appended.matched + 1;
     follower->window_start = appended.matched;
   }
@@ -258,6 +263,7 @@ void Core::note_doubt(Progress& follower, Doubt doubt) {
   follower.barrier = log_.last().index;
   follower.voted_in_doubt = false;
   follower.held = follower.urged = follower.commit = Index{};
+  follower.probed.reset();
 }
 
 bool Core::admitted(const Progress& follower) const {
@@ -334,8 +340,10 @@ void Core::replicate(Progress& follower, Index target) {
   if (log_.bytes(follower.held, last) >= kBulkBytes) target = last;
   for (;;) {
     const uint64_t unsent = last + 1 - follower.next;
-    const bool streams = !follower.probing && unsent > 0 &&
-                         log_.bytes(follower.window_start, follower.next - 1) < kWindowBytes;
+    const bool streams =
+        !follower.probing && unsent > 0 &&
+        (follower.refuses ? follower.next == follower.window_start + 1
+                          : log_.bytes(follower.window_start, follower.next - 1) < kWindowBytes);
     const bool urges =
         !follower.probing && std::max(follower.urged, follower.held) < target && (streams || unsent == 0);
     const bool prompt = std::exchange(follower.due, false) || urges;
@@ -345,7 +353,7 @@ void Core::replicate(Progress& follower, Index target) {
 
     Append append{.prev = log_.id(follower.next - 1), .commit = commit_, .floor = floor_, .prompt = prompt};
     append.oldest = follower.probing && append.prev == log_.start();
-    if (streams) append.entries = log_.read(follower.next, kMessageBytes);
+    if (streams) append.entries = log_.read(follower.next, follower.refuses ? 0 : kMessageBytes);
     if (follower.doubt != kSound && admitted(follower)) append.admission = {follower.doubt, follower.barrier};
     follower.next = follower.next + append.entries.size();
     if (prompt && !follower.probing) follower.urged = follower.next - 1;

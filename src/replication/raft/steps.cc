@@ -58,7 +58,11 @@ Step next_step(const Membership& members, const Lineup& target, HostId leader,
   } else {
     // The dead leave first, and the leader last.
     const auto order = [&](HostId host) { return std::pair(host == leader, keeps_up(host)); };
-    std::erase(next.voters, std::ranges::min(leaving, {}, order));
+    const HostId leaver = std::ranges::min(leaving, {}, order);
+    std::erase(next.voters, leaver);
+    // As a learner it has a say in a unanimous election, until its removal from the voters is committed.
+    next.learners.push_back(leaver);
+    if (possible_tiebreakers(next).empty()) next.learners.pop_back();
   }
   return {next, next.is_majority(keeps_up) ? Hosts{} : lagging(next.voters)};
 }

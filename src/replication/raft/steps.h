@@ -22,8 +22,9 @@ struct Step {
 
 [[nodiscard]] Membership after_joint(const Membership& joint);
 
-// Those who may have been promoted, and have made a majority with only half of these voters. If that half has
-// been rolled back, no voter knows of it. A standby becomes an ordinary learner first.
+// Those who may have made a majority with only half of these voters, after their promotion or in ignorance of
+// their demotion. If that half has been rolled back, no voter knows of it. A standby becomes an ordinary
+// learner before it is promoted, and is demoted jointly.
 [[nodiscard]] std::vector<HostId> possible_tiebreakers(const Membership& members);
 
 [[nodiscard]] std::vector<HostId> without(std::vector<HostId> hosts, const std::vector<HostId>& others);

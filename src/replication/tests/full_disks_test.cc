@@ -101,5 +101,41 @@ TEST(FullDisks, KeepRaisingTheirCeilingsAndRememberThem) {
   }
 }
 
+constexpr size_t kBulky = 200'000;
+
+TEST(FullDisk, OfAFollowerIsNotSentTheSameEntriesWithoutEnd) {
+  Cluster cluster(3, 3, 1, {.memory_bytes = 256 << 20, .reserve_bytes = 64 << 20});
+  ASSERT_EQ(cluster.await_leader(), 1);
+  cluster.disk(3).faults.capacity = cluster.disk(3).used_bytes() + (1 << 20);
+  cluster.world.run_for(1s);
+  for (int i = 0; i < 10; ++i) ASSERT_TRUE(cluster.write(kGroup, kBulky));
+  cluster.world.run_for(2s);
+  uint64_t sent = 0;
+  cluster.world.watch = [&](HostId /*from*/, HostId /*to*/, BytesView message) { sent += message.size(); };
+  cluster.world.run_for(3s);
+  cluster.world.watch = nullptr;
+  EXPECT_LT(sent, 10 * kBulky);
+  cluster.disk(3).faults = {};
+  EXPECT_TRUE(cluster.catches_up(3));
+}
+
+TEST(BadDisk, OfOneFollowerStopsNoLargeCommand) {
+  for (const sim::DiskFaults faults : {sim::DiskFaults{.sync_failure = 1}, {.capacity = 1 << 20}}) {
+    Cluster cluster(3, 3, 1, {.memory_bytes = 16 << 20, .reserve_bytes = 64 << 20});
+    ASSERT_TRUE(cluster.write());
+    ASSERT_EQ(cluster.leader(), 1);
+    cluster.disk(3).faults = faults;
+    ASSERT_TRUE(cluster.write(kGroup, kBulky));
+    cluster.world.run_for(3s);
+    for (int i = 0; i < 30; ++i) {
+      const Status written = cluster.write(kGroup, kBulky);
+      ASSERT_TRUE(written) << written.error().detail;
+      cluster.world.run_for(100ms);
+    }
+    cluster.disk(3).faults = {};
+    EXPECT_TRUE(cluster.catches_up(3));
+  }
+}
+
 }  // namespace
 }  // namespace varde::replica::test

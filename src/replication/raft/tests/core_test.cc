@@ -6,6 +6,7 @@
 #include <set>
 
 #include "base/codec.h"
+#include "replication/raft/steps.h"
 
 namespace varde::raft {
 namespace {
@@ -347,6 +348,71 @@ TEST(Log, TracksMembershipsThroughTruncationAndCompaction) {
   log.drop_after(Index{3});
   EXPECT_EQ(log.members().version, 2);
   EXPECT_EQ(log.bytes(), 0);
+}
+
+void lose_the_leader(Script& s, char leader, const std::string& followers) {
+  for (const char name : followers) s[name].step(host(leader), {s[name].term(), Resigned{}});
+}
+
+// Only the leader has the step by which c leaves. The others commit without it, and b then forgets that.
+TEST(Core, AVoterThatIsLeavingKeepsACommitThatTheOneThatStaysHasForgotten) {
+  for (const Format format : {Format{kJointFormat - 1}, kJointFormat}) {
+    Script s("abc");
+    s.elect('a', "abc");
+    const Ballot ballot = s['b'].ballot();
+    const Log image = s['b'].log();
+    const auto keeps_up = [](HostId /*host*/) { return true; };
+    s['a'].change_members(
+        next_step(s['a'].log().members(), {{host('a'), host('b')}}, host('a'), keeps_up, format).next);
+    s['a'].resign();
+    s.speak('a', "");
+    lose_the_leader(s, 'a', "bc");
+    s.settle("bc");
+    const EntryId committed = s['c'].log().id(s['c'].commit());
+    ASSERT_GT(committed.term, ballot.term);
+
+    s.restart('b', ballot, image);
+    s.settle("ab");
+    EXPECT_FALSE(s['a'].leading() || s['b'].leading()) << format;
+    s['c'].leading() ? s['c'].resign() : lose_the_leader(s, 'b', "c");
+    s.settle("abc");
+    EXPECT_TRUE(s['c'].leading()) << format;
+    EXPECT_GT(s['a'].log().id(s['a'].commit()), committed);
+  }
+}
+
+// d takes the place of c, which stays as a standby. Only c gets the end of that change, and a dies.
+void leave_the_end_of_a_move_with_the_standby(Script& s, const std::string& hear_of_the_move) {
+  const std::vector<HostId> before{host('a'), host('b'), host('c')},
+      all{host('a'), host('b'), host('c'), host('d')};
+  s.elect('a', "abcd");
+  s['a'].change_members({.version = 2, .voters = before, .learners = {host('d')}});
+  s.settle("abcd");
+  s['a'].change_members(
+      {.version = 3, .voters = all, .joining = {host('d')}, .leaving = {host('c')}, .standbys = {host('c')}});
+  s.settle(hear_of_the_move);
+  s['a'].change_members(after_joint(s['a'].log().members()));
+  s.speak('a', "c");
+  ASSERT_FALSE(s['c'].log().members().votes(host('c')));
+  lose_the_leader(s, 'a', "bcd");
+}
+
+TEST(Core, AStandbyThatAloneKnowsOfTheEndOfAMoveLetsTheOthersElect) {
+  Script s("abcd");
+  ASSERT_NO_FATAL_FAILURE(leave_the_end_of_a_move_with_the_standby(s, "abcd"));
+  s.settle("bcd");
+  const Core& leader = s[s['b'].leading() ? 'b' : 'd'];
+  ASSERT_TRUE(leader.leading());
+  EXPECT_TRUE(leader.may_change_members());
+}
+
+TEST(Core, AStandbyStillRefusesACandidateThatLacksTheMove) {
+  Script s("abcd");
+  ASSERT_NO_FATAL_FAILURE(leave_the_end_of_a_move_with_the_standby(s, "acd"));
+  s.settle("bc");
+  EXPECT_FALSE(s['b'].leading());
+  s.settle("bcd");
+  EXPECT_TRUE(s['d'].leading());
 }
 
 }  // namespace
