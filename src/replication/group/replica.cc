@@ -104,8 +104,10 @@ Status Replica::admit(size_t bytes, bool urgent) const {
   TRY(hub_.budget.admit(bytes >= kBulkCommandBytes));
   TRY(check_room_of_followers());
   if (bytes < kBulkCommandBytes) return Done{};
-  // A bulk load waits for its slowest follower, which would otherwise need snapshot after snapshot.
+  // A bulk load waits for its slowest follower, which would otherwise need snapshot after snapshot. One whose
+  // disk takes nothing would never catch up.
   for (const HostId voter : members_.voters) {
+    if (hub_.peers.fitness(voter) == Fitness::bad_disk) continue;
     if (core_.lag(voter) > hub_.options.memory_bytes / 8) {
       return fail(Errc::overloaded, "node {} is behind on shard {}", node_of(voter), id_);
     }
@@ -435,16 +437,21 @@ void Replica::flush() {
                  incarnation = hub_.lives.current().incarnation.number;
   for (raft::Envelope& envelope : effects.send)
     send(envelope.to, version, incarnation, std::move(envelope.message));
-  if (effects.receipt || !effects.send_when_durable.empty()) {
-    hub_.wal.when_durable([this, lifetime = std::weak_ptr(lifetime_), version, incarnation,
-                           receipt = effects.receipt, envelopes = std::move(effects.send_when_durable)] {
+  const auto once_written = [&](std::optional<raft::Receipt> receipt, std::vector<raft::Envelope> envelopes) {
+    return [this, lifetime = std::weak_ptr(lifetime_), version, incarnation, receipt,
+            envelopes = std::move(envelopes)] {
       if (lifetime.expired()) return;
       for (const auto& [to, message] : envelopes) send(to, version, incarnation, message);
       if (receipt) core_.persisted(*receipt);
       check_invariants();
       hub_.advance_soon(*this);
-    });
-  }
+    };
+  };
+  // No other disk would show that this one has lost a commit.
+  if (effects.receipt && lone())
+    hub_.wal.when_capped(once_written(std::exchange(effects.receipt, std::nullopt), {}));
+  if (effects.receipt || !effects.send_when_durable.empty())
+    hub_.wal.when_durable(once_written(effects.receipt, std::move(effects.send_when_durable)));
   const Standing standing{core_.term(), core_.leader(), version, core_.wants_snapshot(), core_.sound()};
   if (std::exchange(standing_, standing) != standing) {
     spdlog::debug("shard {}: term {}, leader {}, members v{}, log to {}, committed to {}; {}", id_, term(),

@@ -126,7 +126,8 @@ void Wal::write() {
     tail_ = std::make_shared<Tail>(Tail{name});
   }
   // A cap proves nothing if one bad block takes it together with the batches before it.
-  if (const uint64_t block = std::min(kBlockBytes, segment_bytes_ / 64); writing_->is_cap() && block > 0) {
+  if (const uint64_t block = std::min(kBlockBytes, segment_bytes_ / 64);
+      (writing_->is_cap() || writing_->awaited_as_cap) && block > 0) {
     const uint64_t gap = (block - tail_->end % block) % block;
     tail_->end += gap;
     segments_.back().bytes += gap;
@@ -183,6 +184,11 @@ void Wal::finish() {
   if (tail_->end >= segment_bytes_) tail_.reset();
   if (batch->framed.capacity() <= segment_bytes_ / 2) spare_ = std::move(batch->framed);
   tidy_up(batch->oldest);
+  if (!batch->once_capped.empty()) {
+    open_.callbacks.insert(open_.callbacks.begin(), std::move_iterator(batch->once_capped.begin()),
+                           std::move_iterator(batch->once_capped.end()));
+    open_.awaited_as_cap = forced_ = true;
+  }
   for (const Env::Callback& callback : std::exchange(batch->callbacks, {})) callback();
   on_progress_();
 }

@@ -31,6 +31,9 @@ class Wal {
   void append(const Record& record);
   // Runs `callback` once everything appended so far, and everything recovered, is durable.
   void when_durable(Env::Callback callback) { open_.callbacks.push_back(std::move(callback)); }
+  // Likewise, but only once a batch in a later block is durable too. Damage to what has been appended can
+  // then never pass for a torn write. It takes a second sync.
+  void when_capped(Env::Callback callback) { open_.once_capped.push_back(std::move(callback)); }
   // Given what has been appended so far, no batch before `oldest` is needed.
   void release(BatchNumber oldest);
   // What has been appended so far is waited for.
@@ -64,10 +67,11 @@ class Wal {
   struct Pending {
     BatchNumber number = 1, oldest = 1;
     Bytes framed = Bytes(kBatchHeaderBytes, '\0');
-    std::vector<Env::Callback> callbacks;
+    std::vector<Env::Callback> callbacks, once_capped;
+    bool awaited_as_cap = false;  // Though it may have records.
 
     [[nodiscard]] bool is_cap() const { return framed.size() == kBatchHeaderBytes; }
-    [[nodiscard]] bool empty() const { return is_cap() && callbacks.empty(); }
+    [[nodiscard]] bool empty() const { return is_cap() && callbacks.empty() && once_capped.empty(); }
   };
   // The log thread owns this while a batch is on its way.
   struct Tail {

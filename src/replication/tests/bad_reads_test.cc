@@ -95,7 +95,6 @@ TEST(BadBlock, AtTheEndOfTheLogIsNoTornWrite) {
   constexpr uint64_t kBlock = 4096;
   for (const Crash how : {Crash::process, Crash::power}) {
     for (const bool capped : {false, true}) {
-      if (how == Crash::power && !capped) continue;  // That is what a torn write leaves.
       Cluster cluster(1, 1, 1, {.reserve_bytes = 0});
       for (int i = 0; i < 20; ++i) ASSERT_TRUE(cluster.write(kGroup, 400));
       const std::shared_ptr<File> log = *cluster.disk(1).open(files_of(cluster.disk(1), ".log").back());
@@ -110,6 +109,27 @@ TEST(BadBlock, AtTheEndOfTheLogIsNoTornWrite) {
       EXPECT_EQ(cluster.await_leader(), 0);
       EXPECT_THAT(cluster.replicas(1).find(kGroup)->trouble(), HasSubstr("has lost data"));
     }
+  }
+}
+
+// The power fails at any moment of a lone voter's work, and the block that was written last is spoilt.
+TEST(BadBlock, ThatATornWriteLeavesCostsNoCommitAndNoWait) {
+  constexpr uint64_t kBlock = 4096;
+  for (uint64_t seed = 1; seed <= 50; ++seed) {
+    Cluster cluster(1, 1, seed, {.reserve_bytes = 0});
+    for (int i = 0; i < 5; ++i) ASSERT_TRUE(cluster.write(kGroup, 400));
+    for (int i = 0; i < 3; ++i) {
+      cluster.machine(1)->write(cluster.command(400), Future<Status>(cluster.env(1)));
+      cluster.world.run_for(cluster.world.random().between(0ms, 2ms));
+    }
+    cluster.crash(1, Crash::power);
+    const std::shared_ptr<File> log = *cluster.disk(1).open(files_of(cluster.disk(1), ".log").back());
+    Bytes bytes(log->size(), '\0');
+    ASSERT_TRUE(log->read(0, bytes.data(), bytes.size()));
+    ASSERT_TRUE(log->write(bytes.find_last_not_of('\0') / kBlock * kBlock, Bytes(kBlock, '?')));
+    cluster.start(1);
+    ASSERT_EQ(cluster.await_leader(), 1) << seed;
+    EXPECT_GE(cluster.machine(1)->values.size(), cluster.oracle.acknowledged[kGroup]) << seed;
   }
 }
 
