@@ -25,6 +25,15 @@ void note_what_stays(const Options& options, LocalCluster& cluster) {
                cluster.nodes().size());
 }
 
+Status bring_up(const Options& options, LocalCluster& cluster, bool fresh) {
+  TRY(cluster.up());
+  if (options.nodes > cluster.nodes().size()) TRY(cluster.grow(*options.nodes));
+  if (!fresh && !options.settings.empty()) {
+    TRY(cluster.remote(cluster.nodes().front()).call("PATCH", "/cluster/settings", options.settings.json()));
+  }
+  return Done{};
+}
+
 Status up(const Options& options) {
   Result<LocalCluster> opened = LocalCluster::open(options.dir);
   const bool fresh = opened.is(Errc::not_found);
@@ -35,10 +44,9 @@ Status up(const Options& options) {
     return Error{Errc::invalid, "this cluster was made without --tls"};
   note_what_stays(options, cluster);
   if (options.local.memory != 0) cluster.options().memory = options.local.memory;
-  TRY(cluster.up());
-  if (options.nodes > cluster.nodes().size()) TRY(cluster.grow(*options.nodes));
-  if (!fresh && !options.settings.empty()) {
-    TRY(cluster.remote(cluster.nodes().front()).call("PATCH", "/cluster/settings", options.settings.json()));
+  if (Status brought = bring_up(options, cluster, fresh); !brought) {
+    cluster.stop_those_started();
+    return brought;
   }
   for (const LocalCluster::Node& node : cluster.nodes())
     fmt::print("node {} serves at {}\n", node.id, node.url);

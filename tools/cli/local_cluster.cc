@@ -171,7 +171,25 @@ fs::path LocalCluster::log_of(const Node& node) const {
   return folder_ / fmt::format("node-{}.log", node.id);
 }
 
+Status LocalCluster::check_that_no_copy_runs() const {
+  for (const std::vector<std::string>& command : neighbouring_commands()) {
+    const auto has = [&](const std::string& argument) { return std::ranges::count(command, argument) > 0; };
+    // As spawn() orders them.
+    if (command.size() < 4 || command[2] != "--data" || !has("--cluster=" + name_)) continue;
+    const fs::path other = fs::path(command[3]).parent_path();
+    if (other != folder_ && fs::exists(other / "cluster.json") &&
+        std::ranges::any_of(nodes_, has, &Node::peer)) {
+      return fail(
+          Errc::io,
+          "a copy of this cluster runs at the same addresses: first run `varde cluster down --dir {}`",
+          other.native());
+    }
+  }
+  return Done{};
+}
+
 Status LocalCluster::spawn(Node& node, const std::vector<std::string>& founding) {
+  if (children_.empty()) TRY(check_that_no_copy_runs());
   const uint64_t memory = options_.memory != 0
                               ? options_.memory
                               : std::min(options_.threads << 30, machine_memory() / 4 / nodes_.size());
@@ -315,6 +333,12 @@ Status LocalCluster::stop(NodeId id) {
 Status LocalCluster::down() {
   signal_and_wait(nodes_, SIGQUIT);
   return Done{};
+}
+
+void LocalCluster::stop_those_started() {
+  std::vector<Node> started = nodes_;
+  std::erase_if(started, [&](const Node& node) { return !children_.contains(node.pid); });
+  signal_and_wait(started, SIGQUIT);
 }
 
 void LocalCluster::signal_and_wait(const std::vector<Node>& nodes, int signal) {

@@ -40,6 +40,7 @@ class LocalCluster {
   Status start(NodeId id);
   Status stop(NodeId id);  // After it has handed over what it leads.
   Status down();
+  void stop_those_started();  // By this object.
 
  private:
   explicit LocalCluster(std::filesystem::path folder) : folder_(std::move(folder)) {}
@@ -51,6 +52,9 @@ class LocalCluster {
   Result<Node*> find(NodeId id);
   [[nodiscard]] std::filesystem::path data_of(NodeId id) const;
   [[nodiscard]] std::filesystem::path log_of(const Node& node) const;
+  // Fails while a copy of the folder runs at the same addresses, since their nodes would take each other for
+  // fellows.
+  [[nodiscard]] Status check_that_no_copy_runs() const;
   Status spawn(Node& node, const std::vector<std::string>& founding = {});
   Status start_all();
   Status forget_removed_nodes();  // Fails unless it found one that `varde admin remove` has shut out.

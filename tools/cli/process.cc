@@ -54,6 +54,21 @@ bool is_running(pid_t pid, std::string_view argument) {
   return read_proc(pid, "cmdline").find(fmt::format("{0}{1}{0}", '\0', argument)) != std::string::npos;
 }
 
+std::vector<std::vector<std::string>> neighbouring_commands() {
+  namespace fs = std::filesystem;
+  const fs::path network = fs::read_symlink("/proc/self/ns/net");
+  std::vector<std::vector<std::string>> commands;
+  for (const fs::directory_entry& process : fs::directory_iterator("/proc")) {
+    // Another user's does not say which network it has.
+    std::error_code hidden;
+    if (fs::read_symlink(process.path() / "ns/net", hidden) != network && !hidden) continue;
+    std::ifstream file(process.path() / "cmdline");
+    std::vector<std::string>& arguments = commands.emplace_back();
+    for (std::string argument; std::getline(file, argument, '\0');) arguments.push_back(argument);
+  }
+  return commands;
+}
+
 bool has_ended(pid_t pid) {
   const std::string status = read_proc(pid, "status");
   return status.empty() ||

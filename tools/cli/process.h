@@ -19,6 +19,8 @@ std::string new_secret();
 Result<pid_t> spawn_detached(const std::vector<std::string>& arguments, const std::filesystem::path& log);
 // Whether the process lives and has this argument, so that a recycled pid is not taken for it.
 bool is_running(pid_t pid, std::string_view argument);
+// The arguments of each process that this one can see, and whose network it shares.
+std::vector<std::vector<std::string>> neighbouring_commands();
 // Whether it has let go of all its files and ports.
 bool has_ended(pid_t pid);
 
