@@ -2,9 +2,10 @@
 
 import shutil
 import subprocess
+from pathlib import Path
 
 from api.test_access import Secured
-from cluster import free_ports, varde
+from cluster import free_ports, varde, wait_until
 
 
 def expire(stem):
@@ -23,6 +24,22 @@ def test_status_names_the_node_whose_certificate_is_about_to_expire(make_cluster
     said = secured.run("status", check=False).stdout
     assert said.count("A certificate of") == 1 and f"A certificate of {secured.cluster.node(2).url}" in said
     assert "All is well" not in said
+
+
+def test_status_names_a_node_whose_certificate_it_cannot_read(make_cluster, tmp_path):
+    secured = Secured(make_cluster(tls=True))
+    node = secured.cluster.node(2)
+    command = Path(f"/proc/{node.pid}/cmdline").read_text().split("\0")[:-1]
+    node.kill()
+    varde("certs", "--dir", tmp_path / "other", "127.0.0.1")
+    for ending in ("crt", "key"):
+        shutil.copy(tmp_path / f"other/127.0.0.1/node.{ending}", secured.tls / f"node-2/public.{ending}")
+    with subprocess.Popen(command) as process:
+        try:
+            unread = f"The certificate of {node.url} could not be checked"
+            wait_until(lambda: unread in secured.run("status", check=False).stdout)
+        finally:
+            process.kill()
 
 
 def test_a_node_does_not_start_with_an_expired_public_certificate(tmp_path):

@@ -34,3 +34,15 @@ def test_blank_replicas_count_as_missing(make_cluster):
     wait_until(lambda: all(node["up"] for node in cluster.status()["nodes"]))
     missing = f"varde_replicas_missing {2 * shards}\n"
     wait_until(lambda: missing in requests.get(f"{survivor.url}/metrics?cluster=true").text)
+
+
+def test_shards_that_have_lost_their_majority_count_as_leaderless(make_cluster):
+    cluster = make_cluster(threads=1)
+    shards = cluster.status()["shards"]
+    survivor = cluster.node(shards[0]["leader"])
+    for node in cluster.nodes:
+        if node is not survivor:
+            node.kill()
+    leaderless = f"varde_shards_leaderless {len(shards)}\n"
+    wait_until(lambda: leaderless in requests.get(f"{survivor.url}/metrics?cluster=true").text)
+    assert all(shard["leader"] is None for shard in cluster.status()["shards"])

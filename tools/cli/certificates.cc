@@ -156,7 +156,12 @@ std::vector<std::string> warnings_of_expiry(const std::set<std::string>& urls, H
   std::vector<std::string> warnings;
   const auto ask = [&](std::string url) -> Async<> {
     const Result<HttpResponse> reply = co_await client.send(url, request);
-    const size_t at = reply ? reply->body.find(kMetric) : Bytes::npos;
+    if (!reply) {
+      warnings.push_back(fmt::format("The certificate of {} could not be checked from here: {}.", url,
+                                     reply.error().detail));
+      co_return;
+    }
+    const size_t at = reply->body.find(kMetric);
     if (at == Bytes::npos) co_return;
     const BytesView rest = BytesView(reply->body).substr(at + kMetric.size());
     const auto expiry = parse_number<std::time_t>(rest.substr(0, rest.find('\n')));

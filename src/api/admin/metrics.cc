@@ -64,7 +64,14 @@ Reply get_metrics(Call& call) {
       for (const auto& item : items) total += std::invoke(value, item);
       return total;
     };
-    const auto leaderless = [](const ShardReport& shard) { return shard.info.leader == kNoHost; };
+    // A dead leader stays listed until its successor reports, which needs the catalogue.
+    std::set<NodeId> down;
+    for (const NodeStatus& node : status.nodes) {
+      if (!node.up && status.catalog_trouble.empty()) down.insert(node.info.id);
+    }
+    const auto leaderless = [&](const ShardReport& shard) {
+      return shard.info.leader == kNoHost || down.contains(node_of(shard.info.leader));
+    };
     add("catalogue_up", status.catalog_trouble.empty(), "Whether the catalogue answered.");
     add("nodes", status.nodes.size(), "Members of the cluster.");
     add("nodes_up", sum(status.nodes, &NodeStatus::up), "Members that are running.");

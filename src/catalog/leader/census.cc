@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "replication/raft/types.h"
+
 namespace varde::catalog {
 namespace {
 
@@ -232,8 +234,12 @@ ClusterStatus describe_cluster(const CatalogState& state, const ShardMap& map, c
     const auto waits = [&](HostId host) { return census.waits(host, shard.info.id); };
     const auto is_out = [&](HostId host) { return waits(host) || census.is_down(node_of(host)); };
     const std::vector<HostId>& voters = shard.info.replicas;
-    if (waits(shard.info.leader) || (std::ranges::any_of(voters, waits) &&
-                                     2 * std::ranges::count_if(voters, is_out) > std::ssize(voters)))
+    const bool has_a_majority = voters.empty() || Membership{.voters = voters}.is_majority([&](HostId host) {
+      return !census.is_down(node_of(host));
+    });
+    if (!has_a_majority || waits(shard.info.leader) ||
+        (std::ranges::any_of(voters, waits) &&
+         2 * std::ranges::count_if(voters, is_out) > std::ssize(voters)))
       shard.info.leader = kNoHost;
     for (const HostId host : shard.info.replicas) {
       const auto node = nodes.find(node_of(host));
