@@ -28,6 +28,8 @@ const std::string& Replicas::divergence() const { return hub_->lone_voters.diver
 
 void Replicas::diverge(std::string why) { hub_->lone_voters.diverge(std::move(why)); }
 
+void Replicas::hear_of_expulsion() { hub_->lone_voters.hear_of_expulsion(); }
+
 std::string Replicas::warning() const {
   std::vector<std::string> findings;
   if (!hub_->lives.finding().empty()) findings.emplace_back(hub_->lives.finding());
@@ -70,7 +72,10 @@ std::vector<GroupId> Replicas::waiting() const {
     const bool cut_off = core.spurned() && !std::ranges::all_of(members.voters, [&](HostId voter) {
                            return hub_->peers.alive(voter);
                          });
-    if (!core.sound() || replica->machine() == nullptr || core.wants_snapshot() || unrecorded || cut_off)
+    const bool left_behind =
+        core.leader() == kNoHost && hub_->listed_after(id, replica->claim(), core.log().members().version);
+    if (!core.sound() || replica->machine() == nullptr || core.wants_snapshot() || unrecorded || cut_off ||
+        left_behind)
       groups.push_back(id);
   }
   return groups;

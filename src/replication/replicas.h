@@ -20,11 +20,14 @@ inline constexpr Format kOverrideFormat = 5;
 // What a node keeps beside its hosts' disks. The calls may block, and are made off the loop.
 struct NodeRecords {
   uint64_t cluster = 0;                 // A digest of its name.
+  bool predates_names = false;          // It was last run by a release whose logs do not name their cluster.
   uint64_t precedence = 0;              // Higher in a folder that has replaced another.
   bool has_grown = false;               // Some earlier life has called on_company.
   std::string growth_mark;              // The name of the file that says so.
   std::function<void()> on_company;     // Once this host's disk has a record of another node.
   std::function<void()> on_first_sync;  // Once what it wrote in its first turn is durable.
+  // Whether two URLs lead to one address. Only a start calls it.
+  std::function<bool(const std::string&, const std::string&)> is_same_place = std::equal_to<>();
 };
 
 struct ReplicaOptions {
@@ -89,14 +92,15 @@ class Replicas {
   // Why this host must serve nobody, for a person; empty unless it has gone on alone from an old disk.
   [[nodiscard]] const std::string& divergence() const;
   void diverge(std::string why);  // This host's disk is known to hold another history than its cluster's.
+  void hear_of_expulsion();       // A node of its cluster has said that this one is out of it.
   // What this life has found wrong with the disk, or with a peer's, for a person; empty if nothing.
   [[nodiscard]] std::string warning() const;
   // A node without data has asked to join, which shows that it knows of no other cluster.
   void meet_newcomer();
   // The peer serves this host's cluster, though they may share no group.
   void note_company(HostId peer);
-  // The groups, in order, whose replicas here lack a state, are in doubt, are cut off without a leader, or
-  // whose vote is still another disk's.
+  // The groups, in order, whose replicas here lack a state, are in doubt, are cut off or outdated without a
+  // leader, or whose vote is still another disk's.
   [[nodiscard]] std::vector<GroupId> waiting() const;
   [[nodiscard]] ReplicaStats stats() const;
   Vitals& vitals();

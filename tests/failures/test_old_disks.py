@@ -164,6 +164,13 @@ def test_found_starts_no_second_cluster_in_the_folder_of_the_first(machines, tmp
     assert make_collection(machines.urls[0]) == 201
 
 
+def await_the_removal_in_every_cache(machines, index):
+    """A cache that has a later collection has the removal too."""
+    requests.post(f"{machines.urls[index]}/collections", json={"id": "afterwards"}).raise_for_status()
+    for view in (lane / "catalog.view" for lane in machines.root.glob(f"{index}/lane-*")):
+        wait_until(lambda view=view: view.exists() and b"afterwards" in view.read_bytes())
+
+
 def shrink_to_a_joiner_and_reboot(machines, founder):
     """Returns the URL of the joiner, whose --join is `founder`."""
     machines.start(0)
@@ -173,18 +180,30 @@ def shrink_to_a_joiner_and_reboot(machines, founder):
     wait_until(lambda: varde("admin", "remove", 1, "--url", url, check=False).returncode == 0)
     machines.running[0].wait(timeout=30)
     wait_until(lambda: put(url, "second") in (201, 409))
-    # A cache that has this collection has the removal too.
-    requests.post(f"{url}/collections", json={"id": "afterwards"}).raise_for_status()
-    for lane in machines.root.glob("1/lane-*"):
-        wait_until(lambda lane=lane: b"afterwards" in (lane / "catalog.view").read_bytes())
+    await_the_removal_in_every_cache(machines, 1)
     machines.kill(1, reboot=True)
     machines.start(1, *join)
     return url
 
 
-def test_a_cluster_that_has_shrunk_to_a_joiner_returns_after_a_reboot(machines):
-    url = shrink_to_a_joiner_and_reboot(machines, machines.urls[0])
+@pytest.mark.parametrize("host", ["127.0.0.1", "localhost"])
+def test_a_cluster_that_has_shrunk_to_a_joiner_returns_after_a_reboot(machines, host):
+    url = shrink_to_a_joiner_and_reboot(machines, machines.urls[0].replace("127.0.0.1", host))
     wait_until(lambda: names(url) == {"first", "second"})
+
+
+def test_a_founder_does_not_wait_for_a_removed_node_that_held_nothing(machines):
+    url, join = machines.urls[0], ("--join", machines.urls[1])
+    machines.start(0, *join, "--replicas=1")
+    wait_until(lambda: make_collection(url) == 201)
+    assert put(url, "first") == 201
+    machines.start(1, "--join", url)
+    wait_until(lambda: machines.urls[1] in requests.get(f"{url}/cluster/nodes").text)
+    varde("admin", "remove", 2, "--url", url)
+    await_the_removal_in_every_cache(machines, 0)
+    machines.kill(0, reboot=True)
+    machines.start(0, *join)
+    wait_until(lambda: names(url) == {"first"})
 
 
 def test_status_names_old_disks_that_only_their_own_machines_can_tell(machines, tmp_path):

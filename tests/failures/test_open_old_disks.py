@@ -1,7 +1,6 @@
 """Old disks that no node can tell from a power cut. src/replication/README.md has the arguments."""
 
 import shutil
-import time
 from contextlib import ExitStack
 
 import pytest
@@ -11,7 +10,6 @@ from failures.test_lost_disks import Machines, make_collection, names, put
 from failures.test_old_disks import (
     give_up_two_nodes,
     remove_all_members,
-    shrink_to_a_joiner_and_reboot,
     start_three,
 )
 
@@ -111,16 +109,6 @@ def test_nodes_that_an_override_gave_up_return_while_nobody_reaches_them(machine
     for index in (1, 2):
         machines.start(index, *machines.join)
     expect(machines.urls[1], {"first", "second"})
-
-
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="to it, that URL may be a member's")
-def test_a_shrunk_cluster_that_joins_a_removed_node_by_another_url_returns_after_a_reboot(machines):
-    url = shrink_to_a_joiner_and_reboot(machines, machines.urls[0].replace("127.0.0.1", "localhost"))
-    listened = time.monotonic() + 4  # Twice as long as a node that knows of nobody listens.
-    while (found := names(url)) is None:
-        if time.monotonic() > listened:
-            pytest.fail("it waits")
-    assert found == {"first", "second"}
 
 
 @pytest.mark.xfail(

@@ -157,19 +157,23 @@ Result<bool> may_found(const NodeOptions& options, const DataFolder& folder, con
   return true;
 }
 
+std::string_view address_in(std::string_view url) {
+  url.remove_prefix(std::min(url.size(), url.find("//") + 2));
+  return url.substr(0, url.find('/'));
+}
+
+bool is_same_place(const std::string& a, const std::string& b) {
+  if (address_in(a) == address_in(b)) return true;
+  const Result<Endpoint> one = Endpoint::resolve(address_in(a));
+  if (!one) return false;
+  const Result<Endpoint> other = Endpoint::resolve(address_in(b));
+  return other && *one == *other;
+}
+
 // Another spelling of this node's own address is no other node.
 std::vector<std::string> others_named(const NodeOptions& options, const HostConfig& config) {
-  const auto address_in = [](std::string_view url) {
-    url.remove_prefix(std::min(url.size(), url.find("//") + 2));
-    return url.substr(0, url.find('/'));
-  };
-  const Result<Endpoint> own = Endpoint::resolve(address_in(config.url));
-  std::vector<std::string> others;
-  for (const std::string& url : options.join) {
-    if (address_in(url) == address_in(config.url)) continue;
-    const Result<Endpoint> named = Endpoint::resolve(address_in(url));
-    if (!own || !named || *own != *named) others.push_back(url.substr(0, url.find_last_not_of('/') + 1));
-  }
+  std::vector<std::string> others = options.join;
+  std::erase_if(others, [&](const std::string& url) { return is_same_place(url, config.url); });
   return others;
 }
 
@@ -221,6 +225,7 @@ Result<Identity> identify(const NodeOptions& options, const DataFolder& folder, 
                 options.data.native());
   }
   config.awaited_urls = others_named(options, config);
+  config.records.is_same_place = is_same_place;
   config.awaits_peers = !config.awaited_urls.empty();
   // A thread's folder that is gone from beside the identity is a lost disk.
   config.replaces_a_disk |= bool(stored);
@@ -237,7 +242,7 @@ Result<Identity> identify(const NodeOptions& options, const DataFolder& folder, 
     return fail(Errc::invalid, "{} is laid out for --threads {}; to change that, replace the node",
                 options.data.native(), identity.lanes);
   }
-  TRY(folder.raise_format());
+  config.records.predates_names = TRY(folder.raise_format()) < 3;
   TRY(settle_founding(options, folder, identity, config));
   return identity;
 }

@@ -3,8 +3,11 @@
 namespace varde::catalog {
 
 KnownCluster::KnownCluster(NodeId self, const Router& router, const std::vector<NodeAddress>& seeds,
-                           std::vector<std::string> awaited_urls)
-    : self_(self), router_(router), awaited_urls_(std::move(awaited_urls)) {
+                           std::vector<std::string> awaited_urls, IsSamePlace is_same_place)
+    : self_(self),
+      router_(router),
+      awaited_urls_(std::move(awaited_urls)),
+      is_same_place_(std::move(is_same_place)) {
   for (const NodeAddress& seed : seeds) seeds_.push_back(seed.id);
 }
 
@@ -31,6 +34,11 @@ std::optional<Membership> KnownCluster::newer(GroupId group, std::optional<Claim
   return std::nullopt;
 }
 
+std::optional<uint64_t> KnownCluster::cluster() const {
+  if (state_->view.edition == 0) return std::nullopt;
+  return hash64(cluster_name(state_->view.secret));
+}
+
 std::vector<HostId> KnownCluster::acquaintances() const {
   std::vector<HostId> hosts;
   for (const NodeId seed : seeds_) {
@@ -46,7 +54,7 @@ std::vector<HostId> KnownCluster::acquaintances() const {
 bool KnownCluster::awaits_only_the_removed() const {
   return !awaited_urls_.empty() && std::ranges::all_of(awaited_urls_, [&](const std::string& url) {
     return std::ranges::any_of(state_->view.barred.places,
-                               [&](const auto& each) { return url == each.second.url; });
+                               [&](const auto& each) { return is_same_place_(url, each.second.url); });
   });
 }
 

@@ -22,6 +22,8 @@ class Directory {
   // gone to another, the version is kDissolved.
   [[nodiscard]] virtual std::optional<Membership> newer(GroupId group, std::optional<Claim> claim,
                                                         uint64_t version) const = 0;
+  // As in NodeRecords, by the copy of the catalogue on this host's disk, if it has one.
+  [[nodiscard]] virtual std::optional<uint64_t> cluster() const = 0;
   // The hosts of all other nodes that this one has been told of.
   [[nodiscard]] virtual std::vector<HostId> acquaintances() const = 0;
   // The nodes that this one was told of when it got its folder. It may be among them.

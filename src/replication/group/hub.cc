@@ -19,6 +19,23 @@ uint64_t digest(GroupId group, raft::Term term) {
   return Random(Random(group).next() + static_cast<uint64_t>(term)).next();
 }
 
+// Logs name their cluster from format 3 on. An earlier folder shows it by its copy of the catalogue.
+Status check_cluster(const std::optional<LifeRecord>& life, const ReplicaOptions& options) {
+  const bool is_named = life && life->cluster != 0;
+  if (!is_named && options.node.cluster == 0) return Done{};
+  const std::optional<uint64_t> cluster = is_named                       ? life->cluster
+                                          : options.directory != nullptr ? options.directory->cluster()
+                                                                         : std::nullopt;
+  if (cluster && *cluster != options.node.cluster)
+    return Error{Errc::invalid, "its folder is from another cluster than the node's `identity` file"};
+  if (cluster || !life || options.node.predates_names) return Done{};
+  return Error{
+      Errc::invalid,
+      "its folder is of an earlier release than the node's `identity` file, and does not show which "
+      "cluster it is from. Put back the whole data folder or, if other nodes hold its shards, remove "
+      "this one"};
+}
+
 }  // namespace
 
 Hub::Hub(Rpc& rpc, FilePool& files, ReplicaOptions options, Replicas::Factory factory)
@@ -114,8 +131,7 @@ Status Hub::read_and_resume() {
     return fail(Errc::invalid, "the disk belongs to lane {} of node {}, not to lane {} of node {}",
                 lane_of(last.host), node_of(last.host), lane_of(self), node_of(self));
   }
-  if (last.cluster != 0 && last.cluster != options.node.cluster)
-    return Error{Errc::invalid, "its folder is from another cluster than the node's `identity` file"};
+  TRY(check_cluster(recovery.life, options));
   const bool refilling = TRY(env.disk().has(kRefillingMark));
   const bool has_all_files = TRY(open_files(recovery, named));
 

@@ -31,24 +31,26 @@ Status LoneVoters::check_mark() const {
 
 bool LoneVoters::is_outsider(HostId host) const { return node_of(host) != node_of(hub_.self); }
 
-// A cluster that has shrunk to one node again has nobody to wait for. A disk that knows of no other node may
-// be from before the growth. A joiner's never is, though this thread may have shared no group with another
-// node.
-bool LoneVoters::knows_only_the_removed() const {
-  const Directory* directory = hub_.options.directory;
-  if (directory == nullptr) return false;
+std::set<NodeId> LoneVoters::other_nodes() const {
   std::set<NodeId> others = hub_.lives.nodes_met();
-  others.insert(directory->seeds().begin(), directory->seeds().end());
+  others.insert(hub_.options.directory->seeds().begin(), hub_.options.directory->seeds().end());
   others.erase(node_of(hub_.self));
-  return !others.empty() &&
-         std::ranges::all_of(others, [&](NodeId node) { return directory->is_removed(node); });
+  return others;
 }
 
+// A cluster that has shrunk to one node again has nobody to wait for. A disk that knows of no other node may
+// be from before the growth, unless its catalogue has the removal of those that it awaits. A joiner's never
+// is, though this thread may have shared no group with another node.
 void LoneVoters::start() {
   started_at_ = hub_.env.now();
-  has_shrunk_ = knows_only_the_removed();
-  awaits_peers_ =
-      hub_.options.awaits_peers && !(has_shrunk_ && hub_.options.directory->awaits_only_the_removed());
+  awaits_peers_ = hub_.options.awaits_peers;
+  if (const Directory* directory = hub_.options.directory) {
+    const std::set<NodeId> others = other_nodes();
+    if (std::ranges::all_of(others, [&](NodeId node) { return directory->is_removed(node); })) {
+      has_shrunk_ = !others.empty();
+      awaits_peers_ = awaits_peers_ && !directory->awaits_only_the_removed();
+    }
+  }
   if (std::ranges::any_of(hub_.replicas(), [](const auto& each) { return each.second->lone(); })) {
     begin_screening();
   } else if (std::ranges::any_of(hub_.replicas(), [](const auto& each) { return each.second->revived(); })) {
@@ -265,6 +267,20 @@ void LoneVoters::receive(HostId from, const RollAnswer& answer) {
 
 void LoneVoters::refute(const Replica& replica) {
   if (!replica.core().sound()) return know_disk_is_old();
+  diverge_alone();
+}
+
+void LoneVoters::hear_of_expulsion() {
+  const Directory* directory = hub_.options.directory;
+  const auto serves_alone = [](const auto& each) {
+    return each.second->lone() && each.second->core().sound();
+  };
+  if (directory != nullptr && directory->acquaintances().empty() &&
+      std::ranges::any_of(hub_.replicas(), serves_alone))
+    diverge_alone();
+}
+
+void LoneVoters::diverge_alone() {
   diverge(
       fmt::format("node {} was started from an old copy of its disk, and went on alone", node_of(hub_.self)));
 }

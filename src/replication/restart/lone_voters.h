@@ -27,6 +27,9 @@ class LoneVoters {
   // The replica is its group's only voter, and yet a later membership has been committed.
   void refute(const Replica& replica);
 
+  // A removed node gets no roll call. But one that knows of no other node, and serves, has gone on alone.
+  void hear_of_expulsion();
+
   void diverge(std::string why);
 
   // The host has only just started, and a cluster that misses it may not yet have called.
@@ -53,12 +56,13 @@ class LoneVoters {
   [[nodiscard]] RollCall roll_call() const;
   [[nodiscard]] std::set<HostId> unanswered() const;
   [[nodiscard]] bool is_outsider(HostId host) const;
-  [[nodiscard]] bool knows_only_the_removed() const;
+  [[nodiscard]] std::set<NodeId> other_nodes() const;  // That this disk has met, or was told of at first.
   [[nodiscard]] bool needs_company() const;
   [[nodiscard]] bool has_heard_an_outsider() const;
   void consider();
   void finish();
   void know_disk_is_old();
+  void diverge_alone();
   void write_mark();
 
   Hub& hub_;

@@ -45,9 +45,10 @@ Result<DataFolder> DataFolder::lock(const std::filesystem::path& path) {
 
 Result<Identity> DataFolder::identity() const { return TRY(format_and_identity()).second; }
 
-Status DataFolder::raise_format() const {
+Result<Format> DataFolder::raise_format() const {
   const auto [format, identity] = TRY(format_and_identity());
-  return format < kFormat ? set_identity(identity) : Done{};
+  if (format < kFormat) TRY(set_identity(identity));
+  return format;
 }
 
 Result<std::pair<uint32_t, Identity>> DataFolder::format_and_identity() const {

@@ -28,7 +28,8 @@ class DataFolder {
   [[nodiscard]] Result<Identity> identity() const;
   Status set_identity(const Identity& identity) const;
   // Call it before writing any data. From then on, programs that know only older formats refuse the folder.
-  Status raise_format() const;
+  // Returns the format that it had.
+  Result<Format> raise_format() const;
 
   // The permission to found a cluster lies on the disk itself, so that a node on a new disk does not have it.
   Status mark_for_founding() const;
