@@ -46,8 +46,15 @@ int main(int argc, char** argv) try {
     const bool lacks_command = std::string_view(error.what()) == CLI::RequiredError::Subcommand(1).what();
     return lacks_command ? failed->help() : CLI::FailureMessage::simple(failed, error);
   });
-  CLI11_PARSE(app, argc, argv);
-  return 0;
+  int status = 0;
+  try {
+    app.parse(argc, argv);
+  } catch (const CLI::ParseError& error) {
+    status = app.exit(error);
+  }
+  if (std::fflush(stdout) != 0 || std::ferror(stdout) != 0)
+    varde::exit_with({varde::Errc::io, "the command has done its work, but its output could not be written"});
+  return status;
 } catch (const std::exception& error) {
   varde::exit_with({varde::Errc::io, error.what()});
 }
