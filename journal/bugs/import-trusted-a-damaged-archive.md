@@ -5,4 +5,4 @@
 - **Cause:** GDAL checks no sum of a stored member, and that of a compressed one only when it reads it through in order.
 - **Fix:** Python's `zipfile` first reads the files of the chosen dataset.
 - **Test:** `test_a_changed_byte_in_an_archive_is_found`.
-- **Cost:** They are unpacked once more. A member in Deflate64, which Python cannot read, has only GDAL's check.
+- **Cost:** They are unpacked once more. A member in Deflate64, which Python cannot read, is summed as GDAL reads it (`test_a_changed_byte_is_found_in_deflate64`). Debian's GDAL refuses it.

@@ -8,7 +8,8 @@ import zlib
 from contextlib import closing
 
 import pytest
-from cluster import varde
+from cluster import ROOT, varde
+from gis_clients import test_api_qgis
 from osgeo import osr
 
 from bulk import test_bulk_values
@@ -65,6 +66,28 @@ def test_a_changed_byte_in_an_archive_is_found(refused, tmp_path, name):
         for ending, content in shapefile_parts(tmp_path).items():
             archive.writestr(f"t{ending}", content)
     assert "CRC" in refused(replace_in(tmp_path / name, b"   0", b"   7"))
+
+
+@test_api_qgis.pytestmark
+def test_a_changed_byte_is_found_in_deflate64(tmp_path):
+    """Only newer GDALs read it, such as QGIS's. Blocks that are not compressed are as in Deflate."""
+    with zipfile.ZipFile(path := tmp_path / "t.zip", "w", zipfile.ZIP_DEFLATED, compresslevel=0) as archive:
+        for ending, content in shapefile_parts(tmp_path).items():
+            archive.writestr(f"t{ending}", content + b" " * 200_000 * (ending == ".dbf"))
+    path.write_bytes(path.read_bytes().replace(b"\x14\0\0\0\x08\0", b"\x15\0\0\0\x09\0"))
+    assert {member.compress_type for member in zipfile.ZipFile(path).infolist()} == {9}
+    script = f"""
+import sys
+sys.path += {[str(ROOT / "tools/bulk/converter"), str(ROOT / "clients/python")]}
+from varde_converter import archives, library
+try:
+    archives.check_sums("/vsizip/{{{path}}}/t.shp")
+except library.Refusal as refusal:
+    print(refusal)
+"""
+    assert "CRC" not in test_api_qgis.python(tmp_path, "-c", script)
+    replace_in(path, b"   0", b"   7")
+    assert "CRC" in test_api_qgis.python(tmp_path, "-c", script)
 
 
 @pytest.mark.parametrize("zipped", [False, True])

@@ -22,8 +22,8 @@ def line(numbers, code=25833, name="g"):
     return f"<a:{name}><gml:LineString {shape}</gml:LineString></a:{name}>"
 
 
-def old_line(text):
-    return line(text).replace("posList", "coordinates")
+def old_line(text, marks=""):
+    return line(text).replace("posList", "coordinates").replace("coordinates", f"coordinates {marks}", 1)
 
 
 @pytest.mark.parametrize(
@@ -34,6 +34,8 @@ def old_line(text):
         ([line("1,5 2,5 3,5 4,5")], "have commas"),
         ([old_line("1, 2, 3 4, 5, 6")], "a comma at an end"),
         ([old_line("1 ,2 3 ,4")], "a comma at an end"),
+        ([old_line("1; 2; 3 4; 5; 6", 'cs=";"')], "would misread"),
+        ([old_line("1;2;3 4;5", 'cs=";"')], "would misread"),
         ([line("1 2 3 4 5 6", 5973)], "give each posList an srsDimension"),
     ],
 )
@@ -45,6 +47,14 @@ def test_gml_that_gdal_would_misread_is_refused(refused, tmp_path, features, cau
 def test_gml_coordinates_may_have_their_commas_between_the_positions(read, tmp_path, text):
     [feature] = read(gml(tmp_path, old_line(text)))
     assert feature["geometry"]["coordinates"] == [[1, 2], [3, 4]]
+
+
+@pytest.mark.parametrize(
+    ("text", "marks"), [("1,5;2 3;4", 'decimal="," cs=";"'), ("1.5 2,\n 3 4", 'cs=" " ts=","')]
+)
+def test_gml_coordinates_may_have_other_marks(read, tmp_path, text, marks):
+    [feature] = read(gml(tmp_path, old_line(text, marks)))
+    assert feature["geometry"]["coordinates"] == [[1.5, 2], [3, 4]]
 
 
 @pytest.mark.parametrize("positions", [[[1, 2], [3, 4]], [[1, 2, 3], [4, 5, 6], [7, 8, 9]]])

@@ -6,11 +6,12 @@ import struct
 import tempfile
 import zipfile
 import zlib
-from contextlib import suppress
 from pathlib import PurePath
 from typing import IO
 
-from .library import Refusal, excerpt
+from osgeo import gdal
+
+from .library import Refusal, excerpt, trying
 
 ARCHIVE = "/vsizip/{"
 
@@ -69,6 +70,25 @@ def check_sums(path: str) -> None:
         start = main.filename.removesuffix(PurePath(main.filename).suffix) + "." if main else ""
         for member in archive.infolist():
             if member.filename.startswith(start):
-                with suppress(NotImplementedError), archive.open(member) as file:  # GDAL knows more methods.
-                    while file.read(1 << 20):
-                        pass
+                try:
+                    with archive.open(member) as file:
+                        while file.read(1 << 20):
+                            pass
+                except NotImplementedError:  # GDAL knows more methods, such as Deflate64.
+                    name = "/".join(_steps(member)).removeprefix("./")
+                    if _sum_by_gdal(f"{ARCHIVE}{outer}}}/{name}") not in (None, member.CRC):
+                        raise Refusal(
+                            f"{excerpt(name)} in the archive is damaged: its CRC is wrong"
+                        ) from None
+
+
+def _sum_by_gdal(path: str) -> int | None:
+    """None if it cannot open the file either."""
+    with trying():
+        if not (file := gdal.VSIFOpenL(path, "rb")):
+            return None
+        crc = 0
+        while part := gdal.VSIFReadL(1, 1 << 20, file):
+            crc = zlib.crc32(part, crc)
+        gdal.VSIFCloseL(file)
+    return crc

@@ -1,13 +1,16 @@
 """What a GML file has that GDAL would misread without a word."""
 
 from collections import defaultdict
+from contextlib import suppress
 from dataclasses import dataclass, field
 from functools import cache
 from itertools import pairwise
-from xml.etree.ElementTree import Element, iterparse
+from xml.etree.ElementTree import Element, iterparse, tostring
+
+from osgeo import ogr
 
 from .archives import open_file
-from .library import Refusal, excerpt
+from .library import Refusal, excerpt, trying
 
 _GML, _LINK = "{http://www.opengis.net/gml", "{http://www.w3.org/1999/xlink}href"
 _SHAPES = {"Point", "LineString", "Curve", "Polygon", "Surface", "Solid", "Geometry"}
@@ -92,6 +95,8 @@ class Survey:
         elif tag == "coordinates" and self._open[-1].is_in_shape:
             if element.attrib.items() <= _USUAL_MARKS.items():
                 self._take_coordinates(element, (element.text or "").strip())
+            else:
+                self._take_marked_coordinates(element, (element.text or "").strip())
         elif tag == "lowerCorner" and len((element.text or "").split()) == 2:
             self._take_envelope("2")
         elif tag == "Envelope" and (dimension := element.get("srsDimension")):
@@ -119,6 +124,29 @@ class Survey:
         sizes = {str(position.count(",") + 1) for position in positions}
         if sizes <= {"2", "3"}:
             self._mix |= sizes
+
+    def _take_marked_coordinates(self, element: Element, text: str) -> None:
+        """With other marks than the usual. GDAL must read the positions that those give."""
+        marks = {name: element.get(name, usual) for name, usual in _USUAL_MARKS.items()}
+
+        def parts(whole: str, mark: str) -> list[str]:
+            return whole.split(mark if mark.strip(" ") else None)
+
+        copy = Element(
+            "coordinates", {name: element.attrib[name] for name in marks if name in element.attrib}
+        )
+        copy.text = text
+        with trying(), suppress(RuntimeError, ValueError):
+            meant = [
+                tuple(float(number.replace(marks["decimal"], ".")) for number in parts(one, marks["cs"]))
+                for one in parts(text, marks["ts"])
+                if one.strip()
+            ]
+            read = ogr.CreateGeometryFromGML(f"<LineString>{tostring(copy, 'unicode')}</LineString>")
+            if read is not None and (read.GetPoints() or []) == meant:
+                self._mix |= {str(len(position)) for position in meant}
+                return
+        raise Refusal(f"GDAL would misread the positions {excerpt(text)}; write them like 1,2 3,4")
 
     def _take_list(self, element: Element, text: str) -> None:
         length, count = len(text.split()), element.get("count", "").strip()
