@@ -21,7 +21,8 @@ locks, header and descriptors before and after the next `startEditing()`. WAL mo
 
 The client lists such a clash by itself. Sending the former value as the base would not do: an edit back to that value would count as none, and be lost.
 
-A program that edits with a rollback journal, as GDAL does, holds no lock between its transactions, and cannot be seen.
+A third probe read the descriptors' flags, which do show the end of editing [in some cases](bugs/sync-held-deletions-after-editing.md).
+They also show [a program with a rollback journal](bugs/sync-beneath-a-script.md), which holds no lock between its transactions.
 
 ## Values that QGIS converts
 

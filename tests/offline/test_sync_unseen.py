@@ -28,8 +28,7 @@ def test_no_row_goes_and_no_type_changes_beneath_a_program_that_is_editing(live,
         done = tablet.sync()
         tablet.sql("UPDATE LAYER SET lanes = 2 WHERE name IN ('a', 'b')")
         tablet.sql("UPDATE LAYER SET state = '13' WHERE name = 'c'")
-    assert clashes_of(tablet) == {"a": ["/properties/lanes"]}
-    assert clashes_of(tablet, answers={(roads, old["a"]["id"]): "theirs"}) == {"b": [""]}
+    assert clashes_of(tablet) == {"a": ["/properties/lanes"], "b": [""]}
     assert (done.received, done.waiting) == (2, 2)
     assert tablet.sync("theirs").waiting == 0 and by_name(live, roads)["c"]["properties"]["state"] == "13"
     assert {name for (name,) in tablet.sql("SELECT name FROM LAYER")} == {*"acde", "fits", "wider"}

@@ -4,7 +4,7 @@ import json
 
 import pytest
 from cluster import VARDE
-from service import move, point, update
+from service import delete, move, point, update
 from tablet import Tablet, by_name, client
 
 from .test_sync_files import needs_qgis
@@ -85,3 +85,48 @@ def test_a_dropped_edit_does_not_return_with_an_unsaved_one(live, roads, tablet)
         tablet.sync(answers={(roads, road): "theirs"})
         tablet.sql("UPDATE LAYER SET lanes = 6 WHERE name = 'a'")
     assert clashes_of(tablet) == {"a": ["/properties/lanes"]}
+
+
+def sync_beside_two_layers(live, roads, path, script):
+    """`script` begins with an unsaved edit. It has waiting(), which syncs."""
+    wells = live.collection()
+    a, b, _ = live.add(roads, *(point(1, 1, name=name, n=0) for name in "abc"))
+    tablet = Tablet(client.Client(live.url), path, roads)
+    tablet.db.checkout(tablet.path, [roads, wells])
+    live.commit(update(roads, a, n="many", note="new"), delete(roads, b))
+    tablet.in_qgis(f"""
+import subprocess
+def waiting():
+    command = {[str(VARDE), "sync", "--json", "--url", live.url, str(tablet.path)]}
+    return json.loads(subprocess.check_output(command, env={{}}))["waiting"]
+layer.rollBack()
+del layer
+layer = QgsVectorLayer(sys.argv[1], "layer", "ogr")
+wells = QgsVectorLayer("{tablet.path}|layername={wells}", "wells", "ogr")
+assert wells.isValid() and layer.startEditing()
+change("c", "n", 5)
+{script}
+del wells
+""")
+    return tablet
+
+
+@needs_qgis
+def test_all_comes_in_once_qgis_has_stopped_editing(live, roads, tmp_path):
+    script = """
+assert waiting() == 2 and layer.commitChanges()
+assert waiting() == 0 and layer.startEditing()
+change("a", "n", "few")
+assert layer.commitChanges()
+"""
+    assert sync_beside_two_layers(live, roads, tmp_path / "d.gpkg", script).sync().sent == 1
+    found = {name: one["properties"] for name, one in by_name(live, roads).items()}
+    assert found == {"a": {"name": "a", "n": "few", "note": "new"}, "c": {"name": "c", "n": 5}}
+
+
+def test_a_program_in_wal_mode_that_cannot_be_seen_may_be_editing(live, roads, tablet, monkeypatch):
+    monkeypatch.setattr(client.sharing, "openers_of", lambda _: [])
+    live.commit(delete(roads, by_name(live, roads)["a"]["id"]))
+    with tablet.being_edited():
+        assert tablet.sync().waiting == 1
+    assert tablet.sync().received == 1

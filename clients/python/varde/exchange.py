@@ -2,7 +2,7 @@
 
 import json
 import struct
-from collections.abc import Callable, Iterable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field, replace
 from functools import reduce
 from hashlib import sha256
@@ -79,6 +79,20 @@ def _spell(edit: Edit) -> Json:
 
 def body_of(edits: Sequence[Edit]) -> str:
     return to_json({"edits": list(map(_spell, edits))})
+
+
+def in_parts(edits: Sequence[Edit], size: int) -> Iterator[list[Edit]]:
+    """Each takes about that many bytes, with the features that the cluster must read for it."""
+    part: list[Edit] = []
+    taken = 0
+    for edit in edits:
+        weight = len(to_json(edit).encode())
+        if part and taken + weight > size:
+            yield part
+            part, taken = [], 0
+        part.append(edit)
+        taken += weight
+    yield part
 
 
 def new_id(seed: bytes, geometry: Json | None, client_ids: bool) -> FeatureId:

@@ -324,6 +324,30 @@ class Table:
             f"VALUES ({layer}, NEW.{self._fid}, randomblob(16), NEW.{quoted(self._geom)}); END"
         )
 
+    def take_rewrites(self) -> set[int] | None:
+        """The fids of the rows that were saved whole since the last call. None if the whole layer was."""
+        trigger = f"gpkgext_varde_rewrite_{self.name}"
+        run, own = self._db.execute, (self.name,)
+        if not run("SELECT 1 FROM sqlite_master WHERE name = ?", (trigger,)).fetchall():
+            [(layer,)] = run("SELECT quote(?)", own)
+            note = f"INSERT INTO gpkgext_varde_rewrites VALUES ({layer}, NEW.{self._fid})"
+            events = {trigger: f"UPDATE OF {ID_FIELD}", f"gpkgext_varde_insert_{self.name}": "INSERT"}
+            for name, event in events.items():
+                action = f"AFTER {event} ON {self._sql} BEGIN {note}; END"
+                run(f"CREATE TRIGGER IF NOT EXISTS {quoted(name)} {action}")
+            return None
+        fids = {fid for (fid,) in run("SELECT fid FROM gpkgext_varde_rewrites WHERE layer = ?", own)}
+        self.forget_rewrites()
+        born = "SELECT fid FROM gpkgext_varde_births WHERE layer = ?"
+        has_old_row = run(
+            f"SELECT 1 FROM {self._sql} WHERE {self._fid} NOT IN ({born}) LIMIT 1", own
+        ).fetchall()
+        return None if fids and not has_old_row else fids
+
+    def forget_rewrites(self) -> None:
+        """Those of a sync itself."""
+        self._db.execute("DELETE FROM gpkgext_varde_rewrites WHERE layer = ?", (self.name,))
+
     def birth_of(self, fid: int) -> tuple[bytes, Json | None] | None:
         """The row's tag, and the geometry that it was added with, if the map can hold that."""
         query = "SELECT tag, geometry FROM gpkgext_varde_births WHERE layer = ? AND fid = ? ORDER BY rowid"

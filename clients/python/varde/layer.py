@@ -21,10 +21,10 @@ from itertools import accumulate
 
 from .cells import may_be_shifted
 from .columns import ID_FIELD, Kind, to_json
-from .differences import with_changes
+from .differences import with_changes, with_values
 from .exchange import Edit, Holding, narrowed, new_id, shape_of
 from .geopackage import Row, Table
-from .sharing import may_be_edited
+from .replaced import Replaced
 from .unseen import Unseen
 from .values import FeatureId, Json
 
@@ -35,16 +35,24 @@ class Layer:
     """One collection of a checkout, within one transaction."""
 
     def __init__(
-        self, db: sqlite3.Connection, collection: str, about: Json, under_way: Mapping[str, Json]
+        self,
+        db: sqlite3.Connection,
+        collection: str,
+        about: Json,
+        under_way: Mapping[str, Json],
+        is_in_use: bool,
     ) -> None:
         """`under_way` has the features as the batch has them."""
         self._db, self._collection, self._about = db, collection, about
-        self.table = Table(db, about, self._meant, may_be_edited(db))
+        self.table = Table(db, about, self._meant, is_in_use)
         self._fids: dict[str, int] = {}  # Of each feature that has a row.
         self.edits: dict[str, Edit] = {}  # As the transaction found them.
         self._bring_back_fields(under_way)
-        self._find_edits()
-        self.unseen = Unseen(db, collection)
+        self.unseen, self._replaced = Unseen(db, collection), Replaced(db, collection)
+        rewrites = self.table.take_rewrites()
+        self._find_edits(is_saved_whole=rewrites is None)
+        self._doubt_old_values(rewrites)
+        self.table.forget_rewrites()
         if not self.table.is_in_use:
             self.unseen.note_all_saved(self.edits)
 
@@ -85,7 +93,7 @@ class Layer:
                 empty = [row[:2] for row in self.table.rows() if row[place] is None]
                 self.table.set_values(key, [(values.get(str(name)), fid) for fid, name in empty])
 
-    def _find_edits(self) -> None:
+    def _find_edits(self, is_saved_whole: bool) -> None:
         noted = {name: (fid, digest) for name, fid, digest in self._select("name, fid, digest")}
         suspects = []
         for row, digest in self._digests():
@@ -110,12 +118,29 @@ class Layer:
         for name, row, digest in sorted(suspects, key=rank):
             if name in noted and name not in self._fids:
                 self._compare(name, row, digest)
+            elif is_saved_whole and name not in self._fids and self._replaced.was_removed(name):
+                self.rebase(name, self._blank(name))  # As an edit of what has gone, it will clash.
+                self._compare(name, row, digest)
             else:
                 self._name_new(row, digest, "" if name in self._fids else name, noted)
         for name in noted.keys() - self._fids.keys():
             etag, base = self._base_of(name)
             if base:
                 self.edits[name] = Edit(self._collection, name, etag, base, None)
+
+    def _doubt_old_values(self, rewrites: set[int] | None) -> None:
+        """Those that a program may have read before a sync, and saved after it: see replaced.py."""
+        for name, (*_, base, mine) in self.edits.items():
+            if base and not mine and rewrites is None and self._replaced.was_added(name):
+                self.unseen.note_paths(name, base, [[]])
+            elif base and mine and (rewrites is None or self._fids[name] in rewrites):
+                paths = self._replaced.brought_back(name, base, mine)
+                self.unseen.note(name, with_values(base, mine, paths), base)
+
+    def _note_incoming(self, name: str, before: Json | None, after: Json | None) -> None:
+        self._replaced.note(name, before, after)
+        if self.table.is_in_use:
+            self.unseen.note(name, before, after)
 
     def _base_of(self, name: str) -> tuple[str | None, Json | None]:
         """With its ETag, if that is known."""
@@ -202,6 +227,7 @@ class Layer:
         self._fids.update(zip(put, self.table.put(list(put.values())), strict=True))
         if features:
             self.table.note_change()
+            self.table.forget_rewrites()
 
     def answer(self, edit: Edit, theirs: Json | None, chosen: Json | None) -> None:
         """Makes the row `chosen`, as an edit of `theirs`. What was edited after `edit` stays."""
@@ -210,8 +236,7 @@ class Layer:
         now = self.edits[edit.name].mine if edit.name in self.edits else edit.base
         result = with_changes(chosen, edit.mine, now)
         self.unseen.note_answered(edit)
-        if self.table.is_in_use:
-            self.unseen.note(edit.name, now, result)
+        self._note_incoming(edit.name, now, result)
         self.rebase(edit.name, theirs)
         self.write({edit.name: result})
 
@@ -243,9 +268,9 @@ class Layer:
             self._update(name, "etag = ?, held = ?, shape_bytes = 0", holding.etags.get(name), texts[name])
             del due[name]
             news.pop(name, None)
-        if self.table.is_in_use:
+        if self._about["since"]:  # Nobody has read a new checkout.
             for name, feature in news.items():
-                self.unseen.note(name, self._base_of(name)[1], feature)
+                self._note_incoming(name, self._base_of(name)[1], feature)
         self.write(news)
         self._db.executemany(
             "DELETE FROM gpkgext_varde_features WHERE collection = ? AND name = ?",

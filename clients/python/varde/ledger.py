@@ -6,6 +6,7 @@ import time
 from collections.abc import Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from functools import partial
+from hashlib import sha256
 from pathlib import Path
 
 from .columns import to_json
@@ -13,7 +14,7 @@ from .errors import VardeError
 from .exchange import Edit, Holding
 from .geopackage import add_index_functions, create_geopackage
 from .layer import REBASE, Layer
-from .sharing import leave_wal_if_alone, without_users_rules
+from .sharing import leave_wal_if_alone, may_be_edited, without_users_rules
 from .unseen import Unseen
 from .values import Json
 
@@ -36,6 +37,10 @@ CREATE TABLE IF NOT EXISTS gpkgext_varde_unseen (collection TEXT NOT NULL, name 
 CREATE TABLE IF NOT EXISTS gpkgext_varde_births (layer TEXT NOT NULL, fid INTEGER NOT NULL, tag BLOB NOT NULL,
   geometry BLOB);
 CREATE INDEX IF NOT EXISTS gpkgext_varde_births_by_row ON gpkgext_varde_births (layer, fid);
+CREATE TABLE IF NOT EXISTS gpkgext_varde_rewrites (layer TEXT NOT NULL, fid INTEGER NOT NULL);
+CREATE TABLE IF NOT EXISTS gpkgext_varde_replaced (collection TEXT NOT NULL, name TEXT NOT NULL,
+  at REAL NOT NULL, paths TEXT NOT NULL, former TEXT NOT NULL);
+CREATE INDEX IF NOT EXISTS gpkgext_varde_replaced_by_name ON gpkgext_varde_replaced (collection, name);
 """
 
 
@@ -43,7 +48,9 @@ class Ledger:
     """`state` has the "area", the "layers", any "batch" under way, and the clashes last "listed"."""
 
     def __init__(self, path: str, new_state: Json | None = None) -> None:
-        address = f"{Path(path).absolute().as_uri()}?mode={'rwc' if new_state else 'rw'}"
+        self._path = Path(path).absolute()
+        self._is_in_use: bool | None = None  # Once this transaction has looked.
+        address = f"{self._path.as_uri()}?mode={'rwc' if new_state else 'rw'}"
         self.db = sqlite3.connect(address, timeout=_LOCK_SECONDS, isolation_level=None, uri=True)
         try:
             add_index_functions(self.db)
@@ -82,6 +89,7 @@ class Ledger:
     def transaction(self) -> Iterator[None]:
         """It saves `state` too. None is open during a request, so a GIS can save meanwhile."""
         leave_wal_if_alone(self.db)
+        self._is_in_use = None
         with self.db:
             self.db.execute("BEGIN IMMEDIATE")
             if self._stored_state() != self._saved:
@@ -95,7 +103,19 @@ class Ledger:
     def layer(self, collection: str) -> Layer:
         sent = [Edit(*edit) for edit in (self.state["batch"] or {}).get("edits", ())]
         under_way = {edit.name: edit.mine for edit in sent if edit.collection == collection and edit.mine}
-        return Layer(self.db, collection, self.state["layers"][collection], under_way)
+        if self._is_in_use is None:
+            self._is_in_use = may_be_edited(self.db, str(self._path))
+        return Layer(self.db, collection, self.state["layers"][collection], under_way, self._is_in_use)
+
+    def new_key(self, body: str) -> str:
+        """For a batch. A file never has one twice, but its exact copy has the same, and so makes a repeat.
+
+        The times of the last saves tell such a copy from one in which someone has made the same edits.
+        """
+        self.state["keys"] = self.state.get("keys", 0) + 1
+        saves = self.db.execute("SELECT last_change FROM gpkg_contents ORDER BY table_name").fetchall()
+        seed = to_json([self.state["keys"], self.state["synced"], saves]) + body
+        return sha256(seed.encode()).hexdigest()[:32]
 
     def layers(self) -> dict[str, Layer]:
         return {collection: self.layer(collection) for collection in self.state["layers"]}

@@ -20,7 +20,7 @@ from urllib.parse import quote
 from .cells import wkb_of
 from .columns import Kind
 from .errors import Conflict, HistoryGone, Unavailable, VardeError
-from .exchange import Edit, Holding, body_of, read_reply, still_wanted
+from .exchange import Edit, Holding, body_of, in_parts, read_reply, still_wanted
 from .geopackage import common_shape, create_table
 from .ledger import Ledger
 from .pages import MEDIA_TYPE
@@ -30,6 +30,8 @@ from .wkb import TYPES
 from .workspace import Resolver
 
 _MOST_ROUNDS = 20
+_LARGEST_BODY = 64 << 20  # That the cluster takes. More goes through a workspace, in parts.
+_PART_BYTES = 8 << 20
 _TOKEN_SECONDS = 86_400  # An older resume token may be too old to date a batch by.
 _HEADERS = {"Accept": MEDIA_TYPE, "Accept-Encoding": "gzip"}
 _SCHEMA_KINDS = {
@@ -87,7 +89,7 @@ class _Download:
         return self._area | {"collections": ",".join(names), "have": have}
 
     def headers(self, query: Json) -> dict[str, str]:
-        names = query["collections"].split(",") if query else []
+        names = query["collections"].split(",") if "collections" in query else []
         return self._headers | {"Varde-Identities": ",".join(self.holdings[name].identity for name in names)}
 
     def ask(self, query: Json) -> Reply:
@@ -241,7 +243,7 @@ class _Sync:
                 any(edit.etag for edit in edits) or abs(time.time() - self._state["synced"]) < _TOKEN_SECONDS
             )
             if is_dated and not is_repeat and not undone and not unseen:
-                self._state["batch"] = _new_batch(edits, about["since"])
+                self._state["batch"] = self._new_batch(edits, about["since"])
         if undone:
             raise VardeError(
                 "invalid",
@@ -250,7 +252,7 @@ class _Sync:
                 "sync again, and then redo those that you meant",
             )
         if unseen:
-            self._answer_clashes(edits, {"conflicts": unseen})
+            self._answer_clashes(edits, {"conflicts": unseen + self._other_clashes(edits, unseen)})
             return False
         if edits and not self._state["batch"]:
             now = self._state["area"] | {"collections": name, "since": "now"}
@@ -267,12 +269,16 @@ class _Sync:
             return (
                 self._seek_approval(batch, is_current, still_wanted(_edits_of(batch), edits)) and is_current
             )
+        if _is_too_large(batch["body"]):  # It can only have landed through a workspace.
+            more = {"workspace": None, "reviewers": self._reviewers, "is_repeat": is_repeat}
+            self._set_batch(edits, batch["after"], **more)
+            return False
         query = self._download.query()
         if is_repeat:  # One that the user has gone on from should land together with the rest.
             query |= {"triedAfter": batch["after"], "withdraw": None if is_current else "true"}
         tries = Tries(batch["key"], in_doubt=is_repeat)
         try:
-            reply = self._send(batch, "/sync", query, tries, _tells_fate)
+            reply = self._send(batch["body"], "/sync", query, tries, _tells_fate)
         except VardeError:
             if not tries.in_doubt:
                 self._set_batch()
@@ -286,6 +292,16 @@ class _Sync:
         self._download.take(answer, self._note_landed(batch, answer["commit"]))
         return is_current
 
+    def _other_clashes(self, edits: Sequence[Edit], unseen: list[Json]) -> list[Json]:
+        """So that all are listed at once. Edits that are withdrawn at their first try never land."""
+        known = {(one["collection"], str(one["id"])) for one in unseen}
+        others = [edit for edit in edits if edit[:2] not in known]
+        if not others or _is_too_large(body := body_of(others)):
+            return []
+        query = self._download.query() | {"withdraw": "true"}
+        reply = self._send(body, "/sync", query, Tries(uuid.uuid4().hex), _tells_fate)
+        return list(reply.json.get("conflicts", ()))
+
     def _receive(self) -> bool:
         """Returns False if it has met a restore instead."""
         reply = self._download.ask(self._download.query())
@@ -293,17 +309,23 @@ class _Sync:
             self._download.take(read_reply(reply))
         return reply.status == 200
 
+    def _new_batch(self, edits: Sequence[Edit], after: str, **more: object) -> Json | None:
+        if not edits:
+            return None
+        body = body_of(edits)
+        return {"key": self._ledger.new_key(body), "after": after, "body": body, "edits": edits, **more}
+
     def _set_batch(self, edits: Sequence[Edit] = (), after: str = "", **more: object) -> None:
         with self._ledger.transaction():
-            self._state["batch"] = _new_batch(edits, after, **more)
+            self._state["batch"] = self._new_batch(edits, after, **more)
 
     def _send(
-        self, batch: Json, path: str, query: Json, tries: Tries, settles: Callable[[Reply], bool]
+        self, body: str, path: str, query: Json, tries: Tries, settles: Callable[[Reply], bool]
     ) -> Reply:
         return self._transport.send(
             "POST",
             path,
-            gzip.compress(batch["body"].encode(), 6),
+            gzip.compress(body.encode(), 6),
             query=query,
             headers=self._download.headers(query) | {"Content-Encoding": "gzip"},
             tries=tries,
@@ -324,7 +346,7 @@ class _Sync:
     def _heed_refusal(self, batch: Json, reply: Reply, is_current: bool) -> None:
         """Raises it, unless another step may get past it."""
         problem = reply.json
-        if problem.get("needsApproval") and is_current:
+        if (problem.get("needsApproval") or reply.status == 413) and is_current:
             self._set_batch(_edits_of(batch), batch["after"], workspace=None, reviewers=self._reviewers)
         elif "conflicts" in problem and (is_current or problem.get("inDoubt")):
             self._answer_clashes(_edits_of(batch), problem, batch["after"])
@@ -361,7 +383,7 @@ class _Sync:
             # A doubt must outlive this sync, or the next would send those edits as if for the first time.
             doubted = list(edits.values()) if problem.get("inDoubt") else []
             self._state |= {
-                "batch": _new_batch(doubted, after),
+                "batch": self._new_batch(doubted, after),
                 "listed": listed or self._state["listed"],
             }
         if left:
@@ -467,28 +489,40 @@ class _Sync:
             self._set_batch()
         opened = reply.checked()
         root = f"/workspaces/{opened['id']}"
-        reply = self._send(batch, f"{root}/sync", {}, Tries(batch["key"]), lambda one: one.was_let_in)
-        if reply.status == 200:
+        refusals = self._fill(root, batch)
+        if not refusals:
             with self._ledger.transaction():
                 batch["workspace"] = opened["id"]
-        else:
-            self._transport.send("DELETE", root)
-            self._set_batch()
-            if reply.status not in (404, 409, 410):
-                reply.checked()
+            return
+        self._transport.send("DELETE", root)
+        self._set_batch()
+        if refusals[-1].status not in (404, 409, 410):
+            refusals[-1].checked()
+        if clashes := [clash for reply in refusals for clash in reply.json.get("conflicts", ())]:
+            problem = max((reply.json for reply in refusals), key=lambda one: "inDoubt" in one)
+            self._answer_clashes(_edits_of(batch), problem | {"conflicts": clashes}, batch["after"])
+
+    def _fill(self, root: str, batch: Json) -> list[Reply]:
+        """Returns the workspace's refusals."""
+        refusals, query = [], {"triedAfter": batch["after"]} if batch.get("is_repeat") else {}
+        for part in in_parts(_edits_of(batch), _PART_BYTES):
+            # The cluster tells the parts apart by their bodies.
+            tries = Tries(batch["key"])
+            reply = self._send(body_of(part), f"{root}/sync", query, tries, lambda one: one.was_let_in)
+            if reply.status != 200:
+                refusals.append(reply)
+            if reply.status not in (200, 409):
+                break
+        return refusals
+
+
+def _is_too_large(body: str) -> bool:
+    return len(body.encode()) > _LARGEST_BODY
 
 
 def _tells_fate(reply: Reply) -> bool:
     """Of all the tries of a batch, or how to learn it."""
     return reply.status == 200 or "final" in reply.json or "restoredTo" in reply.json
-
-
-def _new_batch(edits: Sequence[Edit], after: str, **more: object) -> Json | None:
-    return (
-        {"key": uuid.uuid4().hex, "after": after, "body": body_of(edits), "edits": edits, **more}
-        if edits
-        else None
-    )
 
 
 def _edits_of(batch: Json) -> list[Edit]:

@@ -1,11 +1,13 @@
 """What a sync must allow for, since other programs work in its file too."""
 
+import os
 import sqlite3
 from collections.abc import Iterator
 from contextlib import contextmanager
 
 from .errors import VardeError
 from .geopackage import quoted
+from .openers import lockers_of, openers_of
 
 # The spatial index's, GDAL's counters, and those of the format's extensions.
 _NEEDED_TRIGGERS = ("rtree_", "trigger_insert_feature_count_", "trigger_delete_feature_count_", "gpkg")
@@ -21,12 +23,19 @@ def leave_wal_if_alone(db: sqlite3.Connection) -> None:
             raise
 
 
-def may_be_edited(db: sqlite3.Connection) -> bool:
+def may_be_edited(db: sqlite3.Connection, path: str) -> bool:
     """In a transaction after leave_wal_if_alone().
 
-    QGIS keeps a file in WAL mode while it edits it, and with several layers loaded, until it closes it.
+    QGIS has a file open for writing just while it edits it. Where that cannot be seen, WAL mode tells: QGIS
+    is in it while it edits, and with several layers loaded, until it closes the file.
     """
-    return bool(db.execute("PRAGMA journal_mode").fetchall() == [("wal",)])
+    openers = openers_of(path)
+    if sum(one.may_write for one in openers) > 1:  # One is `db`.
+        return True
+    if db.execute("PRAGMA journal_mode").fetchall() != [("wal",)]:
+        return False
+    readers, lockers = {one.pid for one in openers if not one.may_write}, lockers_of(path)
+    return not (readers & lockers and lockers <= readers | {os.getpid()})
 
 
 @contextmanager

@@ -44,10 +44,14 @@ class Unseen:
             self._run("DELETE FROM gpkgext_varde_unseen", name)
 
     def note(self, name: str, before: Json | None, after: Json | None) -> None:
-        if not (before and after and (paths := changed_paths(before, after))):
-            return
+        if before and after and (paths := changed_paths(before, after)):
+            self.note_paths(name, before, paths)
+
+    def note_paths(self, name: str, before: Json, paths: list[Path]) -> None:
         former, known = self._as_last_seen(name, before), self._paths.setdefault(name, [])
-        known += [path for path in paths if path not in known]
+        for path in paths:
+            if path not in known:
+                known.append(path)
         self._db.execute(
             "INSERT OR REPLACE INTO gpkgext_varde_unseen VALUES (?, ?, ?, ?)",
             (self._collection, name, to_json(known), to_json(former)),
