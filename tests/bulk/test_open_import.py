@@ -1,20 +1,15 @@
 """Known issues of import. Only `pytest.fail` is excused."""
 
 import json
-import re
 import shutil
 
 import pytest
 from api.test_undelete_tries import undelete
-from cluster import varde
-from gis_clients import test_api_qgis
 from gis_clients.test_open_qgis import known
 
 from bulk import test_bulk_edited_exports, test_bulk_repeats
-from bulk.test_bulk import load, point, write_lines
-from bulk.test_bulk_export_identity import send_and_die
-from bulk.test_bulk_export_values import Wells, merge_in_qgis
-from bulk.test_bulk_formats import export
+from bulk.test_bulk import load, point
+from bulk.test_bulk_export_doubts import await_forgetting, forgetful_district, undo
 from bulk.test_bulk_markup import gml, line
 
 crowded = test_bulk_repeats.crowded
@@ -36,22 +31,6 @@ def test_two_copies_of_an_export_clash_over_the_same_field(district, tmp_path):
         pytest.fail("the later one won")
 
 
-@known("the base does not record which batch stored an edit, so an undo looks like a colleague's correction")
-def test_the_edits_of_an_import_that_was_undone_can_be_imported_again(cluster, district):
-    houses = district("ndjson")
-    houses.edit(1, state="mine")
-    undo = re.search("varde revert (.*)", houses.send().stderr)[1].split()
-    varde(
-        "workspace",
-        "commit",
-        "--url",
-        cluster.url,
-        varde("revert", "--url", cluster.url, *undo).stdout.strip(),
-    )
-    if houses.send("--overwrite").returncode == 0 and houses.states()[1] != "mine":
-        pytest.fail("it counts as stored by an earlier import")
-
-
 @known("an etag is a commit's timestamp, and only a base ties it to an id")
 def test_a_copied_etag_replaces_no_other_feature_without_a_base(district):
     houses = district("ndjson")
@@ -61,34 +40,6 @@ def test_a_copied_etag_replaces_no_other_feature_without_a_base(district):
     houses.send()
     if houses.states()[4] != "old":
         pytest.fail("the copy has replaced it")
-
-
-@known("nothing says whether a request that was in flight has landed, once its feature is gone")
-def test_an_addition_of_a_killed_import_stays_deleted(district):
-    houses = district("ndjson")
-    houses.add(point(5, 5, id=5, properties={"state": "new"}))
-    send_and_die(houses)
-    houses.delete(5)
-    houses.send()
-    if 5 in houses.states():
-        pytest.fail("it is added again")
-
-
-@test_api_qgis.pytestmark
-@known("QGIS saves a null, just as when its user clears the field")
-def test_a_merge_in_geojson_keeps_a_number_among_text(cluster, live, tmp_path):
-    wells = Wells(cluster, live, tmp_path / "wells.geojson", first={"postcode": 12})
-    merge_in_qgis(wells, tmp_path)
-    if wells.send().returncode == 0 and '"postcode": 12' not in wells.text():
-        pytest.fail("it is cleared")
-
-
-@known("the file is the one that typing the number would give")
-def test_a_zero_that_a_spreadsheet_drops_from_a_csv_file_is_no_edit(cluster, live, tmp_path):
-    wells = Wells(cluster, live, tmp_path / "wells.csv")
-    wells.save_table(lambda row: row | {"postcode": row["postcode"].lstrip("0")})
-    if wells.send().returncode == 0 and "0301" not in wells.text():
-        pytest.fail("the postcodes have changed")
 
 
 @known("no index leads from a feature's content to it, and one that has lost its geometry may lie anywhere")
@@ -108,27 +59,25 @@ def test_gml_with_several_geometries_in_a_feature_is_read_without_a_schema(clust
     assert done.returncode == 0, done.stderr
 
 
-@known("import is not told whether a collection was undeleted, or restored from an older backup")
-def test_a_deleted_addition_is_no_clash_after_an_undeletion(district, live):
+@known("a colleague's deletion of it leaves the same map")
+def test_an_import_of_one_addition_can_be_repeated_after_its_undo(cluster, district):
     houses = district("ndjson")
+    houses.add(point(5, 5, id=5, properties={"state": "new"}))
+    undo(cluster, houses.send())
+    if houses.send("--overwrite").returncode == 0 and 5 not in houses.states():
+        pytest.fail("it counts as stored by an earlier import")
+
+
+@known("once the deletion has left the history, import cannot tell an undeletion from an older backup")
+def test_a_long_deleted_addition_is_no_clash_after_an_undeletion(make_cluster, tmp_path):
+    houses = forgetful_district(make_cluster, tmp_path)
     houses.add(point(5, 5, id=5, properties={"state": "new"}))
     assert houses.send().returncode == 0
     houses.delete(5)
-    live.call("DELETE", f"/collections/{houses.name}", 204)
-    undelete(live, houses.name)
+    await_forgetting(houses, 5)
+    houses.live.call("DELETE", f"/collections/{houses.name}", 204)
+    undelete(houses.live, houses.name)
     done = houses.send()
     assert 5 not in houses.states()
     if "a clash" in done.stderr:
         pytest.fail("it is named as a clash")
-
-
-@known("without etags, only a geometry shows that a row has another's id")
-def test_rows_without_geometry_that_are_numbered_anew_replace_no_others(cluster, live, tmp_path):
-    name, path = live.collection(ids="client"), tmp_path / "owners.ndjson"
-    rows = [point(0, 0, id=id, geometry=None, properties={"number": id}) for id in (1, 2)]
-    live.add(name, *rows)
-    export(cluster, name, path)
-    write_lines(path, [row | {"id": row["id"] - 1} for row in rows])
-    load(cluster, name, path, "--upsert", check=False)
-    if live.item(name, 1)["properties"] != {"number": 1}:
-        pytest.fail("its neighbour has replaced it")

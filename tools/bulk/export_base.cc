@@ -92,6 +92,11 @@ bool ExportBase::Entry::is_taken_back_by(BytesView in_file) const {
   return !same_feature(Feature(with_both), Feature(in_file));
 }
 
+bool ExportBase::Entry::is_edited_again_by(BytesView in_file) const {
+  return !exported.empty() &&
+         !merge_changes(Bytes(exported), Bytes(in_file), Bytes(as_in_file)).contested.empty();
+}
+
 Result<std::unique_ptr<ExportBase>> ExportBase::open(const std::string& path) {
   Result<Stream> stream = open_stream(path, "r+e");
   if (!stream) return fail(Errc::io, "{}; import notes there what it has stored", stream.error().detail);
@@ -157,24 +162,34 @@ Status ExportBase::doubt_what_has_landed(std::map<FeatureId, bool> has_addition)
   return index_all();
 }
 
+Status ExportBase::doubt_undone(const std::vector<Landing>& undone) {
+  if (undone.empty()) return Done{};
+  for (const Landing& edit : undone) undone_.insert(edit.row.data());
+  return index_all();
+}
+
 Status ExportBase::index_all() {
   entries_.clear();
   added_.clear();
+  rounds_.assign(1, {});
   Timestamp sent_after{};
+  BytesView workspace;
   for (const auto& [offset, block] : blocks_of_rows_) {
     if (block.empty()) return Error{Errc::invalid};
     if (block.front() == kTime && block.size() > sizeof(uint64_t)) {
       sent_after = Timestamp{load_fixed<uint64_t>(block.data() + 1)};
+      workspace = block.substr(1 + sizeof(uint64_t));
+      rounds_.emplace_back();
       continue;
     }
     const bool has_landed = block.front() == kLanded ||
                             (workspaces_.contains(offset) && committed_.contains(workspaces_[offset]));
-    TRY(index(has_landed ? kLanded : block.front(), block.substr(1), sent_after));
+    TRY(index(has_landed ? kLanded : block.front(), block.substr(1), sent_after, workspace));
   }
   return Done{};
 }
 
-Status ExportBase::index(char kind, BytesView rows, Timestamp sent_after) {
+Status ExportBase::index(char kind, BytesView rows, Timestamp sent_after, BytesView workspace) {
   while (!rows.empty()) {
     if (!starts_with_row(rows)) return Error{Errc::invalid};
     const auto [feature, version] = take_row(rows);
@@ -185,6 +200,10 @@ Status ExportBase::index(char kind, BytesView rows, Timestamp sent_after) {
     bool may_be_lost = kind == kLanded && has_addition_;
     if (may_be_lost && has_addition_->contains(feature.id()))
       may_be_lost = entry.is_missing = !has_addition_->at(feature.id());
+    if (undone_.contains(bytes.data())) {
+      may_be_lost = true;
+      entry.is_missing = entry.stored.empty();
+    }
     switch (may_be_lost ? kInDoubt : kind) {
       case kStored:
         entry = {version, bytes, bytes, bytes};
@@ -197,9 +216,10 @@ Status ExportBase::index(char kind, BytesView rows, Timestamp sent_after) {
         entry.sent_after = entry.perhaps.empty() ? sent_after : std::min(entry.sent_after, sent_after);
         std::erase(entry.perhaps, bytes);
         entry.perhaps.push_back(bytes);
+        entry.tries.push_back({workspace, kind == kPerhaps});
         break;
       case kLanded:
-        land(feature, version);
+        land(feature, version, sent_after);
         break;
       default:
         return Error{Errc::invalid};
@@ -208,21 +228,23 @@ Status ExportBase::index(char kind, BytesView rows, Timestamp sent_after) {
   return Done{};
 }
 
-void ExportBase::land(Feature in_file, Timestamp version) {
+void ExportBase::land(Feature in_file, Timestamp version, Timestamp sent_after) {
   const Entry* before = find(in_file.id());
-  Entry after{version, in_file.bytes(), in_file.bytes()};
+  Entry after{version, in_file.bytes(), in_file.bytes(), {}, {}, sent_after};
   if (before != nullptr && !before->stored.empty() && before->version == version) {
     after.stored = kept_.emplace_back(before->edited_to(in_file.bytes()));
     after.exported = before->exported;
   }
+  rounds_.back().push_back({in_file.bytes(), before != nullptr ? before->stored : "", after.stored});
   entries_[in_file.id()] = after;
 }
 
-Status ExportBase::note_sent(BytesView rows, Timestamp after) {
+Status ExportBase::note_sent(BytesView rows, Timestamp after, std::string_view workspace) {
   if (rows.empty()) return written_;
   if (!std::exchange(has_sent_, true)) {
     Bytes time(1, kTime);
     put_fixed(time, raw(after));
+    time += workspace;
     if (fseeko(stream_.get(), 0, SEEK_END) != 0 || !write_block(stream_, time))
       written_ = system_failure("write", path_);
   }
@@ -249,6 +271,12 @@ Status ExportBase::append(char kind, BytesView rows) {
 const ExportBase::Entry* ExportBase::find(FeatureId id) const {
   const auto entry = entries_.find(id);
   return entry == entries_.end() ? nullptr : &entry->second;
+}
+
+void ExportBase::for_each_exported(FunctionRef<void(const Entry&)> visit) const {
+  for (const auto& [id, entry] : entries_) {
+    if (!entry.exported.empty()) visit(entry);
+  }
 }
 
 Bytes ExportBase::some_rows(size_t most) const {

@@ -12,7 +12,8 @@
 //
 // Imports append rows as the file had them, with the version that was exported:
 //
-//   t  No rows, but a time of the cluster. The edits that follow can only land after it.
+//   t  No rows, but a time of the cluster. The edits that follow can only land after it. Then
+//      the id of the workspace that they are sent to, if any.
 //   p  Edits that were sent, and have perhaps landed.
 //   l  Edits that have landed. Later ones count from these.
 //   d  Edits that may have landed or may still, as far as their import knew at its end.
@@ -28,6 +29,7 @@
 #include <map>
 #include <set>
 
+#include "base/function_ref.h"
 #include "bulk/stream.h"
 #include "map/feature/feature.h"
 
@@ -56,18 +58,30 @@ class ExportBaseWriter {
 // All of it, in memory, as it was when it was opened. Other imports of the file wait meanwhile.
 class ExportBase {
  public:
+  struct Try {
+    BytesView workspace;  // Empty for the live map.
+    bool was_killed = false;
+  };
   struct Entry {
     Timestamp version{};
     BytesView stored, as_in_file;    // Empty if the file added it, and that has only perhaps landed.
     BytesView exported;              // `as_in_file` before any edit landed. Empty if the file added it.
     std::vector<BytesView> perhaps;  // The edits that have perhaps landed since, the latest last.
-    Timestamp sent_after{};          // No version up to this one has any of them.
-    bool is_missing = false;         // An import added it, but the restored collection lacks it.
+    Timestamp sent_after{};   // No version up to this one has any of them, or else the last that landed.
+    bool is_missing = false;  // An import added it, or may have, but the collection lacks it.
+    std::vector<Try> tries;   // Of the imports that sent those in doubt.
 
+    [[nodiscard]] Feature last_sent() const { return Feature(perhaps.empty() ? as_in_file : perhaps.back()); }
     // `stored` with the edit. What the format did to the feature is undone.
     [[nodiscard]] Bytes edited_to(BytesView in_file) const;
     // Whether a field or the geometry is as it was exported, although an edit of it has landed.
     [[nodiscard]] bool is_taken_back_by(BytesView in_file) const;
+    // Whether one whose edit has landed has a third value.
+    [[nodiscard]] bool is_edited_again_by(BytesView in_file) const;
+  };
+  struct Landing {
+    BytesView row;            // As the file had it.
+    BytesView before, after;  // As `stored`.
   };
 
   static Result<std::unique_ptr<ExportBase>> open(const std::string& path);
@@ -76,14 +90,20 @@ class ExportBase {
   Status note_committed(const std::string& workspace);
   // For a collection that has been restored, and is known to have or to lack some of the file's additions.
   Status doubt_what_has_landed(std::map<FeatureId, bool> has_addition);
-  // Any thread may call these five.
+  Status doubt_undone(const std::vector<Landing>& undone);
+  void note_missing(FeatureId id) { entries_.at(id).is_missing = true; }  // After those three.
+  // Any thread may call the constant ones.
+  [[nodiscard]] const std::vector<std::vector<Landing>>& rounds() const {
+    return rounds_;
+  }  // Of each import.
+  void for_each_exported(FunctionRef<void(const Entry&)> visit) const;
   [[nodiscard]] const Entry* find(FeatureId id) const;
   [[nodiscard]] BytesView about(std::string_view member) const;  // As JSON.
   [[nodiscard]] Bytes some_rows(size_t most) const;              // Of those that were exported.
   [[nodiscard]] const Entry* newest() const;                     // Likewise. Null if there were none.
   [[nodiscard]] const std::vector<FeatureId>& added() const { return added_; }  // By the file.
 
-  Status note_sent(BytesView rows, Timestamp after);
+  Status note_sent(BytesView rows, Timestamp after, std::string_view workspace);
   // The others that were noted as sent have not landed, and never will.
   Status note_end(BytesView landed, BytesView in_doubt, std::string_view workspace);
 
@@ -91,8 +111,8 @@ class ExportBase {
   Status read();
   void end_import(BytesView block);
   Status index_all();
-  Status index(char kind, BytesView rows, Timestamp sent_after);
-  void land(Feature in_file, Timestamp version);
+  Status index(char kind, BytesView rows, Timestamp sent_after, BytesView workspace);
+  void land(Feature in_file, Timestamp version, Timestamp sent_after);
   Status append(char kind, BytesView rows);
 
   Stream stream_;
@@ -106,6 +126,8 @@ class ExportBase {
   std::map<off_t, std::string> workspaces_;  // Of the blocks whose edits went into one.
   std::set<std::string> committed_;
   std::optional<std::map<FeatureId, bool>> has_addition_;  // After a restore.
+  std::set<const char*> undone_;                           // Where their rows begin.
+  std::vector<std::vector<Landing>> rounds_;
   std::vector<FeatureId> added_;
   Bytes about_;
 };

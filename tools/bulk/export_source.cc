@@ -1,23 +1,14 @@
 #include "bulk/export_source.h"
 
 #include "api/http/url.h"
-#include "bulk/content_ids.h"
+#include "bulk/earlier_rounds.h"
 #include "bulk/loader.h"
-#include "bulk/repeats.h"
 #include "map/feature/json.h"
-#include "map/feature/merge.h"
 
 namespace varde {
 namespace {
 
 constexpr size_t kRowsToRecognise = 100;
-
-Async<Result<bool>> has_state(Client& client, std::string workspace, std::string state) {
-  const Result<HttpResponse> reply = co_await client.send(json_request("GET", "/workspaces/" + workspace));
-  if (!reply) co_return reply.error();
-  if (reply->status >= 500) co_return error_of(*reply);
-  co_return reply->status == 200 && reply->body.find(fmt::format(R"("state":"{}")", state)) != Bytes::npos;
-}
 
 Async<Result<bool>> is_made_anew(Client& client, std::string collection, std::string since) {
   const std::string target = fmt::format("/collections/{}/items/0?snapshot={}",
@@ -55,53 +46,6 @@ Async<Result<bool>> never_had(const ExportBase::Entry& entry, Client& client, st
 
 }  // namespace
 
-Async<Status> follow_restore(ExportBase& base, Client& client, std::string collection) {
-  std::map<FeatureId, bool> has_addition;
-  ContentIds content_ids;
-  for (const FeatureId id : base.added()) {
-    const BytesView stored = base.find(id)->stored;
-    if (stored.empty()) continue;
-    const bool has_id = id != stand_in_id(id.tag);
-    const Bytes bare = with_id(Feature(stored), {}, {});
-    const std::string name = has_id ? name_of(Feature(stored)) : format_id(content_ids.next(Feature(bare)));
-    const Result<EditOrigin> present = co_await read_stored(client, {}, collection, name);
-    if (!present) co_return present.error();
-    if (has_id && present->feature) continue;  // It may lack later edits.
-    has_addition[id] = present->feature.has_value();
-    if (has_id || present->feature) continue;
-    // With --allow-duplicates, the server has made its id.
-    RepeatFinder finder(client, {}, collection);
-    finder.add(1, Feature(bare));
-    const Result<RepeatFinder::Found> equal = co_await finder.find();
-    has_addition[id] = CO_TRY(equal).has_value();
-  }
-  co_return base.doubt_what_has_landed(std::move(has_addition));
-}
-
-Async<Result<bool>> never_landed(const EditOrigin& origin, EditOrigin present, Client& client,
-                                 std::string collection) {
-  while (present.feature && *present.version > origin.sent_after) {
-    const Feature feature(*present.feature);
-    for (const Bytes& edit : origin.perhaps) {
-      const Bytes with_it = *merge_changes(origin.feature, edit, present.feature).feature;
-      if (same_feature(Feature(with_it), feature)) co_return false;
-    }
-    const std::string name = name_of(feature), before = fmt::format("{:016x}", raw(*present.version) - 1);
-    Result<EditOrigin> earlier = co_await read_stored(client, {}, collection, name, before);
-    if (earlier.is(Errc::history_gone)) co_return false;
-    present = CO_TRY(std::move(earlier));
-  }
-  co_return present.feature.has_value();
-}
-
-Async<Status> follow_workspaces(ExportBase& base, Client& client) {
-  for (const std::string& workspace : base.awaited_workspaces()) {
-    const Result<bool> has_landed = co_await has_state(client, workspace, "committed");
-    if (CO_TRY(has_landed)) CO_TRY(base.note_committed(workspace));
-  }
-  co_return Done{};
-}
-
 Async<Result<ExportSource>> source_of(const ExportBase& base, Client& client, std::string cluster,
                                       const ImportOptions& options) {
   const auto export_of = [](std::string_view what) {
@@ -123,7 +67,8 @@ Async<Result<ExportSource>> source_of(const ExportBase& base, Client& client, st
   if (is_of_this_cluster) is_another = co_await is_made_anew(client, options.collection, snapshot);
   if (CO_TRY(is_another)) {
     const Result<bool> is_restored = co_await has_a_version_of(base, client, options.collection);
-    if (CO_TRY(is_restored)) co_return ExportSource::before_a_restore;
+    if (CO_TRY(is_restored))
+      co_return is_of_this_cluster ? ExportSource::before_a_return : ExportSource::before_a_restore;
     co_return is_of_this_cluster ? export_of("a collection that has since been deleted and made anew")
                                  : foreign;
   }

@@ -3,7 +3,6 @@
 #include <fmt/compile.h>
 #include <fmt/format.h>
 
-#include "base/hash.h"
 #include "base/numbers.h"
 #include "map/feature/geojson.h"
 #include "map/feature/json.h"
@@ -14,10 +13,6 @@ namespace {
 
 constexpr size_t kVersionDigits = 16;
 constexpr Timestamp kNotExported{1};  // In the base, of a feature that the file has added. It matches none.
-
-uint64_t shape_of(Feature feature) {
-  return hash64(with_id(Feature(with_properties(feature, "null")), {}, {}));
-}
 
 void add_keys(PropertyKeys& keys, Feature feature) {
   json::Members members(feature.properties());
@@ -86,17 +81,15 @@ void FileEdits::survey(uint64_t number, Feature in_file, BytesView text) {
   } else if (const ExportBase::Entry* entry = base_->find(id); entry != nullptr && !entry->stored.empty()) {
     add_keys(given_columns_, Feature(entry->as_in_file));
     was_given_geometry_ |= Feature(entry->as_in_file).has_geometry();
+    if (entry->as_in_file != entry->exported) {
+      edited_again_.emplace_back(with_id(Feature(named), id, in_file.client_id()),
+                                 options_.is_table ? SavedAs::table : form_of_geojson(text));
+    }
   }
   if (has_etags_ || id == FeatureId{}) return;
   const auto etag = etag_in(text);
   has_etags_ = etag && *etag;
-  const ExportBase::Entry* own = base_->find(id);
-  if (own == nullptr || own->exported.empty()) {
-    taken_shapes_.insert(shape_of(in_file));
-  } else if (const uint64_t is = shape_of(in_file), was = shape_of(Feature(own->as_in_file)); is != was) {
-    taken_shapes_.insert(is);
-    left_shapes_.insert(was);
-  }
+  renumbering_.survey(Feature(named), base_->find(id));
 }
 
 // Each feature that was added without an id accounts for one record with its content.
@@ -107,12 +100,11 @@ Status FileEdits::end_survey() {
                  "the export has lost its geometry, in every feature. Put that back, or export again and "
                  "repeat the edits. To clear them all, pass --overwrite-all"};
   }
-  const auto is_taken = [&](uint64_t shape) { return taken_shapes_.contains(shape); };
-  if (!has_etags_ && std::ranges::any_of(left_shapes_, is_taken)) {
-    return Error{
-        Errc::unprocessable,
-        "the export has lost its etags, and a geometry has passed from one id to another, so its rows may "
-        "have been numbered anew. Put the ids and etags back, or export again and repeat the edits"};
+  if (!has_etags_ && renumbering_.is_likely(*base_)) {
+    return Error{Errc::unprocessable,
+                 "the export has lost its etags, and a geometry or a row of values has passed from one id to "
+                 "another, so its rows may "
+                 "have been numbered anew. Put the ids and etags back, or export again and repeat the edits"};
   }
   const auto place_of = [](Feature feature) {
     return feature.has_geometry() ? feature.birthplace() : kOffMap;
@@ -120,7 +112,7 @@ Status FileEdits::end_survey() {
   std::multimap<Key, Feature> added;
   for (const FeatureId id : base_->added()) {
     const ExportBase::Entry& entry = *base_->find(id);
-    const Feature sent(entry.perhaps.empty() ? entry.as_in_file : entry.perhaps.back());
+    const Feature sent = entry.last_sent();
     if (sent.client_id().empty() && entry.version == kNotExported) added.emplace(place_of(sent), sent);
   }
   uint64_t last_id = 0;
@@ -142,7 +134,26 @@ Status FileEdits::end_survey() {
     feature = with_id(Feature(feature), stand_in_id(last_id), {});
   }
   lacks_an_addition_ = !added.empty();
+  may_be_a_copy_ = lacks_earlier_edits();
+  if (!options_.is_table)
+    base_->for_each_exported(
+        [&](const ExportBase::Entry& entry) { mixed_fields_.add(Feature(entry.as_in_file)); });
   return Done{};
+}
+
+bool FileEdits::lacks_earlier_edits() const {
+  const auto is_absent = [&](FeatureId id) {
+    const ExportBase::Entry& entry = *base_->find(id);
+    return !entry.stored.empty() && !entry.last_sent().client_id().empty() && !uses_of_ids_.contains(id);
+  };
+  const auto takes_back = [&](const std::pair<Bytes, SavedAs>& row) {
+    const Feature saved(row.first);
+    const ExportBase::Entry& entry = *base_->find(saved.id());
+    return entry.is_taken_back_by(
+        with_untouched_as_given(saved, Feature(entry.as_in_file), columns_, row.second));
+  };
+  return lacks_an_addition_ || std::ranges::any_of(base_->added(), is_absent) ||
+         std::ranges::any_of(edited_again_, takes_back);
 }
 
 PropertyKeys FileEdits::dropped_columns() const {
@@ -165,9 +176,9 @@ Result<std::optional<FileEdit>> FileEdits::edit_of(uint64_t number, Feature in_f
   Bytes named = with_own_names(in_file, base_->about("names"));
   Bytes mine = with_id(Feature(named), id, in_file.client_id());
   const ExportBase::Entry* entry = base_->find(id);
+  const SavedAs form = options_.is_table ? SavedAs::table : form_of_geojson(text);
   const auto as_edited = [&] {
-    return with_untouched_as_given(Feature(mine), Feature(entry->as_in_file), columns_,
-                                   options_.is_table ? SavedAs::table : form_of_geojson(text));
+    return with_untouched_as_given(Feature(mine), Feature(entry->as_in_file), columns_, form);
   };
   // All the features of a commit have one version, so an etag vouches for no other id than it came with.
   if (etag && (entry == nullptr || *etag != entry->version)) {
@@ -196,22 +207,40 @@ Result<std::optional<FileEdit>> FileEdits::edit_of(uint64_t number, Feature in_f
     if (is_outdated) ++imported_before_;
     return std::optional<FileEdit>();
   }
+  TRY(check_meant(Feature(mine), Feature(entry->as_in_file), form));
+  note_edit(number, Feature(mine), entry->version);
+  const bool takes_back =
+      entry->is_taken_back_by(mine) || (may_be_a_copy_ && entry->is_edited_again_by(mine));
+  FileEdit edit{entry->edited_to(mine), {entry->version, Bytes(entry->stored), takes_back, is_outdated}};
+  edit.origin.sent_after = entry->sent_after;
+  for (const BytesView sent : entry->perhaps) edit.origin.perhaps.push_back(entry->edited_to(sent));
+  return std::optional(std::move(edit));
+}
+
+Status FileEdits::check_meant(Feature mine, Feature given, SavedAs form) const {
   // The converter has checked the columns whose types the base has.
   if (options_.is_table) {
-    if (const BytesView key =
-            first_retyped(Feature(mine), Feature(entry->as_in_file), base_->about("columns"));
-        !key.empty())
+    if (const BytesView key = first_retyped(mine, given, base_->about("columns")); !key.empty())
       return fail(Errc::unprocessable,
                   "{} has changed type since the export or the last import; give the column its type and "
                   "place back. A .csvt file must name a type for every column",
                   key);
   }
-  note_edit(number, Feature(mine), entry->version);
-  FileEdit edit{entry->edited_to(mine),
-                {entry->version, Bytes(entry->stored), entry->is_taken_back_by(mine), is_outdated}};
-  edit.origin.sent_after = entry->sent_after;
-  for (const BytesView sent : entry->perhaps) edit.origin.perhaps.push_back(entry->edited_to(sent));
-  return std::optional(std::move(edit));
+  if (options_.wins_clashes) return Done{};
+  if (const BytesView key = options_.is_plain_text ? first_taken_for_number(mine, given) : ""; !key.empty()) {
+    return fail(Errc::unprocessable,
+                "{} has lost digits, as when a spreadsheet takes it for a number. Put them back, or drop the "
+                "column. If you meant that, pass --overwrite",
+                key);
+  }
+  if (const BytesView key = form == SavedAs::geojson_of_gdal ? mixed_fields_.first_cleared(mine, given) : "";
+      !key.empty()) {
+    return fail(Errc::unprocessable,
+                "{} has been cleared, as QGIS does in a merge where a field has several types. Put the value "
+                "back. If you meant that, pass --overwrite",
+                key);
+  }
+  return Done{};
 }
 
 Result<std::optional<FileEdit>> FileEdits::addition_of(uint64_t number) {
@@ -238,7 +267,8 @@ Status FileEdits::check_not_missing(FeatureId id) const {
   const ExportBase::Entry* entry = base_->find(id);
   if (entry == nullptr || !entry->is_missing || options_.wins_clashes) return Done{};
   return Error{Errc::unprocessable,
-               "a clash: an earlier import added it, but it has been deleted, or the restored backup is "
+               "a clash: an earlier import added it, or was about to, but the map lacks it. It may have been "
+               "deleted or undone, or a restored backup be "
                "older. --overwrite adds it again"};
 }
 
@@ -256,9 +286,9 @@ void FileEdits::note_edit(uint64_t number, Feature in_file, Timestamp version) {
   unsent_ += sent.row;
 }
 
-Status FileEdits::note_sending(Timestamp after) {
+Status FileEdits::note_sending(Timestamp after, std::string_view workspace) {
   const std::scoped_lock lock(mutex_);
-  return base_ ? base_->note_sent(std::exchange(unsent_, {}), after) : Done{};
+  return base_ ? base_->note_sent(std::exchange(unsent_, {}), after, workspace) : Done{};
 }
 
 void FileEdits::note_outcome(uint64_t number, Landed landed) {

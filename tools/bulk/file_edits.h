@@ -6,6 +6,7 @@
 #include <mutex>
 
 #include "bulk/export_base.h"
+#include "bulk/renumbering.h"
 #include "bulk/untouched.h"
 
 namespace varde {
@@ -43,6 +44,7 @@ class FileEdits {
     bool all_are_new = false;  // No feature without an id is suspected of being one that was added before.
     bool is_table = false;
     bool wins_clashes = false;
+    bool is_plain_text = false;  // Such as CSV, whose cells have no types of their own.
   };
 
   // Without a base, every feature counts as edited.
@@ -62,7 +64,8 @@ class FileEdits {
   [[nodiscard]] uint64_t imported_before() const { return imported_before_; }
 
   // These keep the base up to date for the next import.
-  Status note_sending(Timestamp after);  // Before any edit that edit_of() has given is sent.
+  Status note_sending(Timestamp after,
+                      std::string_view workspace);  // Before any edit that edit_of() has given is sent.
   void note_outcome(uint64_t number, Landed landed);
   // No edit has landed more surely than `at_most`. If the import is not `finished`, its new features stay in
   // doubt, so that the next run gives them the same ids. A finished one may have loaded a `workspace`.
@@ -77,6 +80,8 @@ class FileEdits {
 
   Result<std::optional<FileEdit>> addition_of(uint64_t number);
   [[nodiscard]] Status check_not_missing(FeatureId id) const;
+  [[nodiscard]] Status check_meant(Feature mine, Feature given, SavedAs form) const;
+  [[nodiscard]] bool lacks_earlier_edits() const;
   void note_edit(uint64_t number, Feature in_file, Timestamp version);
 
   std::unique_ptr<ExportBase> base_;
@@ -84,7 +89,10 @@ class FileEdits {
   boost::unordered_flat_map<FeatureId, uint32_t, FeatureIdHash> uses_of_ids_;
   PropertyKeys columns_, given_columns_;
   bool has_etags_ = false;
-  std::set<uint64_t> left_shapes_, taken_shapes_;  // Without etags: hashes of those that ids lost and gained.
+  Renumbering renumbering_;  // Until a row has an etag.
+  MixedFields mixed_fields_;
+  std::vector<std::pair<Bytes, SavedAs>> edited_again_;  // Rows that differ from what an import has stored.
+  bool may_be_a_copy_ = false;  // Of the export, other than the one that was imported before.
   bool has_geometry_ = false, was_given_geometry_ = false;
   std::map<uint64_t, Bytes> without_ids_;  // By number. After the survey, each has an id for the base.
   bool lacks_an_addition_ = false;         // Of those that earlier imports have sent without an id.

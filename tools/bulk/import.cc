@@ -4,12 +4,14 @@
 #include <unistd.h>
 
 #include <atomic>
+#include <boost/algorithm/string/predicate.hpp>
 #include <filesystem>
 #include <future>
 
 #include "base/hash.h"
 #include "bulk/content_ids.h"
 #include "bulk/converter.h"
+#include "bulk/earlier_rounds.h"
 #include "bulk/export_source.h"
 #include "bulk/input_file.h"
 #include "bulk/input_records.h"
@@ -192,13 +194,26 @@ class Import {
       return fail(Errc::unprocessable,
                   "the input is an export, but there is no such collection to store its edits in. {}",
                   kOverwriteAllAdvice);
-    if (base_) source_ = TRY(block_on(io, source_of(*base_, client, cluster_.cluster, options_)));
-    if (base_) TRY(block_on(io, follow_workspaces(*base_, client)));
-    if (source_ == ExportSource::before_a_restore)
-      TRY(block_on(io, follow_restore(*base_, client, options_.collection)));
-    edits_.emplace(std::move(base_),
-                   FileEdits::Options{options_.duplicates, !options_.conversion.empty(), options_.overwrite});
+    if (base_) TRY(follow_earlier_rounds(io, client));
+    const bool is_plain_text =
+        boost::iends_with(options_.path, ".csv") || boost::iends_with(options_.path, ".tsv");
+    edits_.emplace(std::move(base_), FileEdits::Options{options_.duplicates, !options_.conversion.empty(),
+                                                        options_.overwrite, is_plain_text});
     return Done{};
+  }
+
+  Status follow_earlier_rounds(boost::asio::io_context& io, Client& client) {
+    const std::string& collection = options_.collection;
+    const bool is_resumed = !options_.resume.empty();
+    source_ = TRY(block_on(io, source_of(*base_, client, cluster_.cluster, options_)));
+    TRY(block_on(io, follow_workspaces(*base_, client)));
+    if (const bool has_returned = source_ == ExportSource::before_a_return;
+        has_returned || source_ == ExportSource::before_a_restore) {
+      TRY(block_on(io, follow_restore(*base_, client, collection, has_returned)));
+    } else if (!is_resumed) {
+      TRY(block_on(io, follow_undos(*base_, client, collection)));
+    }
+    return block_on(io, follow_additions(*base_, client, collection, is_resumed));
   }
 
   Status survey_edits() {
@@ -394,7 +409,7 @@ class Import {
       if (const Status added = add_record(record.number, chunk.text_of(record), records); !added)
         TRY(refuse(record.number, added.error()));
     }
-    if (edits_) TRY(edits_->note_sending(logbook_->opened()));
+    if (edits_) TRY(edits_->note_sending(logbook_->opened(), workspace_));
     return records;
   }
 

@@ -3,7 +3,7 @@
 #include <thread>
 
 #include "api/http/url.h"
-#include "bulk/export_source.h"
+#include "bulk/earlier_rounds.h"
 #include "bulk/progress.h"
 #include "bulk/repeats.h"
 #include "map/feature/merge.h"

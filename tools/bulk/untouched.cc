@@ -1,10 +1,12 @@
 #include "bulk/untouched.h"
 
+#include <boost/algorithm/string/classification.hpp>
 #include <boost/algorithm/string/replace.hpp>
 #include <cmath>
 #include <map>
 #include <regex>
 
+#include "base/function_ref.h"
 #include "base/numbers.h"
 #include "map/feature/json.h"
 #include "map/feature/merge.h"
@@ -156,7 +158,56 @@ Geometry vertices_as_given(Geometry saved, const Geometry& given) {
   return saved;
 }
 
+std::optional<double> number_in(BytesView value) {
+  std::string text = value.starts_with('"') ? json::unquote(value) : std::string(value);
+  if (text.starts_with('+')) text.erase(0, 1);
+  return parse_number<double>(text);
+}
+
+bool is_taken_for_number(BytesView saved, BytesView given) {
+  const std::optional<double> is = number_in(saved), was = number_in(given);
+  if (saved == given || !is || !was) return false;
+  if (saved.find("E+") != BytesView::npos) {  // It saves what it shows, such as 1.23457E+11.
+    const BytesView shown = saved.substr(0, saved.find('E'));
+    return *is == to_digits(*was, static_cast<int>(std::ranges::count_if(shown, boost::is_digit())));
+  }
+  if (*is == *was)
+    return given.starts_with('"') ? saved.size() < given.size() || saved.ends_with("0\"")
+                                  : saved.ends_with('0');
+  return std::abs(*was) >= 1e15 && is_rounding(*is, *was, SavedAs::table);
+}
+
+// The key of the first property of `given` whose two values pass the test. An absent one is null.
+BytesView first_where(Feature saved, Feature given,
+                      FunctionRef<bool(BytesView key, BytesView is, BytesView was)> test) {
+  std::map<BytesView, BytesView> values;
+  for (const auto& [key, value] : json::members(saved.properties())) values.emplace(key, value);
+  for (const auto& [key, was] : json::members(given.properties())) {
+    if (test(key, values.contains(key) ? values[key] : "null", was)) return key;
+  }
+  return {};
+}
+
 }  // namespace
+
+BytesView first_taken_for_number(Feature saved, Feature given) {
+  return first_where(saved, given, [](BytesView /*key*/, BytesView is, BytesView was) {
+    return is_taken_for_number(is, was);
+  });
+}
+
+void MixedFields::add(Feature given) {
+  for (const auto& [key, value] : json::members(given.properties())) {
+    if (value != "null") types_[Bytes(key)].insert(value.find_first_of("\"[{") == 0 ? value.front() : '0');
+  }
+}
+
+BytesView MixedFields::first_cleared(Feature saved, Feature given) const {
+  return first_where(saved, given, [&](BytesView key, BytesView is, BytesView was) {
+    const auto found = types_.find(key);
+    return is == "null" && was != "null" && found != types_.end() && found->second.size() > 1;
+  });
+}
 
 // GDAL puts a space inside each brace, which JSON libraries do not.
 SavedAs form_of_geojson(BytesView record) {

@@ -1,6 +1,7 @@
 // A program that saves a file respells what nobody has edited. This undoes that, by what the file was given.
 #pragma once
 
+#include <map>
 #include <set>
 
 #include "map/feature/feature.h"
@@ -21,5 +22,20 @@ Bytes with_untouched_as_given(Feature saved, Feature given, const PropertyKeys& 
 // The key of a property that is text in just one of the two, and null in neither. Empty if there is none.
 // If the object `types` has any columns, it is one without a type there, and its text must spell a value.
 BytesView first_retyped(Feature saved, Feature given, BytesView types);
+
+// The next two give the key of a property whose change a program may have made by itself, or nothing.
+
+// A spreadsheet takes text such as 0301 in a CSV file for a number, and rounds a long integer.
+BytesView first_taken_for_number(Feature saved, Feature given);
+
+// When QGIS merges features of GeoJSON, it clears values in a field that has several types.
+class MixedFields {
+ public:
+  void add(Feature given);
+  [[nodiscard]] BytesView first_cleared(Feature saved, Feature given) const;
+
+ private:
+  std::map<Bytes, std::set<char>, std::less<>> types_;
+};
 
 }  // namespace varde
