@@ -2,9 +2,11 @@
 
 import random
 
+import numpy as np
 from mvt import EXTENT, Tile, degrees, place_of, units
 from service import Service, feature, line, point
-from shapely.geometry import Point, box, shape
+from shapely.affinity import scale
+from shapely.geometry import LineString, Point, box, shape
 from shapely.ops import transform, unary_union
 
 STREET = place_of(10.75, 59.91, 15)
@@ -63,3 +65,34 @@ def test_parts_that_would_vanish_are_drawn_at_their_own_places(live, roads):
     place = place_of(10, 60, 6)
     [drawn] = Tile(live, roads, place).drawn
     assert drawn.shape.hausdorff_distance(transform(lambda x, y: units(place, x, y), shape(sheds))) < 4
+
+
+def forest_of(cells):
+    """The largest patch of a noisy raster, as a classified image gives it."""
+    noise = np.fft.fft2(np.random.default_rng(1).normal(size=(cells, cells)))
+    waves = np.hypot(*np.meshgrid(np.fft.fftfreq(cells), np.fft.fftfreq(cells)))
+    field = np.fft.ifft2(noise / (waves + 2 / cells)).real
+    runs = [
+        box(first, y, end, y + 1)
+        for y, row in enumerate(field > np.quantile(field, 0.45))
+        for first, end in np.flatnonzero(np.diff(row, prepend=False, append=False)).reshape(-1, 2)
+    ]
+    return max(unary_union(runs).geoms, key=lambda patch: patch.area)
+
+
+def test_a_forest_from_a_raster_is_not_drawn_as_its_box(live):
+    draw, patch = random.Random(1), forest_of(300)
+    for step in (2.3, 4.7, 9.3, 18.6):
+        woods, forest = live.collection(), scale(patch, step, step, origin=(0, 0))
+        live.add(woods, feature(transform(lambda x, y: degrees(STREET, x, y), forest).__geo_interface__))
+        [drawn] = Tile(live, woods, STREET).drawn
+        for spot in (Point([draw.uniform(0, min(300 * step, 3500)) for _ in "xy"]) for _ in range(200)):
+            assert abs(drawn.shape.distance(spot) - forest.distance(spot)) < 24
+
+
+def test_a_long_thin_polygon_that_would_vanish_is_drawn_on_itself(live, roads):
+    place = place_of(10, 60, 9)
+    dyke = LineString([(1000, 1000), (1174, 1000), (1174, 1174)]).buffer(0.1, cap_style=2, join_style=2)
+    live.add(roads, feature(transform(lambda x, y: degrees(place, x, y), dyke).__geo_interface__))
+    [drawn] = Tile(live, roads, place).drawn
+    assert drawn.shape.distance(dyke) < 2

@@ -38,3 +38,12 @@ def test_an_overview_covers_a_sea_with_many_islands(own_map, request):
     wet = covered(tile, water)
     fails_from_here(request, "a shape over the budget of bytes is marked by its outline alone")
     assert len(wet) > len(water) / 2
+
+
+def test_a_hole_outside_its_outline_is_drawn_as_a_search_reads_it(own_map, request):
+    rings = [ring(10, 60, [0.01] * 8), ring(10.03, 60, [0.01] * 8)]
+    own_map.add("roads", feature({"type": "Polygon", "coordinates": rings}))
+    assert own_map.ids("roads", bbox="10.03,60,10.03,60") == []
+    tile = Tile(own_map, "roads", place_of(10.03, 60, 8))
+    fails_from_here(request, "repair makes an outline of such a hole")
+    assert not covered(tile, [(10.03, 60)])

@@ -6,6 +6,7 @@
 #include "map/geo/edges.h"
 #include "map/geo/exact.h"
 #include "map/geo/geos.h"
+#include "map/tile/raster.h"
 
 namespace varde::tile {
 namespace {
@@ -160,24 +161,35 @@ void round_paths(Figure& figure) {
   std::erase_if(figure.parts, [](const Geometry& part) { return part.paths.empty(); });
 }
 
-// A tangle is simplified until it can be repaired quickly.
+// A tangle that cannot be repaired quickly is drawn on a grid.
 void repair(Figure& polygons) {
-  constexpr double kCoarsest = 64;
   if (side_of(polygons.bounds()) <= kTiny) return become_box(polygons);
-  if (vertices_in(polygons) > kManyVertices) {
-    simplify(polygons, kHalfAPixel);
-    round_paths(polygons);
-    if (polygons.empty() || is_valid(polygons)) return;
+  Figure mended = polygons;
+  if (vertices_in(mended) > kManyVertices) {
+    simplify(mended, kHalfAPixel);
+    round_paths(mended);
+    if (mended.empty() || is_valid(mended)) {
+      polygons = std::move(mended);
+      return;
+    }
   }
-  for (double tolerance = 4; !make_valid(polygons); tolerance *= 4) {
-    if (tolerance > kCoarsest) return become_box(polygons);
-    simplify(polygons, tolerance);
-    round_paths(polygons);
-    if (polygons.empty()) return;
+  if (make_valid(mended) &&
+      (mended.empty() ||
+       replace(mended, GEOSGeom_setPrecision_r(Geos::handle(), built(mended).get(), 1, 0)))) {
+    polygons = std::move(mended);
+  } else {
+    rasterize(polygons);
   }
-  if (!polygons.empty() &&
-      !replace(polygons, GEOSGeom_setPrecision_r(Geos::handle(), built(polygons).get(), 1, 0)))
-    become_box(polygons);
+}
+
+// The middle of its box, unless that may be far from it.
+Vertex place_on(const Path& path) {
+  const Box box = bounds_of(path);
+  if (side_of(box) <= kTiny) return midpoint({box.min_x, box.min_y}, {box.max_x, box.max_y});
+  const auto length = [&](size_t end) { return side_of(envelope(path[end - 1], path[end])); };
+  size_t longest = 1;
+  for (size_t end = 2; end < path.size(); ++end) longest = length(end) > length(longest) ? end : longest;
+  return midpoint(path[longest - 1], path[longest]);
 }
 
 Geometry smallest(Kind kind, const Vertex& at) {
@@ -245,10 +257,7 @@ void fit_to_units(Figure& figure) {
   if (figure.empty()) return;
   const Kind kind = figure.kind();
   boost::container::small_vector<Vertex, 1> middles;
-  for (const Geometry& part : figure.parts) {
-    const Box box = bounds_of(part.paths.front());
-    middles.push_back(rounded(midpoint({box.min_x, box.min_y}, {box.max_x, box.max_y})));
-  }
+  for (const Geometry& part : figure.parts) middles.push_back(rounded(place_on(part.paths.front())));
   round_paths(figure);
   if (kind == Kind::area && !figure.empty() && !is_valid(figure)) repair(figure);
   if (figure.empty()) figure.parts = smallest_at_each(kind, {middles.data(), middles.size()});
