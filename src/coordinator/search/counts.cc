@@ -8,7 +8,8 @@
 namespace varde {
 namespace {
 
-constexpr size_t kMostAtOnce = 64;  // Shards.
+constexpr size_t kMostAtOnce = 64;         // Shards.
+constexpr Format kPilesInPartsFormat = 5;  // Earlier leaders count all the rows on a key at once.
 
 class Counter {
  public:
@@ -53,13 +54,16 @@ class Counter {
   }
 
   Task<Status> add(KeyRange keys) {
+    FeatureId first_id;
     for (std::optional<Key> key = keys.begin; key && *key < keys.end;) {
       SearchRequest request{.key = *key,
+                            .first_id = first_id,
                             .end = keys.end,
                             .query = read_.query(),
                             .time = view_.time,
                             .overlay = view_.overlay,
                             .limit = kRowsToFetchAhead,
+                            .ordered = context_.catalog.format() >= kPilesInPartsFormat,
                             .compact = true,
                             .tally = true};
       SearchReply reply =
@@ -71,9 +75,10 @@ class Counter {
       for (const Position& stub : reply.unsure) unsure_.push_back({read_.query().collection, stub.id});
       // The shard has much to test or to read from its disk, or others wait their turn. One that was only
       // late, as after an election, earns no time.
-      if (reply.end < std::min(keys.end, context_.router.cell_of(*key).end) || has_queue_)
+      if (reply.more || reply.end < std::min(keys.end, context_.router.cell_of(*key).end) || has_queue_)
         reader_.allow_more_time();
-      key = next_key_in(read_.area(), reply.end);
+      first_id = reply.more ? reply.last.id : FeatureId();
+      key = reply.more ? reply.last.key : next_key_in(read_.area(), reply.end);
       if (!key) break;
       CO_TRY(co_await reader_.pause());
     }

@@ -98,7 +98,7 @@ bool search_slice(const ShardState& state, const SearchRequest& request, const P
     stack->scan(sifts ? bounds_of(keys).clipped(read.area()) : read.area(), keys, offer, nullptr);
   };
   const auto visit = [&](Version row, size_t level) {
-    if (!std::exchange(knows_hidden, true)) stack->find_hidden(walk.keys_at_hand());
+    if (level != Walk::kShows && !std::exchange(knows_hidden, true)) stack->find_hidden(walk.keys_at_hand());
     if (stack->hides(row.feature.id(), level)) return true;
     const bool expand = row.dictionary != nullptr && read.filter() != nullptr;
     const Feature plain = expand ? expander.expand(row.feature, *row.dictionary) : row.feature;
@@ -111,8 +111,9 @@ bool search_slice(const ShardState& state, const SearchRequest& request, const P
            std::exchange(bytes, bytes + kRowHeaderBytes + row.feature.bytes().size()) < request.max_bytes;
   };
   // Folding moves rows between the layers of a stack.
-  const std::optional<Layer> layer = stack->flat() ? std::optional(stack->bottom()) : std::nullopt;
-  const bool ended = walk.step(store, evaluator, {scan, layer, read.cost(), sifts ? &read : nullptr}, visit);
+  const auto find = [&](FeatureId id) { return stack->find(id); };
+  const bool ended =
+      walk.step(store, evaluator, {scan, std::nullopt, read.cost(), sifts ? &read : nullptr, find}, visit);
   return !add_rows(request, read, hits, /*sorted=*/true, reply) || ended;
 }
 

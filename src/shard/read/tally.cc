@@ -4,6 +4,8 @@ namespace varde {
 namespace {
 
 constexpr Duration kLongestRequest = 100ms, kSweptRow = 200ns;
+constexpr Duration kLatestReply = 1s;   // For a reply, however little of the work was done on this thread.
+constexpr Duration kLongestSweep = 1s;  // Of its tests. It cannot end early.
 constexpr size_t kMostUnsure = 1024;
 
 }  // namespace
@@ -22,7 +24,7 @@ void Tally::consider(Evaluator& evaluator, const Version& row, SearchReply& repl
 }
 
 bool Tally::has_done_enough(const SearchReply& reply) const {
-  return spent_ > kLongestRequest || reply.unsure.size() >= kMostUnsure;
+  return is_late_ || spent_ > kLongestRequest || reply.unsure.size() >= kMostUnsure;
 }
 
 bool Tally::stride(const Store& store, const Stack& stack, Evaluator& evaluator, SearchReply& reply) {
@@ -56,7 +58,7 @@ bool Tally::stride(const Store& store, const Stack& stack, Evaluator& evaluator,
 }
 
 bool Tally::walk(const Store& store, Stack& stack, Evaluator& evaluator, SearchReply& reply) {
-  if (!walk_) walk_.emplace(read_.area(), Position{from_}, reply.end);
+  if (!walk_) walk_.emplace(read_.area(), std::max(Position{from_}, visited_), reply.end);
   bool knows_hidden = false;
   const auto scan = [&](const KeyRange& keys, Walk::Offer offer) {
     stack.scan(keys, [&](const Version& row, size_t level) {
@@ -71,14 +73,21 @@ bool Tally::walk(const Store& store, Stack& stack, Evaluator& evaluator, SearchR
       reply.end = *key;
       return false;
     }
+    const Position position = walk_->position();
+    if (request_.ordered && position > visited_ && is_late_) {
+      reply.more = true;
+      reply.last = position;
+      return false;
+    }
     from_ = *key;
+    visited_ = position;
     stride_.passed_over -= stride_.passed_over > 0 ? 1 : 0;
-    if (!std::exchange(knows_hidden, true)) stack.find_hidden(walk_->keys_at_hand());
+    if (level != Walk::kShows && !std::exchange(knows_hidden, true)) stack.find_hidden(walk_->keys_at_hand());
     if (!stack.hides(row.feature.id(), level)) consider(evaluator, row, reply);
     return true;
   };
-  const std::optional<Layer> layer = stack.flat() ? std::optional(stack.bottom()) : std::nullopt;
-  return walk_->step(store, evaluator, {scan, layer, read_.cost()}, visit);
+  const auto find = [&](FeatureId id) { return stack.find(id); };
+  return walk_->step(store, evaluator, {.scan = scan, .cost_each = read_.cost(), .find_shown = find}, visit);
 }
 
 bool Tally::sweep(const Store& store, Evaluator& evaluator, SearchReply& reply) {
@@ -101,13 +110,16 @@ Task<> Tally::prepare(Env& env) {
 
 bool Tally::step(const ShardState& state, Evaluator& evaluator, SearchReply& reply) {
   const Store& store = state.store();
+  if (!began_) began_ = evaluator.env().now();
+  is_late_ = evaluator.env().now() - *began_ > kLatestReply;
   if (sweep_) return sweep(store, evaluator, reply);
   std::optional<Stack> stack;
   if (!evaluator.attempt(store, [&] { stack.emplace(state, request_, read_.area(), reply.at, sought_); }))
     return false;
   if (const auto layer = store.layers().find(stack->bottom());
       stack->flat() && layer != store.layers().end() &&
-      stride_.passed_over > layer->second.rows + layer->second.old_versions) {
+      stride_.passed_over > layer->second.rows + layer->second.old_versions && !starts_within_a_key() &&
+      read_.cost() * layer->second.rows < kLongestSweep) {
     sweep_.emplace(store, layer->first, request_.overlay ? request_.overlay->base : reply.at, read_.area());
     reply.count = reply.digest = 0;  // It begins again.
     reply.roster.clear();
@@ -117,7 +129,7 @@ bool Tally::step(const ShardState& state, Evaluator& evaluator, SearchReply& rep
   if (missed_at_) spent_ += evaluator.env().now() - *missed_at_;
   const Duration before = effort.total;
   const uint64_t passed_over = stride_.passed_over;
-  const bool walks = walk_ || !stack->flat() || stride_.is_stuck();
+  const bool walks = walk_ || !stack->flat() || starts_within_a_key() || stride_.is_stuck();
   const bool ended = walks ? walk(store, *stack, evaluator, reply) : stride(store, *stack, evaluator, reply);
   spent_ += effort.total - before;
   // A filter that sends every row to another thread always waits, and loses much by starting again.

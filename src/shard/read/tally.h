@@ -15,10 +15,15 @@ class Tally {
  public:
   Tally(const SearchRequest& request, const Predicate& read, const SearchReply& /*reply*/,
         const Sought& sought)
-      : request_(request), read_(read), sought_(sought), from_(request.key) {}
+      : request_(request),
+        read_(read),
+        sought_(sought),
+        from_(request.key),
+        visited_{request.key, request.first_id} {}
 
   // Does a slice of the work, and returns true once the reply is filled. After much work or waiting it lowers
-  // the reply's end instead of going on.
+  // the reply's end instead of going on. If the request is `ordered`, it may also end within a key: the reply
+  // then has `more`, and `last` is where to go on.
   bool step(const ShardState& state, Evaluator& evaluator, SearchReply& reply);
   Task<> prepare(Env& env);  // Before any further step.
 
@@ -27,18 +32,22 @@ class Tally {
   bool walk(const Store& store, Stack& stack, Evaluator& evaluator, SearchReply& reply);
   bool sweep(const Store& store, Evaluator& evaluator, SearchReply& reply);
   [[nodiscard]] bool has_done_enough(const SearchReply& reply) const;
+  [[nodiscard]] bool starts_within_a_key() const { return request_.first_id != FeatureId(); }
   void consider(Evaluator& evaluator, const Version& row, SearchReply& reply);
 
   const SearchRequest& request_;
   const Predicate& read_;
   const Sought& sought_;
   Key from_;
+  Position visited_;  // Last, by a walk.
   Stride stride_;
   std::optional<Walk> walk_;
   std::optional<Sweep> sweep_;
   Interior interior_{read_};
   Expander expander_;
   Duration spent_{};
+  std::optional<Instant> began_;
+  bool is_late_ = false;  // It should answer soon, which earns its request more time.
   std::optional<Instant>
       missed_at_;  // When the last step ended, if it has to wait for the disk or another thread.
 };

@@ -8,6 +8,8 @@ namespace {
 constexpr Duration kPlacing = 60ns, kSorting = 150ns;
 constexpr size_t kLargestBatch = 8192;
 
+bool keeps_batches(const Walk::Rows& rows) { return rows.layer || rows.find_shown; }
+
 }  // namespace
 
 void Walk::select(Evaluator& evaluator, const Rows& rows, size_t count) {
@@ -54,7 +56,13 @@ void Walk::select(Evaluator& evaluator, const Rows& rows, size_t count) {
   if (!beyond && keys.end < end_) batch_end_ = keys.end;
   last_batch_ = !beyond && !batch_end_;
   // Trees cannot tell rows on one key apart, so each batch passes over them all, and had better be large.
-  if (rows.layer) least_batch_ = std::clamp<size_t>(offered / 16, 4, kLargestBatch);
+  if (keeps_batches(rows)) least_batch_ = std::clamp<size_t>(offered / 16, 4, kLargestBatch);
+}
+
+std::optional<Version> Walk::find_again(const Store& store, const Rows& rows, const Place& place) {
+  if (!rows.find_shown) return store.find(*rows.layer, place.first.id, place.second);
+  const std::optional<Version> shown = (*rows.find_shown)(place.first.id);
+  return shown && shown->begin == place.second ? shown : std::nullopt;
 }
 
 bool Walk::step(const Store& store, Evaluator& evaluator, const Rows& rows, Visit visit) {
@@ -67,7 +75,7 @@ bool Walk::step(const Store& store, Evaluator& evaluator, const Rows& rows, Visi
       return false;
     }
     // Passing over a pile is enough for one step.
-    if (rows.layer && !batch_.empty() && is_too_long(evaluator.env(), effort.total - before)) {
+    if (keeps_batches(rows) && !batch_.empty() && is_too_long(evaluator.env(), effort.total - before)) {
       begun_ = true;
       return false;
     }
@@ -76,9 +84,9 @@ bool Walk::step(const Store& store, Evaluator& evaluator, const Rows& rows, Visi
     const Row& row = batch_.back();
     bool going = true;
     const auto examine = [&] {
-      const std::optional<Version> version =
-          fresh ? row.version : store.find(*rows.layer, row.place.first.id, row.place.second);
-      if (version && !evaluator.missed()) going = visit(*version, row.tag);
+      const std::optional<Version> version = fresh ? row.version : find_again(store, rows, row.place);
+      if (version && !evaluator.missed())
+        going = visit(*version, !fresh && rows.find_shown ? kShows : row.tag);
     };
     const bool done = evaluator.attempt(store, examine);
     if (done) {
@@ -88,7 +96,7 @@ bool Walk::step(const Store& store, Evaluator& evaluator, const Rows& rows, Visi
       batch_.pop_back();
     }
     if (!batch_.empty() && (!done || meter.spent())) {
-      if (!rows.layer) batch_.clear();
+      if (!keeps_batches(rows)) batch_.clear();
       begun_ |= !batch_.empty();
       return false;
     }

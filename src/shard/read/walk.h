@@ -18,7 +18,11 @@ class Walk {
     Duration cost_each{};        // Of a visit, for a feature of ordinary size.
     // If there is one, Stride::sifts() it, and rows that its filter rejects need not be visited.
     const Predicate* sifted = nullptr;
+    // For rows in several layers, between which they may move: the version of an id that shows. With it, a
+    // row that an earlier step found is visited only if it shows, and with the tag kShows.
+    std::optional<FunctionRef<std::optional<Version>(FeatureId)>> find_shown;
   };
+  static constexpr size_t kShows = SIZE_MAX;
   // Returns whether to go on. After a miss of the evaluator's it must have had no effect, and comes again.
   using Visit = FunctionRef<bool(const Version&, size_t tag)>;
 
@@ -45,6 +49,7 @@ class Walk {
     Version version;  // Good only during the step that found it.
     size_t tag;
   };
+  static std::optional<Version> find_again(const Store& store, const Rows& rows, const Place& place);
   void select(Evaluator& evaluator, const Rows& rows, size_t count);
 
   GridBox area_;
