@@ -12,7 +12,7 @@ Faults find_faults(std::span<const SharedSuspect> suspects) {
   for (const SharedSuspect& suspect : suspects) {
     spend({});
     for (const rules::Schema& schema : suspect->ruling->schemas) {
-      std::optional<rules::Fault> fault = schema.check(suspect->feature());
+      std::optional<rules::Fault> fault = schema.check(suspect->feature(), suspect->former_properties);
       if (!fault) continue;
       faults.emplace_back(suspect, *std::move(fault));
       break;

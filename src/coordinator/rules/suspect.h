@@ -11,7 +11,8 @@ struct Suspect {
   Bytes image;
   std::shared_ptr<const Ruling> ruling;  // Null for a neighbour that nobody is writing.
   std::optional<uint32_t> write;
-  bool new_id = false;  // The server made it up for this try, so it tells the client nothing.
+  bool new_id = false;      // The server made it up for this try, so it tells the client nothing.
+  Bytes former_properties;  // If they may have a text that is past the limit of a pattern.
 
   [[nodiscard]] Feature feature() const { return Feature(image); }
 };

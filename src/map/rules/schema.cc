@@ -80,9 +80,9 @@ Result<Schema> Schema::compile(BytesView properties, BytesView keywords) {
   return Schema(std::make_shared<const Compiled>(std::move(compiled)));
 }
 
-std::optional<Fault> Schema::check(Feature feature) const {
+std::optional<Fault> Schema::check(Feature feature, BytesView former) const {
   const BytesView properties = feature.properties();
-  if (const auto breach = compiled_->properties.check(properties == "null" ? "{}" : properties)) {
+  if (const auto breach = compiled_->properties.check(properties == "null" ? "{}" : properties, former)) {
     const std::string field = breach->path.empty() ? "properties" : breach->path.substr(1);
     return Fault{Fault::Kind::schema, field, fmt::format("{} {}", json::quote(field), breach->complaint)};
   }

@@ -7,6 +7,8 @@
 
 namespace varde::rules {
 
+inline constexpr size_t kTextForAnyPattern = 25'000;  // Longer ones may be past a large pattern's limit.
+
 struct Fault {
   enum class Kind : uint8_t { schema, geometry_type, validity };
   Kind kind{};
@@ -21,7 +23,8 @@ class Schema {
   // Refuses every keyword that it could not enforce. docs/guides/rules.md lists those that it can.
   static Result<Schema> compile(BytesView properties, BytesView keywords);
 
-  [[nodiscard]] std::optional<Fault> check(Feature feature) const;  // The first one.
+  // The first one. `former` are the properties that it replaces, as for Constraint::check().
+  [[nodiscard]] std::optional<Fault> check(Feature feature, BytesView former = {}) const;
   [[nodiscard]] Duration cost(Feature feature) const;
 
  private:

@@ -7,13 +7,14 @@
 
 #include "base/numbers.h"
 #include "map/feature/traits.h"
+#include "map/rules/schema.h"
 
 namespace varde::rules {
 namespace {
 
 constexpr size_t kMostProgramSize = 20'000;  // Of all a schema's patterns, in RE2's instructions.
 // RE2 cannot be interrupted, and may look at each byte once for each instruction.
-constexpr size_t kMostMatchingSteps = 500'000'000;
+constexpr size_t kMostMatchingSteps = kTextForAnyPattern * kMostProgramSize;
 constexpr size_t kLongestQuote = 200;
 
 bool is_number(BytesView value) {
@@ -186,14 +187,14 @@ Status Constraint::add_pattern(BytesView value, size_t& program_size) {
   return Done{};
 }
 
-std::optional<Constraint::Breach> Constraint::check(BytesView value) const {
-  if (std::string complaint = complain_of_scalar(value); !complaint.empty())
+std::optional<Constraint::Breach> Constraint::check(BytesView value, BytesView former) const {
+  if (std::string complaint = complain_of_scalar(value, value == former); !complaint.empty())
     return Breach{{}, std::move(complaint)};
-  if (value.front() == '[') return check_array(value);
-  return value.front() == '{' ? check_object(value) : std::nullopt;
+  if (value.front() == '[') return check_array(value, value == former);
+  return value.front() == '{' ? check_object(value, former) : std::nullopt;
 }
 
-std::string Constraint::complain_of_scalar(BytesView value) const {
+std::string Constraint::complain_of_scalar(BytesView value, bool is_stored) const {
   if (forbidden_) return "is not allowed by the schema";
   if (!types_.empty() &&
       std::ranges::none_of(types_, [&](const auto& type) { return has_type(value, type); }))
@@ -202,7 +203,7 @@ std::string Constraint::complain_of_scalar(BytesView value) const {
     if (is_number(value) ? !choices.numbers.contains(number_in(value)) : !choices.others.contains(value))
       return fmt::format("must be one of {}, not {}", choices.text, shown(value));
   }
-  if (value.front() == '"') return complain_of_text(value);
+  if (value.front() == '"') return complain_of_text(value, is_stored);
   for (const auto& [limit, upper, exclusive, text] : bounds_) {
     if (!is_number(value)) break;
     const Number number = number_in(value);
@@ -214,7 +215,7 @@ std::string Constraint::complain_of_scalar(BytesView value) const {
   return {};
 }
 
-std::string Constraint::complain_of_text(BytesView value) const {
+std::string Constraint::complain_of_text(BytesView value, bool is_stored) const {
   if (format_ == "date" && kind_of(value) != ValueKind::date)
     return fmt::format("must be a date such as 2024-02-29, not {}", shown(value));
   if (format_ == "date-time" && !is_date_time(value))
@@ -222,7 +223,7 @@ std::string Constraint::complain_of_text(BytesView value) const {
   if (!pattern_ && length_.least == 0 && length_.most >= value.size()) return {};
   const std::string text = json::unquote(value);
   if (const size_t longest = pattern_ ? kMostMatchingSteps / pattern_->ProgramSize() : SIZE_MAX;
-      text.size() > longest)
+      text.size() > longest && !is_stored)
     return fmt::format("must have at most {} bytes, the limit for the pattern {}", longest,
                        json::excerpt(pattern_->pattern()));
   if (pattern_ && !RE2::PartialMatch(text, *pattern_))
@@ -232,11 +233,11 @@ std::string Constraint::complain_of_text(BytesView value) const {
                            "characters");
 }
 
-std::optional<Constraint::Breach> Constraint::check_array(BytesView value) const {
+std::optional<Constraint::Breach> Constraint::check_array(BytesView value, bool is_stored) const {
   std::optional<Breach> breach;
   uint64_t count = 0;
   json::for_each_element(value, [&](BytesView element) {
-    if (!breach && items_ && (breach = items_->check(element)))
+    if (!breach && items_ && (breach = items_->check(element, is_stored ? element : BytesView())))
       breach->path.insert(0, fmt::format("[{}]", count));
     ++count;
   });
@@ -244,9 +245,13 @@ std::optional<Constraint::Breach> Constraint::check_array(BytesView value) const
   return complaint.empty() ? breach : Breach{{}, std::move(complaint)};
 }
 
-std::optional<Constraint::Breach> Constraint::check_object(BytesView value) const {
+std::optional<Constraint::Breach> Constraint::check_object(BytesView value, BytesView former) const {
   const auto path_to = [](BytesView key) {
     return "." + (key.size() > kLongestQuote ? json::excerpt(json::unquote(key)) : json::unquote(key));
+  };
+  const auto former_of = [&](const json::Member& member) {
+    return member.value.size() > kTextForAnyPattern && !former.empty() ? json::find(former, member.key)
+                                                                       : BytesView();
   };
   size_t required_present = 0;
   json::Members members(value);
@@ -258,8 +263,9 @@ std::optional<Constraint::Breach> Constraint::check_object(BytesView value) cons
     if (member->value == "null") {
       if (required && (constraint == nullptr || std::ranges::count(constraint->types_, "null") == 0))
         return Breach{path_to(member->key), "is required, and may not be null"};
-    } else if (std::optional<Breach> breach =
-                   constraint == nullptr ? std::nullopt : constraint->check(member->value)) {
+    } else if (std::optional<Breach> breach = constraint == nullptr
+                                                  ? std::nullopt
+                                                  : constraint->check(member->value, former_of(*member))) {
       breach->path.insert(0, path_to(member->key));
       return breach;
     }

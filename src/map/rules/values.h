@@ -26,7 +26,8 @@ class Constraint {
   static Result<Constraint> compile(BytesView schema, const std::string& path, size_t& program_size);
 
   // A member that is null counts as absent, since that is how GIS clients send a field without a value.
-  [[nodiscard]] std::optional<Breach> check(BytesView value) const;
+  // A text that the `former` value had in the same place is matched however long it is: it is stored already.
+  [[nodiscard]] std::optional<Breach> check(BytesView value, BytesView former = {}) const;
 
  private:
   // A long double holds every stored number exactly.
@@ -49,10 +50,10 @@ class Constraint {
   Status add_types(BytesView value);
   Status add_choices(BytesView list);
   Status add_pattern(BytesView value, size_t& program_size);
-  [[nodiscard]] std::string complain_of_scalar(BytesView value) const;
-  [[nodiscard]] std::string complain_of_text(BytesView value) const;
-  [[nodiscard]] std::optional<Breach> check_array(BytesView value) const;
-  [[nodiscard]] std::optional<Breach> check_object(BytesView value) const;
+  [[nodiscard]] std::string complain_of_scalar(BytesView value, bool is_stored) const;
+  [[nodiscard]] std::string complain_of_text(BytesView value, bool is_stored) const;
+  [[nodiscard]] std::optional<Breach> check_array(BytesView value, bool is_stored) const;
+  [[nodiscard]] std::optional<Breach> check_object(BytesView value, BytesView former) const;
 
   bool forbidden_ = false;
   std::vector<std::string> types_;
