@@ -3,6 +3,7 @@
 #include "api/access.h"
 #include "api/auth/callers.h"
 #include "api/auth/grants.h"
+#include "api/auth/room_for_rights.h"
 #include "api/http/json_stream.h"
 #include "api/names.h"
 #include "api/read/dates.h"
@@ -120,6 +121,7 @@ Reply issue_token(Call& call) {
           fmt::format("{} {} {}", salt, call.header("authorization").value_or(""), CO_TRY(call.retry_key())));
   const Bytes note = salt + ' ' + hex_digest(token);
   if (!call.earlier) {
+    CO_TRY(check_room_for_account(call.catalog.view(), call.id, account));
     account.digest = hash128(token);
     if (account.expires)
       account.expires = CO_TRY(co_await agreed_date(call)) + Duration(raw(*account.expires));
@@ -141,12 +143,15 @@ Reply revoke_account(Call& call) {
 
 Reply list_groups(Call& call) {
   CO_TRY(co_await call.catalog.refresh(call.deadline()));
-  const auto& groups = call.catalog.view().access.groups;
+  const auto names = std::views::keys(call.catalog.view().access.groups);
   co_return respond_with_each(
-      JsonText::object({}), "groups",
-      std::vector<std::pair<std::string, AccountGrants>>(groups.begin(), groups.end()),
-      [](const auto& group) {
-        return JsonText::object({{"name", group.first}, {"grants", describe_grants(group.second)}});
+      JsonText::object({}), "groups", std::vector(names.begin(), names.end()),
+      [&catalog = call.catalog](const std::string& name) {
+        const auto& groups = catalog.view().access.groups;
+        const auto found = groups.find(name);
+        return JsonText::object(
+            {{"name", name},
+             {"grants", found == groups.end() ? describe_grants({}) : describe_grants(found->second)}});
       });
 }
 
@@ -163,6 +168,7 @@ Reply set_group(Call& call) {
   if (call.id == kAnonymousGroup && !std::ranges::all_of(grants, only_reads))
     co_return Error{Errc::unprocessable,
                     "the group anonymous can only have the role reader, on named collections"};
+  if (!call.earlier) CO_TRY(check_room_for_group(call.catalog.view(), call.id, grants));
   co_return co_await change_access(call, {AccessChange::SetGroup{call.id, std::move(grants)}});
 }
 
