@@ -64,7 +64,7 @@ class Pages {
 // Takes features through the filter and into a tile's units.
 class Pen {
  public:
-  using Draw = FunctionRef<void(Feature, Figure&, BytesView properties)>;
+  using Draw = FunctionRef<Soon<Done>(Feature, Figure&, BytesView properties)>;
 
   static Task<Result<Pen>> of(const Context& context, const Look& look, TileId id,
                               std::optional<uint32_t> canvas_extent) {
@@ -79,6 +79,7 @@ class Pen {
     co_return pen;
   }
 
+  [[nodiscard]] Env& env() const { return env_; }
   void keep_to(Predicate search) { only_ = std::move(search); }  // For features that no search has found.
 
   Task<> draw(const std::vector<Bytes>& pages, Draw draw) {
@@ -106,7 +107,7 @@ class Pen {
           };
           figures = co_await run_whole(env_, Duration::max(), std::move(job));
         }
-        for (Figure& figure : figures) draw(feature, figure, shown(feature));
+        for (Figure& figure : figures) co_await draw(feature, figure, shown(feature));
       }
     }
   }
@@ -139,19 +140,37 @@ class Pen {
 };
 
 Task<> write(Pen& pen, const std::vector<Bytes>& pages, MvtWriter& writer) {
-  co_await pen.draw(pages, [&](Feature feature, const Figure& figure, BytesView properties) {
+  const auto add = [&](Feature feature, const Figure& figure, BytesView properties) {
     if (writer.size() > kMostDetailBytes) return;  // The tile will be given up.
     const BytesView chosen = feature.client_id();
     if (!chosen.empty()) return writer.add(figure, properties, name_of_client_id(chosen));
     std::array<char, kIdChars> id{};
     write_id(id.data(), feature.id());
     writer.add(figure, properties, {id.data(), id.size()});
+  };
+  co_await pen.draw(pages, [&](Feature feature, const Figure& figure, BytesView properties) -> Soon<Done> {
+    add(feature, figure, properties);
+    return Done{};
   });
 }
 
+// The canvas is lost if this is cancelled.
+Task<Done> add_elsewhere(Env& env, Canvas& canvas, FeatureId id, Figure figure, Bytes properties) {
+  auto job = [canvas = std::move(canvas), id, figure = std::move(figure),
+              properties = std::move(properties)]() mutable {
+    canvas.add(id, std::move(figure), properties);
+    return std::move(canvas);
+  };
+  canvas = co_await run_whole(env, Duration::max(), std::move(job));
+  co_return Done{};
+}
+
 Task<> paint(Pen& pen, const std::vector<Bytes>& pages, Canvas& canvas) {
-  co_await pen.draw(pages, [&](Feature feature, Figure& figure, BytesView properties) {
+  co_await pen.draw(pages, [&](Feature feature, Figure& figure, BytesView properties) -> Soon<Done> {
+    if (is_too_long(pen.env(), canvas.cost_to_add(figure)))
+      return add_elsewhere(pen.env(), canvas, feature.id(), std::move(figure), Bytes(properties));
     canvas.add(feature.id(), std::move(figure), properties);
+    return Done{};
   });
 }
 

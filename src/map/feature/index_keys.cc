@@ -25,6 +25,7 @@ constexpr char kEndOfValue = '\0';
 constexpr Duration kPrefix = 200ns;
 
 constexpr size_t kLongestStart = 48;
+constexpr size_t kLongestKeyedValue = 64 << 10;  // Keys are made on the loop.
 
 // A hash stands for the rest of a long one.
 Bytes shortened(Bytes spelling) {
@@ -289,12 +290,14 @@ std::span<const Bytes> KeyMaker::keys_of(Feature feature, const Dictionary* dict
   charge(kCost + per_kilobyte(200ns * names_.size(), feature.properties().size()));
   keys_.resize(1);
   keys_.front().clear();
-  if (feature.is_stub()) {
-    keys_.front() = kKeyOfStubs;
-    return keys_;
-  }
+  const auto found_by_every_probe = [this] {
+    keys_.assign(1, Bytes(kKeyOfStubs));
+    return std::span<const Bytes>(keys_);
+  };
+  if (feature.is_stub()) return found_by_every_probe();
   for (const Bytes& name : names_) {
     const BytesView stored = find_property(feature, dictionary, name, buffer_);
+    if (stored.size() > kLongestKeyedValue) return found_by_every_probe();
     charge(per_kilobyte(5us, stored.size()));
     Spellings spellings = spellings_of(cql::stored_value(stored));
     if (spellings.empty() && name.data() == names_.front().data()) return {};

@@ -101,6 +101,7 @@ void Canvas::mark(const Source& source, int row, int first, int last) {
 }
 
 void Canvas::mark(const Source& source, Dots path, const Measures& measures) {
+  spend({});
   merge_marks_if_many();
   // What was rounded onto the far edges is not found by the tiles beyond them.
   const int extent = int(extent_);
@@ -189,6 +190,22 @@ void Canvas::place(Shape shape, Dots dots) {
   if (shape.count == 0) return;
   shape_bytes_ += shape.bytes;
   shapes_.push_back(shape);
+}
+
+Duration Canvas::cost_to_add(const Figure& figure) const {
+  constexpr size_t kMostBytesOfADot = 8;
+  size_t dots = 0;
+  double length = 0;
+  for (const Geometry& part : figure.parts) {
+    for (const Path& path : part.paths) {
+      dots += path.size();
+      for (size_t i = 1; i < path.size(); ++i)
+        length += std::abs(path[i].x - path[i - 1].x) + std::abs(path[i].y - path[i - 1].y);
+    }
+  }
+  // Then most of the shapes that it has are marked too.
+  if (shape_bytes_ + kShapeBytes + kMostBytesOfADot * dots > 4 * kBudget) return Duration::max();
+  return Duration(20ns) * dots + 5ns * static_cast<int64_t>(length / kCell);
 }
 
 // A cut area keeps its margin, within which its pieces will overlap. The pieces of a line only meet.

@@ -22,6 +22,7 @@ class Canvas {
   // The figure is in the canvas's units, and reaches at most one extent beyond its edges. Of two that mark a
   // cell, the first gives it its properties, which are stored JSON.
   void add(FeatureId id, Figure figure, BytesView properties);
+  [[nodiscard]] Duration cost_to_add(const Figure& figure) const;  // On another thread, add() spends.
   // Takes back what was added for these. That is possible until marks have had to be merged, for want of
   // room.
   void erase(std::span<const FeatureId> ids);

@@ -37,11 +37,19 @@ Duration cost_of_both(std::optional<Feature> before, std::optional<Feature> afte
   return (before ? cost_of(*before) : 0ns) + (after ? cost_of(*after) : 0ns);
 }
 
+// A change that is too intricate to judge counts as one that alters the answer. No search could have shown
+// it.
+template <class Test>
+bool may_affect(const Test& test) {
+  return spending_at_most(2 * kMostForGeometry, test).value_or(true);
+}
+
 QuerySet::Members first_affected(const QuerySet& reads, std::span<const uint32_t> candidates,
                                  std::optional<Feature> before, std::optional<Feature> after, size_t most) {
   QuerySet::Members found;
   for (size_t next = 0; next < candidates.size() && found.size() < most; ++next) {
-    if (reads.affected_by(candidates[next], before, after)) found.push_back(candidates[next]);
+    if (may_affect([&] { return reads.affected_by(candidates[next], before, after); }))
+      found.push_back(candidates[next]);
   }
   return found;
 }
@@ -113,7 +121,9 @@ bool Evaluator::affects(const Predicate& read, std::optional<Feature> before, st
       return *answer;
   }
   const auto question = [&]() -> Question {
-    return [read](auto was, auto is) { return QuerySet::Members(read.affected_by(was, is) ? 1 : 0); };
+    return [read](auto was, auto is) {
+      return QuerySet::Members(may_affect([&] { return read.affected_by(was, is); }) ? 1 : 0);
+    };
   };
   return !ask_aside({nullptr, hash64(encode(read.query()))}, before, after, question).empty();
 }
