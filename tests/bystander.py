@@ -36,7 +36,7 @@ def at_once(clients: int, send: Callable[[int], T]) -> list[T]:
 
 @contextmanager
 def bystander(service: Service) -> Iterator[None]:
-    """It searches and fixes meanwhile, on a connection that nobody else may use. Each request must succeed."""
+    """It searches and fixes meanwhile, on a connection of its own. Each request must succeed."""
     name, ended = service.collection(), threading.Event()
     [own] = service.add(name, point(-70, -30, n=0))
 

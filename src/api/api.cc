@@ -11,6 +11,7 @@
 #include "api/http/first_steps.h"
 #include "api/http/json_object.h"
 #include "api/http/preconditions.h"
+#include "api/memory_need.h"
 #include "api/names.h"
 #include "api/profile.h"
 #include "api/read/dates.h"
@@ -243,6 +244,10 @@ Reply dispatch(Call& call, TimeLimit& limit) {
     // Not a write, which may be the repeat of a commit that the backup has.
     const bool may_tell = method == "GET" && concerns_the_map(call, route);
     if (may_tell) CO_TRY(tell_of_restore(call));
+    if (const size_t bytes = memory_for_input(call, route);
+        !call.session.try_hold(Session::Need::input, bytes))
+      CO_TRY(co_await as_a_first_step(
+          call, call.session.memory->hold(Session::Need::input, bytes, call.deadline())));
     if (!call.profile->is_plain()) CO_TRY(co_await as_a_first_step(call, call.profile->prepare(call, route)));
     const uint64_t revision = call.catalog.view().definitions.revision;
     const Instant deadline = call.deadline();
@@ -292,9 +297,11 @@ Task<HttpResponse> Api::handle(const HttpRequest& request, Instant began) {
     if (cluster == 0) co_return problem({Errc::unavailable, "this node has yet to hear from its cluster"});
     co_return problem(421, "other-cluster", "this node belongs to another cluster than the request names");
   }
+  call.session.memory = services_.database.open_account();
   TimeLimit limit(call, began);
   Result<HttpResponse> result = co_await limit.enforce(dispatch(call, limit));
   if (!call.profile->is_plain()) result = co_await limit.enforce(concluded(call, std::move(result)));
+  call.session.memory->close();  // Work that goes on may have a copy of the session.
   if (!result) result = problem(result.error());
   HttpResponse& response = *result;
   if (call.is_barred && (response.status == 403 || response.status == 404))

@@ -6,7 +6,6 @@
 #include "coordinator/history/feed.h"
 #include "coordinator/history/revert.h"
 #include "coordinator/parts.h"
-#include "coordinator/reserve.h"
 #include "coordinator/rules/fence.h"
 #include "coordinator/search/cells.h"
 #include "coordinator/search/searches.h"
@@ -17,16 +16,17 @@
 #include "coordinator/workspace/whereabouts.h"
 
 namespace varde {
-Database::Database(Rpc& rpc, Router& router, Catalog& catalog, size_t reply_bytes, size_t largest_commit)
+Database::Database(Rpc& rpc, Router& router, Catalog& catalog, std::shared_ptr<MemoryBudget> budget,
+                   size_t overview_bytes, size_t largest_commit)
     : parts_(new Parts{{rpc.env(),
                         rpc.clock(),
                         router,
                         catalog,
-                        std::make_shared<ReplyMemory>(rpc.env(), reply_bytes),
+                        std::make_shared<ReplyMemory>(rpc.env(), std::move(budget)),
                         {rpc, router, catalog},
                         HostClocks(rpc, router, catalog),
                         largest_commit}}) {
-  parts_->tiles = std::make_unique<Tiles>(parts_->context, *this, reply_bytes / 4);
+  parts_->tiles = std::make_unique<Tiles>(parts_->context, *this, overview_bytes);
   parts_->mender.spawn(mend_after_overrides(parts_->context, parts_->committer));
 }
 
@@ -67,8 +67,8 @@ Task<Result<Page>> Database::search(Session& session, const Search& search) {
   return search_page(parts_->context, parts_->workspaces, session, search);
 }
 
-Task<Result<std::unique_ptr<Reservation>>> Database::reserve(size_t bytes, Instant deadline) {
-  return reserve_memory(parts_->context, bytes, deadline);
+std::shared_ptr<MemoryAccount> Database::open_account() const {
+  return std::make_shared<MemoryAccount>(parts_->context.reply_memory);
 }
 
 Duration Database::time_for_all_shards() const { return time_for_shards(parts_->context, kEverywhere); }

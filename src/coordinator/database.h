@@ -2,8 +2,9 @@
 // large workspace commits. Receipts, cursors, `up_to` and session tokens are signed, URL-safe strings.
 #pragma once
 
-#include "base/env/reply_memory.h"
+#include "base/env/memory_account.h"
 #include "base/env/trace.h"
+#include "base/soon.h"
 #include "catalog/catalog.h"
 #include "catalog/routing/router.h"
 #include "coordinator/commit/transaction.h"
@@ -34,7 +35,16 @@ struct Session {
   Account::Role role = Account::Role::admin;  // The highest that it has on anything.
   std::shared_ptr<const Rights> rights;       // Null if it has that role on everything.
   std::shared_ptr<Duration> more_time;        // If set: what the request has earned. See api/time_limit.h.
+  std::shared_ptr<MemoryAccount> memory;      // Null for the node's own work.
 
+  using Need = MemoryAccount::Need;
+  [[nodiscard]] bool try_hold(Need need, size_t bytes) const {
+    return !memory || memory->try_hold(need, bytes);
+  }
+  [[nodiscard]] Soon<Status> hold(Need need, size_t bytes, Instant deadline) const {
+    if (try_hold(need, bytes)) return Status(Done{});
+    return memory->hold(need, bytes, deadline);
+  }
   void allow(Duration more) const {
     if (more_time) *more_time += more;
   }
@@ -259,7 +269,8 @@ struct IndexReport;
 
 class Database {
  public:
-  Database(Rpc& rpc, Router& router, Catalog& catalog, size_t reply_bytes, size_t largest_commit);
+  Database(Rpc& rpc, Router& router, Catalog& catalog, std::shared_ptr<MemoryBudget> budget,
+           size_t overview_bytes, size_t largest_commit);
   ~Database();
 
   // As in coordinator/rules/fence.h. A request that finds its change made already must still fence, since it
@@ -293,8 +304,7 @@ class Database {
                        FunctionRef<void(size_t, Feature, Timestamp)> visit, Instant deadline);
   // What a request may take beyond others, if it must ask every shard.
   [[nodiscard]] Duration time_for_all_shards() const;
-  // Memory for reading a large request. It comes from that of pages.
-  Task<Result<std::unique_ptr<Reservation>>> reserve(size_t bytes, Instant deadline);
+  [[nodiscard]] std::shared_ptr<MemoryAccount> open_account() const;
   Task<Result<Outcome>> commit(Session& session, Transaction transaction, Instant deadline);
   Task<Result<FeedPage>> changes(Session& session, Feed feed);
   // Remembered as long as retry keys are, or with the history of a collection that it changed. It asks every

@@ -14,9 +14,9 @@ namespace {
 constexpr Duration kJoiningTime = 400ms;    // What a request can spare of its ten seconds.
 constexpr Duration kReadinessTime = 700ms;  // Some balancers wait only a second for a check.
 
-// Half of the memory caches blocks, and a quarter holds writes. Replies take most of the rest.
+// Half of the memory caches blocks, and a quarter holds writes. Requests and overviews take the rest.
 uint64_t cache_bytes(const HostConfig& config) { return config.memory_bytes / 2; }
-uint64_t reply_bytes(const HostConfig& config) { return config.memory_bytes / 5; }
+uint64_t overview_bytes(const HostConfig& config) { return config.memory_bytes / 20; }
 
 catalog::Member::Config member_config(const HostConfig& config) {
   ReplicaOptions replicas = config.replicas.value_or(ReplicaOptions{.memory_bytes = config.memory_bytes / 4});
@@ -34,6 +34,10 @@ catalog::Member::Config member_config(const HostConfig& config) {
 }
 
 }  // namespace
+
+std::shared_ptr<MemoryBudget> budget_of(uint64_t memory_bytes) {
+  return std::make_shared<MemoryBudget>(memory_bytes / 5);
+}
 
 struct Host::Parts {
   Parts(Env& env, const HostConfig& config)
@@ -56,7 +60,7 @@ struct Host::Parts {
     member.stop();
   }
 
-  Status start(uint64_t reply_bytes, size_t largest_commit) {
+  Status start(const HostConfig& config) {
     TRY(member.start({
         .first_checkpoint = Shards::first_checkpoint,
         .open = [this](Group& group, const Checkpoint& checkpoint) { return shards.open(group, checkpoint); },
@@ -65,7 +69,9 @@ struct Host::Parts {
         .split_at = [this](Key key, Instant deadline) { return shards.split_at(key, deadline); },
     }));
     serve_remnants(env, member.router(), member.replicas());
-    database.emplace(rpc, member.router(), member.catalog(), reply_bytes, largest_commit);
+    database.emplace(rpc, member.router(), member.catalog(),
+                     config.budget ? config.budget : budget_of(config.memory_bytes), overview_bytes(config),
+                     config.largest_commit);
     api.emplace(Services{env, *database, member.catalog(), member.admin(), access ? &*access : nullptr});
     return Done{};
   }
@@ -114,7 +120,7 @@ Host::~Host() = default;
 
 Result<std::unique_ptr<Host>> Host::open(Env& env, HostConfig config) {
   auto parts = std::make_unique<Parts>(env, config);
-  TRY(parts->start(reply_bytes(config), config.largest_commit));
+  TRY(parts->start(config));
   return std::unique_ptr<Host>(new Host(std::move(parts)));
 }
 

@@ -3,6 +3,7 @@
 
 #include "api/api.h"
 #include "base/env/async.h"
+#include "base/env/memory_budget.h"
 #include "catalog/member.h"
 #include "coordinator/commit/transaction.h"
 #include "shard/read/follower.h"
@@ -31,7 +32,11 @@ struct HostConfig {
   size_t largest_commit = kLargestCommit;  // In the simulator, small commits may stage their rows too.
   // By default these follow from `memory_bytes`.
   std::optional<ReplicaOptions> replicas;
+  std::shared_ptr<MemoryBudget> budget;  // The node's. Without it, the host has one of its own.
 };
+
+// For the hosts that have so much memory in all.
+std::shared_ptr<MemoryBudget> budget_of(uint64_t memory_bytes);
 
 class Host {
  public:

@@ -73,6 +73,8 @@ HttpLimits lane_limits(const NodeOptions& options, const HostConfig& config) {
   HttpLimits limits;
   limits.connections = std::max<int64_t>(1, std::min(options.connections, room));
   limits.buffered_bytes = std::max<int64_t>(2 * kMaxBodyBytes, config.memory_bytes / 4);
+  limits.buffered_bytes_of_node =
+      std::max<int64_t>(2 * kMaxBodyBytes, config.memory_bytes * config.lanes / 4);
   limits.slow_request = options.slow_request_ms * 1ms;
   return limits;
 }
@@ -156,6 +158,7 @@ Status run(const NodeOptions& options) {
   config.lanes = identity.lanes;
   config.seeds = identity.seeds;
   config.memory_bytes = std::max(kLeastLaneMemory, memory / identity.lanes);
+  config.budget = budget_of(config.memory_bytes * identity.lanes);
   setup.peers.cluster = identity.cluster;
   setup.peers.node = identity.node;
   setup.peers.address = config.peer_address;

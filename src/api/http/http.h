@@ -40,6 +40,7 @@ struct HttpResponse {
   Bytes tail;  // Sent after `body`, so that a page's rows need not be copied behind their header.
   // If set, the reply goes on. Each call appends a part that is not empty, and returns false with the last.
   std::function<bool(Bytes& part)> more;
+  size_t kept_for_more = 0;               // About how many bytes that holds meanwhile.
   std::shared_ptr<Reservation> reserved;  // Memory, which is given back when the reply has left.
   RequestTrace trace;
 };

@@ -7,6 +7,7 @@ namespace {
 
 constexpr size_t kFirstPartBytes = 512 << 10, kFirstPartSteps = 1024;
 constexpr size_t kPartBytes = 128 << 10, kPartSteps = 256;
+constexpr size_t kKeptPerStep = 64;  // A name or an id. Lists of features have a page's reservation.
 
 struct Parts {
   size_t steps;
@@ -76,7 +77,10 @@ HttpResponse respond_with_list(std::string_view type, JsonText rest, std::string
   Parts parts{steps, std::move(step), std::move(long_texts), last.empty() ? "]}" : "]," + last.substr(1)};
   const bool more = parts.append(text, kFirstPartBytes, kFirstPartSteps);
   HttpResponse response = respond(200, type, std::move(text));
-  if (more) response.more = std::move(parts);
+  if (!more) return response;
+  response.kept_for_more = kKeptPerStep * steps;
+  for (const auto& [index, long_text] : parts.long_texts) response.kept_for_more += long_text.size();
+  response.more = std::move(parts);
   return response;
 }
 

@@ -69,8 +69,10 @@ Result<std::vector<OfflineEdit>> parse_offline_edits(std::string_view body) {
   JsonParser parser;
   std::vector<OfflineEdit> edits;
   std::set<std::pair<std::string, std::string>> named;
-  for (const JsonElement element :
-       TRY(TRY(JsonObject::parse(parser, body, {"edits"})).require<JsonArray>("edits"))) {
+  const JsonArray elements = TRY(TRY(JsonObject::parse(parser, body, {"edits"})).require<JsonArray>("edits"));
+  constexpr size_t kShortestEdit = 32;
+  edits.reserve(std::min(elements.size(), body.size() / kShortestEdit));
+  for (const JsonElement element : elements) {
     const JsonObject object =
         TRY(JsonObject::of(element, "an edit", {"collection", "id", "etag", "base", "mine"}));
     const std::string collection(TRY(object.require<std::string_view>("collection")));

@@ -13,6 +13,7 @@ namespace {
 
 constexpr uint32_t kRowsAtOnce = 2000;
 constexpr size_t kFullReply = 2 << 20;  // Of rows. The search's page that passes it is the last.
+constexpr size_t kMemoryPerMark = 4 * sizeof(FeatureMark);  // While their list grows, and for the sketch.
 
 struct News {
   Bytes encoded;
@@ -173,6 +174,10 @@ class Pull {
 
 Reply pull_changes(Call& call, OfflineCopy copy, const Pushed& pushed, Instant deadline) {
   constexpr Duration kGrace = 1s;  // So that a shard without a leader is named first.
+  // Beforehand, since it may not wait for that while it has a page.
+  size_t most_held = 0;
+  for (const Holding& holding : copy.holdings) most_held = std::max<size_t>(most_held, holding.count);
+  CO_TRY(co_await call.session.hold(Session::Need::kept, kMemoryPerMark * most_held, deadline));
   Pull pull(call, pushed, std::move(copy.shapes));
   co_return co_await within(call.env, deadline + kGrace - call.env.now(), pull.run(std::move(copy.holdings)),
                             Error{Errc::overloaded, "there was no time to compare the area"});

@@ -15,7 +15,6 @@ namespace varde::api {
 namespace {
 
 constexpr uint64_t kMostRounds = 8;
-constexpr size_t kLargestBody = 64 << 20, kSmallBody = 256 << 10, kMemoryPerByte = 16;
 
 struct Step {
   OfflineEdit edit;
@@ -116,11 +115,8 @@ class Push {
     if (encoding != "gzip" && encoding != "identity")
       co_return Error{Errc::invalid, "the only Content-Encoding is gzip"};
     BytesView body = call_.request.body;
-    const size_t size = encoding == "gzip" ? stated_size(body) : body.size();
-    if (size > kLargestBody) co_return fail(Errc::too_large, "edits may take {} MiB", kLargestBody >> 20);
-    if (size > kSmallBody)
-      reserved_ =
-          CO_TRY(co_await call_.database.reserve(kMemoryPerByte * size, deadline_ - kRequestTime / 2));
+    const size_t size = size_of_edits(call_);
+    if (size > kLargestEdits) co_return fail(Errc::too_large, "edits may take {} MiB", kLargestEdits >> 20);
     Bytes unpacked;
     if (encoding == "gzip") {
       const Duration kilobyte = Duration(2us) * (1 + size / (body.size() + 1));
@@ -135,7 +131,14 @@ class Push {
     std::vector<OfflineEdit> edits =
         CO_TRY(co_await parse_text(call_.env, meter_, body, 2 * kJsonKilobyte, parse_offline_edits));
     if (key.empty()) co_return Error{Errc::invalid, "a sync with edits needs an Idempotency-Key"};
-    for (OfflineEdit& edit : edits) steps_.push_back({std::move(edit)});
+    Bytes().swap(unpacked);
+    steps_.reserve(edits.size());
+    names_.reserve(edits.size());
+    for (OfflineEdit& edit : edits) {
+      if (meter_.spent()) co_await meter_.refill();
+      charge(100ns);
+      steps_.push_back({std::move(edit)});
+    }
     co_return Done{};
   }
 
@@ -298,7 +301,6 @@ class Push {
   Call& call_;
   Meter meter_;
   Instant deadline_;
-  std::unique_ptr<Reservation> reserved_;
   std::array<uint64_t, 2> batch_{};
   std::vector<Step> steps_;
   std::vector<FeatureName> names_;  // Of each step.
@@ -306,6 +308,11 @@ class Push {
 };
 
 }  // namespace
+
+size_t size_of_edits(const Call& call) {
+  return call.header("content-encoding") == "gzip" ? stated_size(call.request.body)
+                                                   : call.request.body.size();
+}
 
 Result<Dataset> find_synced_dataset(Call& call, std::string_view name) {
   call.is_barred = !call.session.may_read(name);

@@ -30,4 +30,7 @@ Task<Result<Pushed>> push_edits(Call& call, std::optional<Error> obstacle = {});
 // As find_dataset(), but a refusal for want of rights is marked as one.
 Result<Dataset> find_synced_dataset(Call& call, std::string_view name);
 
+inline constexpr size_t kLargestEdits = 64 << 20;
+size_t size_of_edits(const Call& call);  // Unpacked, as the body states it.
+
 }  // namespace varde::api

@@ -99,17 +99,11 @@ Duration cost_to_check(const Target& target, const Stated& stated) {
 }  // namespace
 
 Task<Status> Edit::fill(Read read) {
-  // Smaller bodies are bounded by the limit on bodies in memory.
-  constexpr size_t kSmallBody = 4 << 20, kMemoryPerByte = 6;
   Call& call = *call_;
   transaction.workspace = call.workspace;
   transaction.retry_key = CO_TRY(call.retry_key());
   CO_TRY(withdrawal_of(call));
   transaction.conditions.tracked = CO_TRY(call.flag("track", true));
-  if (const size_t bytes = call.request.body.size(); bytes > kSmallBody) {
-    reserved_ =
-        CO_TRY(co_await call.database.reserve(kMemoryPerByte * bytes, call.env.now() + kRequestTime / 2));
-  }
   const Status was_read = co_await read(*this);
   if (transaction.retry_key.empty() || (!was_read && !is_final(was_read.error()))) co_return was_read;
   const FeatureId record = co_await record_as_sent(call, place_);
@@ -142,7 +136,6 @@ Task<Status> Edit::reconsider(FeatureId record, Status was_read, Read read) {
   const Call& call = *call_;
   Edit refusing = anew();
   refusing.transaction.retry = {{record}, transaction.retry.collections};
-  refusing.reserved_ = std::move(reserved_);
 
   const bool has_old_keys = may_have_old_keys(call.catalog.view());
   if (has_old_keys) {
@@ -150,10 +143,7 @@ Task<Status> Edit::reconsider(FeatureId record, Status was_read, Read read) {
   } else if (missing_) {
     was_read = missing_->second;
   }
-  if (was_read) {
-    reserved_ = std::move(refusing.reserved_);
-    co_return record_at(record);
-  }
+  if (was_read) co_return record_at(record);
   if (!is_final(was_read.error()) || was_read.is(Errc::deleted) || call.catalog.format() < 4)
     co_return was_read.error();
   const std::optional<Error> withdrawn = CO_TRY(withdrawal_of(call));
@@ -184,7 +174,6 @@ Task<Result<Edit>> Edit::refuse(Error why, Read read) {
   }
   then.transaction.retry.records = transaction.retry.records;
   then.transaction.retry.refusal = recorded;
-  then.reserved_ = std::move(reserved_);
   co_return std::move(then);
 }
 

@@ -31,7 +31,7 @@ class Edit {
   explicit Edit(Call& call)
       : call_(&call), deadline_(call.deadline()), revision_(call.catalog.view().definitions.revision) {}
 
-  // Comes first. Waits for memory if the body is large, and has `read` add the request's writes. It may do so
+  // Comes first. Has `read` add the request's writes. It may do so
   // again with another Edit, if the request repeats one to a deleted collection that understood it otherwise.
   Task<Status> fill(Read read);
   // Whatever the collections are, this or add() must get the first write, as it was sent.
@@ -64,7 +64,6 @@ class Edit {
   Call* call_;
   Instant deadline_;
   uint64_t revision_;  // Of the definitions, before it was read.
-  std::unique_ptr<Reservation> reserved_;
   std::optional<std::pair<std::string, Target>> last_target_;
   bool is_placed_ = false;
   std::optional<Key> place_;                              // Of its key's record.

@@ -1,43 +1,35 @@
-// The memory that one host's large replies may take, from their first row until their last byte has left.
+// One host's way to its node's MemoryBudget. Large replies hold some from their first row until their last
+// byte has left, and so does each request's MemoryAccount while it works.
 #pragma once
 
-#include <array>
-
 #include "base/env/async.h"
+#include "base/env/memory_budget.h"
+#include "base/function_ref.h"
 
 namespace varde {
 
-// A request may hold memory for its work while it waits for a page's, and never the other way round. Each use
-// has its own overdraft, so those that hold all the room can still end.
-enum class MemoryUse : uint8_t { page, work };
-
 class ReplyMemory {
  public:
-  ReplyMemory(Env& env, size_t capacity) : capacity_(capacity), freed_(env) {}
+  ReplyMemory(Env& env, std::shared_ptr<MemoryBudget> budget)
+      : env_(env), budget_(std::move(budget)), freed_(env) {}
 
-  // Replies that could not be refused have taken twice the modest ones' share.
-  [[nodiscard]] bool pressed() const { return modest_ > capacity_ / 2; }
+  [[nodiscard]] bool pressed() const { return budget_->pressed(); }
 
  private:
   friend class Reservation;
 
-  // Modest replies have a quarter to themselves, so that large ones cannot crowd them out.
-  size_t& tally_for(size_t bytes) { return bytes <= capacity_ / 16 ? modest_ : large_; }
-
-  size_t capacity_;
-  size_t modest_ = 0, large_ = 0;
-  size_t waiting_ = 0;
-  std::array<bool, 2> overdrawn_{};  // By MemoryUse.
-  Signal freed_;
+  Env& env_;
+  std::shared_ptr<MemoryBudget> budget_;
+  Signal freed_;  // By this host.
 };
 
-// One reply's part of it. Use it on the host's thread.
+// One part of it. Use it on the host's thread.
 class Reservation {
  public:
   explicit Reservation(std::shared_ptr<ReplyMemory> memory) : memory_(std::move(memory)) {}
   Reservation(const Reservation&) = delete;
   Reservation& operator=(const Reservation&) = delete;
-  ~Reservation();
+  ~Reservation() { resize(0); }
 
   // To that size at least. Succeeds if there is room, or if no other reply is large.
   bool try_grow(size_t bytes);
@@ -48,12 +40,21 @@ class Reservation {
   [[nodiscard]] bool granted() const { return granted_; }
 
  private:
-  [[nodiscard]] bool fits(size_t bytes) const;
+  friend class MemoryAccount;
+
+  [[nodiscard]] MemoryBudget& budget() const { return *memory_->budget_; }
+  [[nodiscard]] Instant now() const { return memory_->env_.now(); }
+  [[nodiscard]] size_t others_beside(size_t bytes) const;
+  [[nodiscard]] bool has_room_for(size_t bytes) const;
+  [[nodiscard]] bool fits(size_t bytes) const { return has_room_for(bytes) || others_beside(bytes) == 0; }
+  // Until is_served(), or until it has the overdraft. False at the deadline.
+  Task<bool> await_turn(MemoryUse use, Instant deadline, FunctionRef<bool()> is_served);
+  void repay();
 
   std::shared_ptr<ReplyMemory> memory_;
   size_t bytes_ = 0;
   bool granted_ = false;
-  bool* overdraft_ = nullptr;  // The one that it holds.
+  std::unique_ptr<Overdraft::Place> overdraft_;  // While it holds one.
 };
 
 }  // namespace varde

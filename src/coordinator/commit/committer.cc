@@ -112,6 +112,12 @@ Task<Result<Timestamp>> Committer::keep_trying(Planner planner, Standing standin
       refusal = outcome->kind;
       ++thread_stats.commit_refusals;
       const StageTimer timer(context_.env, trace.contending);
+      // The one that has the turn at the feature may be waiting for this memory.
+      if (outcome->contended && outcome->kind != Vote::Kind::outdated && standing.session &&
+          standing.session->memory) {
+        parts.clear();
+        standing.session->memory->release(Session::Need::attempt);
+      }
       going = co_await recover_from(*outcome, parts, standing);
     }
   }

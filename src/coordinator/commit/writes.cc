@@ -12,7 +12,8 @@ namespace {
 // Nothing tells a feature's size beforehand, so each look-up goes by the one before.
 constexpr size_t kFirstLookUp = 64, kLargestLookUp = 2048, kBytesPerLookUp = 2 << 20;
 constexpr size_t kRewritesAtOnce = 256, kBytesAtOnce = 256 << 10;
-constexpr size_t kPiece = 64 << 10;  // Of what is hashed.
+constexpr size_t kCopiesInProgress = 8, kCopiesKept = 2;  // Of a feature that is rewritten.
+constexpr size_t kPiece = 64 << 10;                       // Of what is hashed.
 
 std::optional<Key> home_of(const Write& write) {
   if (write.id) return write.id->home;
@@ -234,6 +235,13 @@ Task<Status> Rewriter::run(View view, Steps steps, Take take) {
   for (size_t bytes = 0; !steps.empty();) {
     const Steps batch = next_batch(steps);
     std::vector<Lookup> found = CO_TRY(co_await look_up(view, batch));
+    const auto needed = [&] { return kCopiesInProgress * bytes_of(found) + kCopiesKept * bytes; };
+    while (!session_.try_hold(Session::Need::attempt, needed())) {
+      const size_t lacking = needed();
+      found.clear();  // They came unannounced, and those that wait must hold nothing that is not counted.
+      CO_TRY(co_await session_.hold(Session::Need::attempt, lacking, deadline_));
+      found = CO_TRY(co_await look_up(view, batch));
+    }
     if ((bytes += bytes_of(found)) > kMostFetchedBytes) co_return names_too_much();
     if (!shown_.empty() && !looks_twice) co_await note_vertices(batch, found);
     CO_TRY(co_await rewrite(batch, std::move(found), take));

@@ -41,8 +41,9 @@ class Rewriter {
         transaction_(transaction),
         deadline_(deadline),
         meter_(context.env),
-        inspection_(context, transaction.workspace == kLiveMap ? Inspection::Reach::neighbours
-                                                               : Inspection::Reach::features) {}
+        inspection_(context, session,
+                    transaction.workspace == kLiveMap ? Inspection::Reach::neighbours
+                                                      : Inspection::Reach::features) {}
 
   void set_deadline(Instant deadline) { deadline_ = deadline; }
   // Comes first, and gives each write's id. Those that the server makes follow from `seed`, so a retry record

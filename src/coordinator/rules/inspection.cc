@@ -31,11 +31,12 @@ void Inspection::restart() {
   violations_.clear();
   neighbourhood_.reset();
   keys_.reset();
-  kept_bytes_ = 0;
+  kept_bytes_ = memory_ = 0;
   edits_added_ = kNever;
 }
 
 Task<Status> Inspection::add(std::span<const Item> items, Instant deadline) {
+  constexpr size_t kMemoryPerFeature = 512;
   std::vector<SharedSuspect> suspects;
   for (const Item& item : items) {
     const std::shared_ptr<const Ruling> ruling =
@@ -44,10 +45,16 @@ Task<Status> Inspection::add(std::span<const Item> items, Instant deadline) {
     SharedSuspect written;
     if (item.after) {
       charge(200ns + per_kilobyte(200ns, item.after->bytes().size()));
+      const BytesView former =
+          item.before && !ruling->schemas.empty() ? item.before->properties() : BytesView();
       written = std::make_shared<const Suspect>(
-          Suspect{item.key, Bytes(item.after->bytes()), ruling, item.write, item.new_id});
+          Suspect{item.key, Bytes(item.after->bytes()), ruling, item.write, item.new_id,
+                  Bytes(former.size() > rules::kTextForAnyPattern ? former : BytesView())});
       if (!ruling->schemas.empty()) suspects.push_back(written);
     }
+    if (written &&
+        (!ruling->unique_keys.empty() || (reach_ == Reach::neighbours && ruling->concerns_neighbours())))
+      memory_ += kMemoryPerFeature + written->image.size();
     if (!ruling->unique_keys.empty()) {
       if (!keys_) keys_ = std::make_unique<UniqueKeys>(context_);
       keys_->replace(item.key, *ruling, item.before, written, violations_);
@@ -64,6 +71,7 @@ Task<Status> Inspection::add(std::span<const Item> items, Instant deadline) {
                      kMostKeptBytes >> 20);
     neighbourhood_->replace(item.key, written && written->feature().has_geometry() ? written : nullptr);
   }
+  CO_TRY(co_await session_.hold(Session::Need::inspected, memory_, deadline));
   if (suspects.empty()) co_return Done{};
   co_return co_await check_each(context_, std::move(suspects), deadline, violations_);
 }

@@ -21,7 +21,8 @@ class Inspection {
   // Within a workspace, features may be in each other's way until it lands.
   enum class Reach : uint8_t { features, neighbours };
 
-  Inspection(const Context& context, Reach reach) : context_(context), reach_(reach) {}
+  Inspection(const Context& context, const Session& session, Reach reach)
+      : context_(context), session_(session), reach_(reach) {}
 
   // False in a cluster without rules, where none of the other calls is needed.
   [[nodiscard]] bool is_needed() const { return !context_.catalog.view().definitions.revised.empty(); }
@@ -66,6 +67,7 @@ class Inspection {
   Task<Status> hold(Duration lease, Instant deadline);
 
   const Context& context_;
+  const Session& session_;  // Its account pays for what is kept.
   Reach reach_;
   uint64_t revision_ = 0;
   uint64_t edition_ = 0;  // The rule book's, at the restart.
@@ -73,7 +75,7 @@ class Inspection {
   Violations violations_;
   std::unique_ptr<Neighbourhood> neighbourhood_;
   std::unique_ptr<UniqueKeys> keys_;
-  size_t kept_bytes_ = 0;
+  size_t kept_bytes_ = 0, memory_ = 0;
   std::optional<Cleared> cleared_;  // The last check that found nothing.
   Timestamp edits_added_{};         // The revision of the workspace whose edits it has, all of them.
   int attempts_ = 0;

@@ -11,7 +11,8 @@ class ReplyMemoryTest : public testing::Test {
  protected:
   sim::World world_{1};
   sim::SimEnv& env_ = world_.host(host_id(1, 0));
-  std::shared_ptr<ReplyMemory> memory_ = std::make_shared<ReplyMemory>(env_, 1600);
+  std::shared_ptr<ReplyMemory> memory_ =
+      std::make_shared<ReplyMemory>(env_, std::make_shared<MemoryBudget>(1600));
 };
 
 TEST_F(ReplyMemoryTest, ALoneReplyMayTakeAnythingButTheShareOfModestOnes) {
@@ -49,6 +50,14 @@ TEST_F(ReplyMemoryTest, WorkThatHoldsAllTheRoomStillGetsItsPage) {
   EXPECT_TRUE(world_.run(env_, second.await_resize(900, env_.now() + 1s, MemoryUse::work)).value());
   EXPECT_FALSE(world_.run(env_, third.await_resize(900, env_.now() + 1s, MemoryUse::work)).value());
   EXPECT_TRUE(world_.run(env_, page.await_resize(900, env_.now() + 1s)).value());
+}
+
+TEST_F(ReplyMemoryTest, AReplyThatHasShrunkGivesTheOverdraftBack) {
+  Reservation first(memory_), slow(memory_), third(memory_);
+  ASSERT_TRUE(first.try_grow(1000));
+  ASSERT_TRUE(world_.run(env_, slow.await_resize(900, env_.now() + 1s)).value());
+  slow.resize(50);
+  EXPECT_TRUE(world_.run(env_, third.await_resize(900, env_.now() + 1s)).value());
 }
 
 }  // namespace

@@ -40,6 +40,35 @@ std::vector<GridBox> reach_of(const WorkspaceRecord& record, const Session& sess
   return areas;
 }
 
+// As Lander::compare(). The account of `charged`, if any, pays for what the visits keep.
+Task<Status> compare_with(const Context& context, Instant deadline, const Draft& draft, Timestamp up_to,
+                          std::span<const Finding> findings,
+                          FunctionRef<Result<bool>(const Finding&, const Lander::Own&, const Lookup&)> visit,
+                          const Session* charged) {
+  constexpr size_t kBytesPerFinding = 256;
+  const std::vector<FeatureKey> keys = keys_of(findings);
+  const View own = draft.view();
+  Reader reader(context, deadline);
+  size_t bytes = 0;
+  const auto take = [&](size_t first, size_t count) -> Task<Result<bool>> {
+    const auto batch = std::span(keys).subspan(first, count);
+    Reader::Lookups mine = CO_TRY(co_await reader.look_up(batch, own));
+    const Reader::Lookups theirs = CO_TRY(co_await reader.look_up(batch, {ReadTime::exactly(up_to)}));
+    for (size_t i = 0; i < count; ++i) {
+      for (const auto* row : {&mine.found[i].base, &mine.found[i].image})
+        bytes += *row ? (*row)->bytes.size() : 0;
+      bytes += kBytesPerFinding + (theirs.found[i].base ? theirs.found[i].base->bytes.size() : 0);
+    }
+    if (charged != nullptr) CO_TRY(co_await charged->hold(Session::Need::kept, 2 * bytes, deadline));
+    for (size_t i = 0; i < count; ++i) {
+      if (!CO_TRY(visit(findings[first + i], own_version(std::move(mine.found[i])), theirs.found[i])))
+        co_return false;
+    }
+    co_return true;
+  };
+  co_return co_await reader.in_batches(keys.size(), take);
+}
+
 }  // namespace
 
 void Lander::allow_time_for(const WorkspaceRecord& record) {
@@ -52,20 +81,7 @@ void Lander::allow_time_for(const WorkspaceRecord& record) {
 
 Task<Status> Lander::compare(const Draft& draft, Timestamp up_to, std::span<const Finding> findings,
                              Visit visit) {
-  const std::vector<FeatureKey> keys = keys_of(findings);
-  const View own = draft.view();
-  Reader reader(context_, deadline_);
-  const auto take = [&](size_t first, size_t count) -> Task<Result<bool>> {
-    const auto batch = std::span(keys).subspan(first, count);
-    Reader::Lookups mine = CO_TRY(co_await reader.look_up(batch, own));
-    const Reader::Lookups theirs = CO_TRY(co_await reader.look_up(batch, {ReadTime::exactly(up_to)}));
-    for (size_t i = 0; i < count; ++i) {
-      if (!CO_TRY(visit(findings[first + i], own_version(std::move(mine.found[i])), theirs.found[i])))
-        co_return false;
-    }
-    co_return true;
-  };
-  co_return co_await reader.in_batches(keys.size(), take);
+  return compare_with(context_, deadline_, draft, up_to, findings, visit, &session_);
 }
 
 Task<Result<Conflicts>> Lander::describe(const Draft& draft, Timestamp up_to,
@@ -80,7 +96,8 @@ Task<Result<Conflicts>> Lander::describe(const Draft& draft, Timestamp up_to,
         bytes += *image ? (*image)->size() : 0;
       return !room.is_full(bytes);
     };
-    CO_TRY(co_await compare(draft, up_to, clashes.first(std::min<size_t>(limit, clashes.size())), list));
+    const auto listed = clashes.first(std::min<size_t>(limit, clashes.size()));
+    CO_TRY(co_await compare_with(context_, deadline_, draft, up_to, listed, list, /*charged=*/nullptr));
     co_return std::move(page);
   };
   Conflicts conflicts = CO_TRY(co_await room.fill(deadline_, fill));

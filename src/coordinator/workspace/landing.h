@@ -108,7 +108,7 @@ class Lander {
   std::map<FeatureKey, Timestamp> staged_;  // and the live version that each was made from.
   bool outrun_ = false;                     // The votes found a change since the last review.
   int merges_ = 0;                          // Times that reviews or votes found such writes.
-  Inspection inspection_{context_, Inspection::Reach::neighbours};
+  Inspection inspection_{context_, session_, Inspection::Reach::neighbours};
   std::optional<Conflicts> refused_;  // The last planning ended in this, or in a plan to record it.
   std::optional<Error> denied_;       // Or in a plan to record this.
   std::optional<Error> past_limit_;   // A refusal that no plan has recorded yet.

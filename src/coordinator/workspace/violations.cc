@@ -1,4 +1,3 @@
-#include "coordinator/reserve.h"
 #include "coordinator/workspace/landing.h"
 
 namespace varde {
@@ -11,9 +10,7 @@ Task<Result<Violations>> Lander::violations() {
   if (!inspection_.is_needed() || draft.record.extent.empty()) co_return Violations();
   allow_time_for(draft.record);
   constexpr size_t kMemoryPerRow = 256;
-  const Instant now = context_.env.now();
-  const auto reserved = CO_TRY(co_await reserve_memory(context_, kMemoryPerRow * draft.record.rows,
-                                                       std::min(now + kRequestTime / 2, deadline_)));
+  CO_TRY(co_await session_.hold(Session::Need::inspected, kMemoryPerRow * draft.record.rows, deadline_));
   context_.clock.observe(draft.at());
   reviewed_ = CO_TRY(co_await Reader(context_, deadline_).fresh_time(draft.record.extent));
   advance(session_, reviewed_);

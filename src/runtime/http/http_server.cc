@@ -12,6 +12,7 @@ namespace {
 
 // Smaller bodies have room of their own, so that large ones cannot crowd them out.
 constexpr uint64_t kLargeBodyBytes = 64 << 10;
+constexpr uint64_t kHugeBodyBytes = 1 << 20;  // From here on, those of the other lanes count too.
 constexpr Duration kLinger = 5s;
 constexpr Duration kTimeForHangUps = 300us;  // Of a turn.
 
@@ -21,7 +22,8 @@ HttpRefusal overloaded(std::string_view what) {
 
 // What the limit on bodies has to count.
 size_t unreserved_bytes(const HttpResponse& response) {
-  return response.reserved && response.reserved->granted() ? 0 : response.body.size() + response.tail.size();
+  if (response.reserved && response.reserved->granted()) return 0;
+  return response.body.size() + response.tail.size() + (response.more ? response.kept_for_more : 0);
 }
 
 // An ordinary head is part of what a connection costs.
@@ -49,10 +51,10 @@ Task<> idle_time(Loop& loop) {
 
 }  // namespace
 
-int64_t HttpServer::connections_of_node() const {
-  if (lanes_ == nullptr) return metrics_.connections.get();
+int64_t HttpServer::of_node(Counter Metrics::* counter) const {
+  if (lanes_ == nullptr) return (metrics_.*counter).get();
   int64_t sum = 0;
-  for (const Metrics* lane : lanes_->metrics) sum += lane->connections.get();
+  for (const Metrics* lane : lanes_->metrics) sum += (lane->*counter).get();
   return sum;
 }
 
@@ -193,6 +195,9 @@ Task<std::optional<HttpRefusal>> HttpServer::receive(Stream& stream, HttpParser&
 }
 
 bool HttpServer::can_buffer(uint64_t bytes) const {
+  if (bytes >= kHugeBodyBytes &&
+      std::cmp_greater(of_node(&Metrics::buffered_bytes) + bytes, limits_.buffered_bytes_of_node))
+    return false;
   const int64_t limit = limits_.buffered_bytes * (bytes < kLargeBodyBytes ? 2 : 1);
   return std::cmp_less_equal(metrics_.buffered_bytes.get() + bytes, limit);
 }

@@ -11,11 +11,12 @@
 namespace varde {
 
 struct HttpLimits {
-  int64_t connections = 50'000;        // Of the whole node. The others are for each lane.
-  size_t requests = kMostRequests;     // In progress.
-  int64_t buffered_bytes = 256 << 20;  // Large bodies on their way in or out.
-  Duration idle = 10min;               // Between requests.
-  Duration patience = 20s;             // For a whole head, and for any progress on a body.
+  int64_t connections = 50'000;                // Of the whole node.
+  int64_t buffered_bytes_of_node = INT64_MAX;  // Likewise, for large bodies. The others are for each lane.
+  size_t requests = kMostRequests;             // In progress.
+  int64_t buffered_bytes = 256 << 20;          // Large bodies on their way in or out.
+  Duration idle = 10min;                       // Between requests.
+  Duration patience = 20s;                     // For a whole head, and for any progress on a body.
   int64_t slowest_bytes_per_second = 16 << 10;
   Duration slow_request = 500ms;  // One that takes longer is logged.
 };
@@ -64,7 +65,8 @@ class HttpServer {
   [[nodiscard]] HttpServer* lane_for(const HttpRequest& request) const;  // Null to stay.
   // Takes both, unless the node is stopping.
   bool hand_over(HttpServer& lane, Stream& stream, Backlog& backlog);
-  [[nodiscard]] int64_t connections_of_node() const;
+  [[nodiscard]] int64_t connections_of_node() const { return of_node(&Metrics::connections); }
+  [[nodiscard]] int64_t of_node(Counter Metrics::* counter) const;
   HttpParser take_parser();
   void give_back(HttpParser parser);
   Task<bool> exchange(Stream& stream, HttpParser parser);  // False ends the connection.
