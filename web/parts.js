@@ -24,35 +24,57 @@ const endsOf = ({ geometry }) => [positions(geometry)[0], positions(geometry).at
 const runsAlong = ([a, b], line) => edges(line?.geometry).some((edge) => liesOn(a, edge) && liesOn(b, edge));
 const isLost = (edge, whole, kept) => !coincide(...edge) && runsAlong(edge, whole) && !runsAlong(edge, kept);
 
-// Whether a feature has a stretch of `whole` that `kept` has lost, or else spans just the gap that is left.
-function isPart(feature, whole, kept) {
-  if (!isLine(feature.geometry)) return false;
-  if (edges(feature.geometry).some((edge) => isLost(edge, whole, kept))) return true;
-  const gap = kept && [endsOf(kept)[1], endsOf(whole)[1]];
-  return same(endsOf(feature), gap) && !same(...gap) && same(feature.properties, kept.properties);
-}
-
 const isReshaped = (base, version) => isLine(base?.geometry) && !same(base.geometry, version?.geometry);
 
-// They follow on from the ends of what is left of the line. Only a spare one may go: it has nothing but what the line had.
-async function theirParts(root, { collection, id, base, theirs }) {
-  if (!theirs || !isReshaped(base, theirs)) return [];
-  const [parts, seen, ends] = [[], new Set([idText(id)]), endsOf(theirs)];
+// It has nothing but what the line had, or has: no vertex off the lost stretch, and no value of its own.
+const isCopy = (feature, whole, kept) =>
+  [whole, kept].some((line) => line && same(feature.properties, line.properties)) &&
+  edges(feature.geometry).every((edge) => isLost(edge, whole, kept));
+
+// Whether it has a stretch of `whole` that `kept` has lost, or else spans just the gap that is left.
+function takesOver(feature, whole, kept) {
+  if (edges(feature.geometry).some((edge) => isLost(edge, whole, kept))) return true;
+  const gap = [endsOf(kept)[1], endsOf(whole)[1]];
+  return same(endsOf(feature), gap) && same(feature.properties, kept.properties);
+}
+
+// A split leaves a line with an end that it did not have, and its other parts follow on from there. A line that was
+// only given another course has none. Where nothing is left of it, only copies count, from its old ends on.
+async function partsFollowing(whole, kept, linesAt) {
+  const isCut = (end) => !endsOf(whole).some((old) => coincide(old, end));
+  const [parts, ends] = [new Map(), kept ? endsOf(kept).filter(isCut) : endsOf(whole)];
   for (const end of ends) {
+    for (const feature of await linesAt(end)) {
+      if (parts.has(idText(feature.id)) || !isLine(feature.geometry)) continue;
+      if (!endsOf(feature).some((own) => coincide(own, end))) continue;
+      if (!(kept ? takesOver : isCopy)(feature, whole, kept)) continue;
+      parts.set(idText(feature.id), feature);
+      ends.push(...endsOf(feature).filter((own) => isCut(own) && !coincide(own, end)));
+    }
+  }
+  return [...parts.values()];
+}
+
+// A copy counts even if a part between has been deleted.
+async function myParts(added, { base, mine }) {
+  const following = await partsFollowing(base, mine, () => added);
+  return added.filter((feature) => following.includes(feature) || isCopy(feature, base, mine));
+}
+
+// Only a spare one may go.
+async function theirParts(root, { collection, id, base, theirs }) {
+  if (!isReshaped(base, theirs)) return [];
+  const linesAt = async (end) => {
     const bbox = ol.buffer(ol.boundingExtent([end]), REACH_DEGREES);
     const search = `${itemsPath("", collection)}?limit=${MOST_AT_A_JUNCTION}&bbox=${bbox}`;
-    for (const feature of (await searchFor(MOST_AT_A_JUNCTION, search)).features) {
-      if (seen.has(idText(feature.id)) || !endsOf(feature).some((own) => coincide(own, end))) continue;
-      seen.add(idText(feature.id));
-      if (!isPart(feature, base, theirs)) continue;
-      const isCopy =
-        same(feature.properties, base.properties) && edges(feature.geometry).every((edge) => isLost(edge, base, theirs));
-      const isNew = !(await get(`${itemPath(root, collection, feature.id)}?track=false`).catch(unlessAbsent));
-      // The workspace of an undo is younger than the split, and so has the part.
-      if (!isNew && !isCopy) continue;
-      parts.push({ feature, isSpare: isNew && isCopy });
-      ends.push(...endsOf(feature).filter((own) => !coincide(own, end)));
-    }
+    return (await searchFor(MOST_AT_A_JUNCTION, search)).features.filter((one) => idText(one.id) !== idText(id));
+  };
+  const parts = [];
+  for (const feature of await partsFollowing(base, theirs, linesAt)) {
+    const isNew = !(await get(`${itemPath(root, collection, feature.id)}?track=false`).catch(unlessAbsent));
+    const isSpare = isCopy(feature, base, theirs);
+    // The workspace of an undo is younger than the split, and so has the part.
+    if (isNew || (isSpare && theirs)) parts.push({ feature, isSpare });
   }
   return parts;
 }
@@ -76,13 +98,13 @@ export async function addParts(root, clashes) {
   const add = async (clash) => {
     const { collection, base, mine, theirs, merged } = clash;
     const isMyShape = isReshaped(base, mine);
-    const own = added.filter((one) => isMyShape && one.collection === collection && isPart(one.mine, base, mine));
-    clash.parts = own.map(({ mine: feature }) => {
+    const lines = added.filter((one) => one.collection === collection).map((one) => one.mine);
+    clash.parts = (isMyShape ? await myParts(lines, clash) : []).map((feature) => {
       return { feature, side: "mine", merged: mine && merged ? patchFor(feature, mine, merged) : {}, theirs: null };
     });
     for (const { feature, isSpare } of await theirParts(root, clash)) {
       const beside = isSpare ? null : {};
-      const patch = isMyShape || !merged ? beside : patchFor(feature, theirs, merged);
+      const patch = isMyShape || !merged || !theirs ? beside : patchFor(feature, theirs, merged);
       clash.parts.push({ feature, side: "theirs", merged: patch, theirs: {} });
     }
   };

@@ -152,6 +152,52 @@ def test_an_answer_deletes_no_line_that_only_shares_a_stretch(own_map, road, wor
     own_map.item("roads", other)
 
 
+@pytest.mark.parametrize("answer", ["mine", "theirs"])
+def test_my_path_along_a_rerouted_road_is_no_part_of_it(own_map, road, workspace, page, answer):
+    page.click("#close")
+    path = {"highway": "footway"}
+    workspace.commit(reshape(road, HERE, ABOVE, YONDER), insert("roads", line(HERE, MIDDLE, THERE, **path)))
+    own_map.commit(reshape(road, HERE, FURTHER, YONDER))
+    own_map.commit(update("roads", road, maxspeed=80))
+    page.click("#commit", then="Clashes: 1")
+    land(page, answer)
+    assert [one["properties"] for one in own_map.features("roads") if one["id"] != road] == [path]
+
+
+def test_their_path_along_a_rerouted_road_is_no_part_of_it(own_map, road, workspace, page):
+    page.save('{"highway": "track", "maxspeed": 80}')
+    own_map.commit(reshape(road, HERE, ABOVE, YONDER))
+    (path,) = own_map.add("roads", line(YONDER, FURTHER, THERE, highway="footway"))
+    page.click("#commit", then="Clashes: 1")
+    land(page, "mine")
+    assert own_map.item("roads", path)["properties"] == {"highway": "footway"}
+
+
+@pytest.mark.parametrize("also", ["gave it a field", "deleted its first part"])
+def test_keeping_mine_does_not_double_a_road_that_a_colleague_split(own_map, road, workspace, page, also):
+    page.click("#close")
+    workspace.commit(reshape(road, HERE, MIDDLE, YONDER))
+    if also == "gave it a field":
+        own_map.commit(update("roads", road, lit=True))
+        split_live(own_map, road, highway="track", lit=True)
+    else:
+        split_live(own_map, road, highway="track")
+        own_map.commit(delete("roads", road))
+    page.click("#commit", then="Clashes: 1")
+    land(page, "mine")
+    assert [span[:2] for span in roads(own_map)] == [(9.515, 9.525)]
+
+
+def test_undoing_a_shape_does_not_double_a_road_that_was_split_since(own_map, page):
+    (road,) = own_map.add("roads", line(HERE, FURTHER, YONDER))
+    commit = own_map.commit(reshape(road, HERE, ABOVE, FURTHER, YONDER))["commit"]
+    own_map.commit(reshape(road, HERE, ABOVE, FURTHER), insert("roads", line(FURTHER, YONDER)))
+    page.visit(own_map.url, own_map.post(f"/commits/{commit}/revert", status=201)["id"])
+    page.click("#commit", then="Clashes: 1")
+    land(page, "mine")
+    assert [span[:2] for span in roads(own_map)] == [(9.515, 9.525)]
+
+
 def test_a_line_depends_on_the_vertex_that_it_snapped_to(own_map, road, workspace, page):
     page.draw("LineString", THERE, YONDER)
     page.click("#save", then="Saved")
