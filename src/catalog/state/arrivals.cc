@@ -182,6 +182,9 @@ Status finish_arrival(CatalogState& state, const command::FinishArrival& finish)
   if (!numbers_tries(view)) return purge(state, copy.original);
   tell_requests(view, collection.request, std::nullopt);
   if (copy.original != 0) view.shelved.at(copy.original).original = collection.id;
+  for (Tear tear : std::vector(view.history.tears)) {  // The copy has the original's past.
+    if (std::exchange(tear.collection, collection.id) == copy.original) view.history.tears.push_back(tear);
+  }
   return Done{};
 }
 

@@ -45,6 +45,14 @@ class Arrivals : public testing::Test {
   CollectionId original_ = 0;
 };
 
+TEST_F(Arrivals, InheritTheLostAreasOfTheirOriginal) {
+  const Tear lost = tear_of_lost_keys(original_, {0, 100}, Timestamp{9});
+  ASSERT_TRUE(execute(state_, command::ConfirmMended{{}, std::vector{lost}}));
+  const auto heir = static_cast<CollectionId>(begin(original_));
+  ASSERT_TRUE(finish(heir));
+  EXPECT_FALSE(check_untorn(view_.history.tears, {kLiveMap, heir, Timestamp{5}}, Key{50}));
+}
+
 TEST_F(Arrivals, TheFinishOfATryThatWasCalledOffDoesNotNameTheNext) {
   const uint64_t first = begin(original_);
   EXPECT_EQ(begin(original_), first);

@@ -125,7 +125,13 @@ Task<Result<Plan>> Lander::plan_landing() {
   const Status approved = co_await workspaces_.guard().check_landing(draft, deadline_);
   if (!approved.is(Errc::forbidden)) CO_TRY(approved);
 
-  if (!CO_TRY(co_await catch_up(draft))) co_return co_await plan_refusal(draft.record.about.base);
+  const bool is_clear = CO_TRY(co_await catch_up(draft));
+  // The review may have waited for an area until its loss was accepted.
+  if (!context_.catalog.view().history.unmended().empty())
+    CO_TRY(co_await context_.catalog.refresh(deadline_));
+  draft.note_losses(context_.catalog);
+  if (!draft.record.lost.empty()) co_return plan_refusal_for_losses(std::move(draft));
+  if (!is_clear) co_return co_await plan_refusal(draft.record.about.base);
   // A premise loses to every write that is pending in its area. A note waits for those, and can be held.
   if (held_ && !draft.record.wide_reads.empty()) {
     CO_TRY(co_await spread_wide_reads());
