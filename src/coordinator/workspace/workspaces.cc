@@ -4,6 +4,7 @@
 #include "coordinator/search/cells.h"
 #include "coordinator/tokens.h"
 #include "coordinator/workspace/edit_rights.h"
+#include "coordinator/workspace/lost_bases.h"
 #include "map/feature/filter.h"
 
 namespace varde {
@@ -214,10 +215,14 @@ Task<> Workspaces::release_pins(WorkspaceId id) {
 
 // A coordinator may die between a workspace's pin and its record, or between closing it and the release.
 Task<> Workspaces::release_orphaned_pins() {
-  while (true) {
+  for (size_t overrides_settled = 0;;) {
     co_await sleep(context_.env, std::min<Duration>(context_.catalog.view().settings.recent_window, 30s));
     // A restore brings pins before their records.
     if (!context_.catalog.leading() || context_.catalog.view().restoring()) continue;
+    const size_t overrides = context_.catalog.view().history.overrides.size();
+    if (overrides != overrides_settled && context_.catalog.view().history.unmended().empty() &&
+        co_await settle_lost_bases(context_, *this))
+      overrides_settled = overrides;
     std::set<WorkspaceId> owners;
     for (const auto& [at, pin] : context_.catalog.view().pins) {
       const bool of_workspace = pin.kind == Pin::Kind::workspace || pin.kind == Pin::Kind::review;
