@@ -11,6 +11,7 @@
 #include "sim/catalogue_copies.h"
 #include "sim/revival.h"
 #include "sim/rolling_upgrade.h"
+#include "sim/torn_commits.h"
 #include "sim/zone_outages.h"
 
 namespace varde::sim {
@@ -196,6 +197,7 @@ Verdict play(const Scenario& scenario) {
   world.network = {scenario.latency, scenario.latency};
   if (scenario.seed % 4 == 0 && scenario.workload.ballast + scenario.workload.crowd == 0) world.slice = 2us;
   Cluster cluster(world, scenario.cluster);
+  const TornCommitWatch torn;
   check::WorkloadOptions options = scenario.workload;
   const bool upgrades = scenario.cluster.release.format < kFormat;
   // Planned stops fail no request, as long as the other nodes have every majority.
@@ -244,6 +246,7 @@ Verdict play(const Scenario& scenario) {
     std::ranges::move(copies.verdict(), std::back_inserter(aside));
     if (!is_ready) aside.push_back({"progress", "the catalogue could not be made large"});
   }
+  if (torn.count() > 0) aside.push_back({"atomic", "the shards of a commit disagreed on its outcome"});
   check::History history = workload.history();
   std::ranges::move(aside, std::back_inserter(history.complaints));
   if (upgrade)
