@@ -9,4 +9,4 @@
 - **Cost.** A returning node's leftovers stay up to half a second longer, and ask the leaders of their keys.
 - **What failed.** 16 of 60 seeds of `RecoveryOfSeven` revived a child that an empty node had forked again, as it was born, so a lost area went on without being named. Such a child is no copy.
   At first every move asked for the proof. That changed the simulator's placements, and `Contention.AQueueThatWaitsForAMajorityDoesNotPassForOverload` then saw 29 replies of 429. Why was not traced.
-- **Left.** A parent's snapshot still overwrites the survivor's copy from before the split: `OpenOverrideOfThree.ServesAChildWhoseParentsSnapshotReachesTheSurvivor`. A last copy that was frozen for a merge has not been tried.
+- **Left.** A parent's snapshot could do the same, and [has since been fixed](snapshot-overwrites-a-last-copy.md). A last copy that was frozen for a merge has not been tried.

@@ -35,8 +35,7 @@ std::string Replicas::warning() const {
   if (!hub_->lives.finding().empty()) findings.emplace_back(hub_->lives.finding());
   if (hub_->stats.damaged > 0)
     findings.emplace_back("its disk has returned errors or bad blocks, and may need replacing");
-  if (hub_->stats.discarded > 0)
-    findings.emplace_back("it has discarded commits that the other replicas had lost");
+  if (std::string kept = hub_->aside.warning(); !kept.empty()) findings.push_back(std::move(kept));
   if (!hub_->lone_voters.report().empty())
     findings.push_back("it has heard that " + hub_->lone_voters.report());
   return fmt::to_string(fmt::join(findings, "; "));

@@ -38,7 +38,9 @@ void Replica::write_entries(raft::Index first) {
   if (batches_.empty() || batches_.back().second != batch) batches_.emplace_back(first, batch);
   hub_.lives.note_format(hub_.rpc.cluster_format());
   if (core_.log().members_index() >= first) pledges_.log_clock();
-  hub_.wal.append(EntriesRecord{id_, core_.log().id(first - 1), core_.log().read(first)});
+  const raft::Index commit =
+      hub_.rpc.cluster_format() >= kLoggedCommitFormat ? known_commit() : raft::Index{};
+  hub_.wal.append(EntriesRecord{id_, core_.log().id(first - 1), core_.log().read(first), commit});
 }
 
 void Replica::write_base() {
@@ -112,8 +114,9 @@ void Replica::found(const Membership& members, Checkpoint initial) {
   if (members.voters.front() == hub_.self) core_.campaign();
 }
 
-bool Replica::install(Base snapshot, raft::Term senders_term) {
+bool Replica::install(Base snapshot, raft::Term senders_term, bool keys_have_leaders) {
   if (is<Leaving>() || has_dependants() || snapshot.at.index < applied_ + (machine_ ? 1 : 0)) return false;
+  if (!may_install(snapshot, keys_have_leaders)) return false;
   drop_machine();
   if (core_.leading())
     core_.resign();  // Each term has one lead(), by a machine that knows all its proposals.

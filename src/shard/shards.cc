@@ -114,6 +114,9 @@ Shards::Shards(Rpc& rpc, Router& router, Catalog& catalog, Vitals& vitals, Quoru
         InventoryRequest, SharedRowsRequest, CopiesRequest, RevisionRequest>>{});
   rpc.serve<HoldingsRequest>(
       [this](HostId /*from*/, HoldingsRequest request) { return holdings(request.keys); });
+  rpc.serve<replica::AskSuccessors>([this](HostId /*from*/, replica::AskSuccessors request) {
+    return ask_successors(context_.env, context_.router, request);
+  });
   router.serve<SearchRequest>([this](const SearchRequest& request) { return search(request); });
   rpc.on<Granted>([this](HostId /*from*/, Granted granted) {
     if (Shard* shard = replica_of(granted.grant.group)) shard->follower()->receive(std::move(granted.grant));

@@ -221,7 +221,9 @@ ClusterStatus describe_cluster(const CatalogState& state, const ShardMap& map, c
       if (!node.up) break;
       node.free_bytes = host->second.free_bytes;
       if (node.trouble.empty()) node.trouble = host->second.trouble;
-      if (node.warning.empty() && state.view.format >= 3) node.warning = host->second.warning;
+      const std::string& warning = host->second.warning;
+      if (state.view.format >= 3 && node.warning.find(warning) == std::string::npos)
+        node.warning += (node.warning.empty() ? "" : "; ") + warning;
     }
   }
   for (ShardInfo& info : map.shards()) {

@@ -4,6 +4,11 @@
 #include "replication/group/hub.h"
 
 namespace varde::replica {
+namespace {
+
+constexpr uint64_t kLostTerms = 1 << 16;
+
+}  // namespace
 
 uint64_t Replica::newest_known_version() const {
   uint64_t newest = core_.log().members().version;
@@ -38,6 +43,11 @@ TakeStock::Copy Replica::describe_copy() const {
           .end_of_claim = machine_ ? machine_->end_of_claim() : 0};
 }
 
+uint64_t Replica::version_beyond(uint64_t known) {
+  return std::max(known, claim().value_or(Claim{}).epoch) + kLostVersions +
+         hub_.env.random().below(kLostVersions);
+}
+
 bool Replica::become_heir(uint64_t name, const Mandate& mandate) {
   if (is<Leaving>()) return false;
   if (!core_.leading() && (core_.leader() != kNoHost || core_.log().last() != mandate.last)) return false;
@@ -47,26 +57,49 @@ bool Replica::become_heir(uint64_t name, const Mandate& mandate) {
   raft::Inheritance inheritance;
   for (const auto& [host, elector] : mandate.electors) inheritance.electors[host] = elector.disk;
   // A lone voter may know nothing of its cluster, and must outnumber only what it has been shown to be lost.
-  if (mandate.gives_up_disks && !lone()) {
-    inheritance.members_version = std::max(given_up_, claim().value_or(Claim{}).epoch) + kLostVersions +
-                                  hub_.env.random().below(kLostVersions);
-  }
+  if (mandate.gives_up_disks && !lone()) inheritance.members_version = version_beyond(given_up_);
   core_.inherit(std::move(inheritance));
   return true;
 }
 
-void Replica::refound(uint64_t name) {
+void Replica::refound(uint64_t name, std::vector<HostId> voters) {
   if (!is<Staying>() || !machine_ || core_.leader() != kNoHost) return;
+  if (!claim()) {
+    spdlog::warn("this node has the last copy of shard {}, which goes on with other members", id_);
+    return go_on_with(core_.log(), name, std::move(voters));
+  }
   if (!base_.checkpoint || !core_.log().holds(base_.at)) return request_checkpoint();
   Replica& copy = hub_.find_or_add(new_group_id(hub_.env.random()));
   spdlog::warn("this node has the last copy of keys of shard {}, which goes on as shard {}", id_, copy.id_);
-  copy.hear_of_overrides({name});
-  copy.adopt(base_);
-  copy.restore();
-  copy.core_.copy_entries(core_);
-  copy.flush();  // Its entries precede this one's tombstone.
-  if (!is_dismissed()) dismissal_ = Membership{core_.log().members().version};
-  leave();
+  copy.found_from(base_, core_.log(), name, std::move(voters));
+  copy.know_committed(core_.log().id(core_.commit()), core_.term());
+  // The copy's entries precede this tombstone in the log.
+  fate_ = Leaving{is_dismissed() ? *dismissal_ : Membership{core_.log().members().version}};
+  hub_.advance_soon(*this);
+}
+
+void Replica::found_from(Base base, raft::Log log, uint64_t name, std::vector<HostId> voters) {
+  hear_of_overrides({name});
+  adopt(std::move(base));
+  restore();
+  go_on_with(std::move(log), name, std::move(voters));
+}
+
+// New voters are named twice. A new leader counts all but the last membership in its log as committed, and so
+// has a state to send them.
+void Replica::go_on_with(raft::Log log, uint64_t name, std::vector<HostId> voters) {
+  hear_of_overrides({name});
+  if (!voters.empty()) {
+    const raft::Term term{fmt::underlying(std::max(core_.term(), log.last().term)) + kLostTerms};
+    Membership members{version_beyond(std::max(newest_known_version(), log.members().version)),
+                       std::move(voters)};
+    log.append(term, raft::Kind::members, encode(members));
+    ++members.version;
+    log.append(term, raft::Kind::members, encode(members));
+  }
+  core_.copy_entries({hub_.self, {}, std::move(log), [](HostId /*peer*/) { return false; }, 0});
+  flush();
+  reconsider();
 }
 
 std::set<uint64_t> Replica::overrides() const { return {overrides_.begin(), overrides_.end()}; }

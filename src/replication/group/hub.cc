@@ -133,7 +133,8 @@ Status Hub::read_and_resume() {
   }
   TRY(check_cluster(recovery.life, options));
   const bool refilling = TRY(env.disk().has(kRefillingMark));
-  const bool has_all_files = TRY(open_files(recovery, named));
+  const bool knows_all_aside = TRY(aside.read());
+  const bool has_all_files = TRY(open_files(recovery, named)) && knows_all_aside;
 
   rpc.learn_format(last.format);
   wal.resume();
@@ -166,6 +167,7 @@ Status Hub::read_and_resume() {
     if (found.lossy) stored.ballot.sound_in = 0;
     Replica& replica = *(replicas_[id] = std::make_unique<Replica>(*this, stored, found.oldest));
     stored.tail = {};
+    replica.recall_commit(stored.commit);
     if (found.lossy) replica.rewrite_if_unchanged();
     advance_soon(replica);
   }
@@ -344,6 +346,7 @@ void Hub::receive(HostId from, const RaftMessage& message) {
     return;
   }
   if (replica == nullptr) replica = &find_or_add(message.group);
+  if (!replica->may_take(message)) return;
   replica->hear_of_overrides(message.overrides);
   replica->pledges().hear(from, message);
   replica->receive(from, message.message);

@@ -79,6 +79,7 @@ class Hub {
   LoneVoters lone_voters;
   Custody custody{*this};
   Overrides overrides{*this};
+  Aside aside{*this};
   Budget budget;
   Pacer pacer;
   Snapshots snapshots;

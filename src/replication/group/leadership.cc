@@ -208,6 +208,7 @@ bool Replica::is_dismissed() const {
 void Replica::leave() {
   // What a node holds that has diverged is the only copy.
   if (is<Leaving>() || !is_dismissed() || !hub_.lone_voters.divergence().empty()) return;
+  if (!may_leave()) return;
   fate_ = Leaving{*dismissal_};
   hub_.advance_soon(*this);
 }
@@ -220,12 +221,23 @@ void Replica::learn(const Membership& roster) {
   hear_of(roster.version);
   if (!hub_.lone_voters.divergence().empty()) return;
   if (!roster.has(hub_.self)) {
-    if (!dismissal_ || roster.version > dismissal_->version) dismissal_ = roster;
     // One that has kept up with a living leader has missed no split or merge, and has that leader's word.
     // But the keys of a dissolved group are in another's log, which may not have reached this node.
     const bool has_kept_up = core_.leader() != kNoHost && !core_.leading() && core_.sound() &&
                              !core_.wants_snapshot() && core_.log().last().term == core_.term();
-    if ((has_kept_up && roster.version != kDissolved) || !may_be_last_copy()) leave();
+    if (!dismissal_ || roster.version > dismissal_->version) {
+      dismissal_ = roster;
+      dismissed_in_step_ = has_kept_up || core_.leading();
+      owners_version_.reset();
+    }
+    if (id_ == kCatalogGroup && machine_ && !has_kept_up && hub_.rpc.cluster_format() >= AskLeader::kSince) {
+      if (seeking_proof_.size() == 0) {
+        const Membership newest = hub_.listed_after(id_, {}, dismissal_->version).value_or(*dismissal_);
+        seeking_proof_.spawn(leave_once_led_by_one_of(newest.others(hub_.self)));
+      }
+    } else if ((has_kept_up && roster.version != kDissolved) || !may_be_last_copy()) {
+      leave();
+    }
     hub_.advance_soon(*this);
   } else if (roster.version > std::exchange(newest_roster_, std::max(newest_roster_, roster.version))) {
     // Everyone that this replica knows may have left since, so follow the trail.

@@ -7,7 +7,7 @@
 #include "replication/group/phases.h"
 #include "replication/log/recovery.h"
 #include "replication/protocol.h"
-#include "replication/restart/override_plan.h"
+#include "replication/restart/aside.h"
 #include "replication/time/pledges.h"
 
 namespace varde::replica {
@@ -71,6 +71,8 @@ class Replica final : public Group {
     return tenure() != nullptr && tenure()->term == core_.term() && core_.leading() && !is<Leaving>();
   }
   Pledges& pledges() { return pledges_; }
+  // False if the message would cost it entries that have yet to be set aside.
+  bool may_take(const RaftMessage& message);
   void receive(HostId from, const raft::Message& message);
   void hear_of_overrides(const std::vector<uint64_t>& names);
   void peer_changed(HostId peer);
@@ -100,7 +102,9 @@ class Replica final : public Group {
   [[nodiscard]] TakeStock::Copy describe_copy() const;
   bool become_heir(uint64_t name, const Mandate& mandate);  // False if it has changed since it was described.
   // Passes its state and log to a new group, and goes. It may need to be told again, after a checkpoint.
-  void refound(uint64_t name);
+  // With `voters`, those replace its members. A group without keys gets them in place.
+  void refound(uint64_t name, std::vector<HostId> voters);
+  void found_from(Base base, raft::Log log, uint64_t name, std::vector<HostId> voters);
   void hear_of_growth(uint64_t version) { grown_to_ = std::max(grown_to_, version); }
   [[nodiscard]] bool has_been_outgrown() const { return grown_to_ > core_.log().members().version; }
   void distrust();  // What it has promised may since have been promised otherwise.
@@ -138,7 +142,9 @@ class Replica final : public Group {
   bool rewrite_if_unchanged();
   void compact(raft::Index through);
   // The snapshot's files are durable. False if it is of no use now.
-  bool install(Base snapshot, raft::Term senders_term);
+  bool install(Base snapshot, raft::Term senders_term, bool keys_have_leaders);
+  [[nodiscard]] bool skips_a_fork(raft::EntryId snapshot) const;  // And so would lose keys.
+  void recall_commit(raft::EntryId logged) { logged_commit_ = logged; }
 
   // The hub's lists that it is on.
   bool to_advance = false, to_flush = false, ticking = false, deferring = false, hedging = false;
@@ -180,7 +186,20 @@ class Replica final : public Group {
   // directory.cc
   [[nodiscard]] uint64_t newest_known_version() const;  // Of the group while it had members.
   [[nodiscard]] bool may_be_last_copy() const;          // Of some keys.
+  [[nodiscard]] uint64_t version_beyond(uint64_t known);
+  void go_on_with(raft::Log log, uint64_t name, std::vector<HostId> voters);
   void forget_settled_overrides();
+
+  // replication/restart/gate.cc
+  [[nodiscard]] raft::Index known_commit() const;
+  [[nodiscard]] bool is_outvoted_by(raft::EntryId entry) const;
+  [[nodiscard]] bool may_be_unseen() const;
+  [[nodiscard]] bool was_passed_over(uint64_t own_version, uint64_t later_version) const;
+  bool may_go(Worth worth);
+  bool may_install(const Base& snapshot, bool keys_have_leaders);
+  bool may_leave();
+  Task<> leave_once_owners_are_known();
+  Task<> leave_once_led_by_one_of(std::vector<HostId> hosts);
 
   // replication/restart/doubt.cc
   void weigh_doubt();
@@ -239,6 +258,10 @@ class Replica final : public Group {
   Membership later_members_;     // The newest committed one that it has been shown, and that has this host.
   Membership sponsors_;          // As in BallotRecord. It has no voters once the replica has a state.
   std::optional<Membership> dismissal_;  // The newest committed one that it has been shown without this host.
+  bool dismissed_in_step_ = false;       // It then led, or had kept up with a leader.
+  std::optional<uint64_t> owners_version_;  // As in AskSuccessors, since that dismissal.
+  uint64_t leaders_version_ = 0;            // Of the last leader to speak to it.
+  raft::EntryId logged_commit_;             // The last that an earlier life knew to be committed.
   std::vector<uint64_t> overrides_;
   Phase phase_;
   Fate fate_;
@@ -265,6 +288,7 @@ class Replica final : public Group {
   std::shared_ptr<Done> lifetime_ = std::make_shared<Done>();
   std::unique_ptr<Machine> machine_;  // Null while Stateless.
   std::optional<Scope> machine_tasks_{std::in_place};
+  Scope seeking_proof_;
 };
 
 }  // namespace varde::replica

@@ -17,6 +17,7 @@ constexpr Duration kCallTimeout = 3s;
 constexpr Duration kPoll = 20ms;
 constexpr Duration kTimeToAskForEntries = 200ms;
 constexpr Duration kLease = 10s;
+constexpr Duration kProofTime = 250ms;  // After that, it is quicker to set the old copy aside.
 constexpr int kChunkAttempts = 3;
 // Between idle and this share of a core, a host has clients whose latency is worth guarding.
 constexpr double kNearlySaturatedHost = kSaturatedHost - 0.05;
@@ -233,10 +234,17 @@ Task<Status> Snapshots::pull(GroupId group, HostId source, uint64_t transfer) {
   incoming_.at(group).files = checkpoint.files;
   CO_TRY(co_await offload(hub_.env, Work::background, [&disk = hub_.env.disk()] { return disk.sync(); }));
   Replica* replica = hub_.find(group);
+  bool keys_have_leaders = false;
+  if (replica != nullptr && replica->skips_a_fork(offer.at)) {
+    const AskSuccessors keys{group, *replica->claim(), replica->machine()->end_of_claim()};
+    keys_have_leaders = (co_await hub_.aside.ask(keys, kProofTime)).has_value();
+    replica = hub_.find(group);
+  }
   tombstone = hub_.tombstone(group);
   if (replica == nullptr || !replica->core().wants_snapshot() ||
       (tombstone != nullptr && tombstone->version >= offer.members.version) ||
-      !replica->install({offer.at, std::move(offer.members), std::move(checkpoint)}, offer.term)) {
+      !replica->install({offer.at, std::move(offer.members), std::move(checkpoint)}, offer.term,
+                        keys_have_leaders)) {
     co_return fail(Errc::unavailable, "the replica changed while its snapshot was on its way");
   }
   co_return Done{};

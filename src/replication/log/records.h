@@ -70,11 +70,15 @@ struct BallotRecord {
   static constexpr std::tuple kAdded{Added{3, &BallotRecord::overrides}};
 };
 
+inline constexpr Format kLoggedCommitFormat = 5;
+
 // Replaces everything after `prev`.
 struct EntriesRecord {
   GroupId group = 0;
   raft::EntryId prev;
   std::vector<raft::EntryView> entries;
+  raft::Index commit{};  // As far as it was known then. Only restart/gate.cc goes by it.
+  static constexpr std::tuple kAdded{Added{kLoggedCommitFormat, &EntriesRecord::commit}};
 };
 
 struct StoredCheckpoint {

@@ -35,6 +35,8 @@ void Recovery::add(Record record) {
     if (!tail.holds(entries->prev)) tail = raft::Log(entries->prev, {});
     tail.drop_after(entries->prev.index);
     append_all(tail, entries->entries);
+    if (tail.start().index <= entries->commit && entries->commit <= tail.last().index)
+      groups[entries->group].commit = tail.id(entries->commit);
   } else if (auto* base = std::get_if<BaseRecord>(&record)) {
     Stored& stored = groups[base->group];
     // A tail that does not fit this base stays, since it may continue from the next one.

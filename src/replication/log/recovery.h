@@ -11,6 +11,7 @@ struct Recovery {
     BallotRecord ballot;
     std::optional<BaseRecord> base;  // Without one the replica is lost.
     raft::Log tail;                  // The newest unbroken series of entries.
+    raft::EntryId commit;            // The last of them that was logged as committed.
 
     // The entries that continue from the base. They leave the tail one by one, so that none is held twice.
     raft::Log take_log();

@@ -106,6 +106,20 @@ void await_the_silent(const Remains& group, OverridePlan& plan) {
   }
 }
 
+// As many as it had, and its own as far as they have answered. Placement moves it afterwards.
+std::vector<HostId> new_voters(const Stock& stock, HostId holder, const Membership& old) {
+  std::vector<HostId> candidates = old.voters, voters{holder};
+  std::ranges::copy(std::views::keys(stock.hosts), std::back_inserter(candidates));
+  const auto nodes = old.voters | std::views::transform(node_of);
+  const size_t wanted = std::set(nodes.begin(), nodes.end()).size();
+  for (const HostId host : candidates) {
+    if (voters.size() < wanted && stock.hosts.contains(host) &&
+        std::ranges::count(voters, node_of(host), node_of) == 0)
+      voters.push_back(host);
+  }
+  return voters;
+}
+
 void decide(const Remains& group, OverridePlan& plan) {
   const HostId heir = group.heir();
   if (heir == kNoHost) {
@@ -125,7 +139,12 @@ void decide(const Remains& group, OverridePlan& plan) {
   Mandate mandate{.heir = heir, .last = copy.last, .gives_up_disks = !group.has_whole_majority(copy)};
   if (mandate.gives_up_disks && !group.stock.silent.empty()) return await_the_silent(group, plan);
   const auto votes = [&](HostId host) { return group.can_vote(host, copy.members); };
-  if (group.is_over(copy)) return;
+  if (group.is_over(copy)) {
+    // A shard's keys may have gone on in another group. The catalogue has no other.
+    if (group.id == kCatalogGroup && copy.has_state)
+      plan.last_copies[group.id] = {heir, new_voters(group.stock, heir, copy.members)};
+    return;
+  }
   const auto enrol = [&](HostId host) {
     mandate.electors[host] = {group.stock.hosts.at(host).life, group.stock.hosts.at(host).disk};
   };
@@ -178,12 +197,9 @@ void find_last_copies(const std::vector<Remains>& groups, std::optional<NodeId> 
     } else if (!group->stock.silent.empty()) {
       await_the_silent(*group, plan);
     } else if (copy->members.is_majority([&](HostId voter) { return group->stock.hosts.contains(voter); })) {
-      plan.last_copies.emplace(group->id, host);
-    } else {  // A new group would have the same members, and be over at once.
-      plan.objection = fmt::format(
-          "the last copy of shard {}, on node {}, cannot go on since its other nodes have been removed: "
-          "restore a backup",
-          group->id, node_of(host));
+      plan.last_copies.emplace(group->id, LastCopy{host});
+    } else {  // The others have been removed.
+      plan.last_copies.emplace(group->id, LastCopy{host, new_voters(group->stock, host, copy->members)});
     }
   }
 }

@@ -41,6 +41,7 @@ struct TakeStock {
     std::map<GroupId, Copy> copies;
     std::map<GroupId, uint64_t> tombstones;  // The versions of their memberships.
     std::set<NodeId> listed, met;            // The nodes in its directory, and in its log.
+    bool was_seen = false;                   // By an override that gave up disks.
   };
 };
 
@@ -61,13 +62,19 @@ struct Mandate {
   bool gives_up_disks = false;         // They may have held later commits and memberships.
 };
 
+// Of keys that their groups have left, or of a group whose members have all left it.
+struct LastCopy {
+  HostId holder = kNoHost;
+  std::vector<HostId> voters;  // To go on with. Empty if its own still can vote.
+};
+
 struct OverridePlan {
   std::map<GroupId, Mandate> mandates;
-  std::map<GroupId, HostId> last_copies;  // Of keys that their groups have left. Each is to found a new one.
-  std::set<NodeId> awaited;               // Some group gets no heir because these may have a newer copy,
-  std::string objection;                  // or for this reason.
-  bool undecided = false;                 // Some group's election is still open, or it is too early to tell.
-  bool recovering = false;                // Some group has a leader, but no sound majority yet.
+  std::map<GroupId, LastCopy> last_copies;
+  std::set<NodeId> awaited;  // Some group gets no heir because these may have a newer copy,
+  std::string objection;     // or for this reason.
+  bool undecided = false;    // Some group's election is still open, or it is too early to tell.
+  bool recovering = false;   // Some group has a leader, but no sound majority yet.
 };
 
 // For the groups that `node` belongs to or has a copy of. Without a node, for all.

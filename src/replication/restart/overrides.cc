@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <ranges>
+
 #include "replication/group/hub.h"
 
 namespace varde::replica {
@@ -53,12 +55,21 @@ Task<Stock> take_stock(Hub& hub, std::set<NodeId> down) {
   co_return stock;
 }
 
+// A host that misses this sets its copies aside, though they were weighed.
+Task<> mark_as_seen(Hub& hub, const Stock& stock) {
+  std::vector<Task<Result<Done>>> calls;
+  for (const auto& [host, held] : stock.hosts) {
+    if (!held.was_seen) calls.push_back(hub.rpc.call(host, NoteOverride{}, kAnswerTime));
+  }
+  co_await all(hub.env, std::move(calls));
+}
+
 // Returns the groups whose heirs have taken theirs.
 Task<std::set<GroupId>> give_mandates(Hub& hub, const OverridePlan& plan) {
   const uint64_t name = hub.env.random().next() | 1;
   std::map<HostId, GiveMandates> requests;
-  for (const auto& [group, host] : plan.last_copies)
-    requests.try_emplace(host, name).first->second.last_copies.push_back(group);
+  for (const auto& [group, copy] : plan.last_copies)
+    requests.try_emplace(copy.holder, name).first->second.last_copies[group] = copy;
   for (const auto& [group, mandate] : plan.mandates) {
     for (const auto& [host, elector] : mandate.electors)
       requests.try_emplace(host, name).first->second.mandates[group] = mandate;
@@ -107,6 +118,9 @@ Task<Result<uint64_t>> Overrides::overrule(NodeId node) {
     if (plan.undecided || !plan.mandates.empty() || !plan.last_copies.empty()) {
       if (env.now() >= deadline)
         co_return Error{Errc::outcome_unknown, "some shards have yet to elect a leader: see `varde status`"};
+      if (!plan.last_copies.empty() ||
+          std::ranges::any_of(std::views::values(plan.mandates), &Mandate::gives_up_disks))
+        co_await mark_as_seen(hub_, stock);
       overruled.merge(co_await give_mandates(hub_, plan));
       changed_at = env.now();
     } else if (!plan.recovering || env.now() >= changed_at + kForkPatience) {
@@ -134,6 +148,7 @@ Task<Result<TakeStock::Reply>> Overrides::answer(TakeStock /*request*/) {
   }
   reply.disk = hub_.lives.current().disk;  // The directory may just have shown it to be old.
   for (const auto& [id, record] : hub_.tombstones()) reply.tombstones[id] = record.members.version;
+  hub_.aside.add_to(reply);
   if (const Directory* directory = hub_.options.directory) {
     for (const HostId host : directory->acquaintances()) reply.listed.insert(node_of(host));
   }
@@ -155,8 +170,12 @@ Task<Result<GiveMandates::Reply>> Overrides::answer(GiveMandates request) {
     if (replica != nullptr) replica->reconsider();
   }
   drop_spent_mandates();
-  for (const GroupId id : request.last_copies) {
-    if (Replica* replica = hub_.find(id)) replica->refound(request.name);
+  for (auto& [id, copy] : request.last_copies) {
+    if (Replica* replica = hub_.find(id)) {
+      replica->refound(request.name, std::move(copy.voters));
+    } else {
+      co_await hub_.aside.refound(id, request.name, std::move(copy.voters));
+    }
   }
   co_return taken;
 }

@@ -1,7 +1,8 @@
 // A host's part in an operator's override: it says what it holds, and keeps the mandates that name it.
 //
-// Invariant: an override ends no doubt by itself, and leaves nothing behind but its name. A mandate is only
-// in memory, and is over with its election, or a few seconds after it was given.
+// Invariant: an override ends no doubt by itself, and leaves nothing behind but its name, and a mark on the
+// disks that it has seen. A mandate is only in memory, and is over with its election, or a few seconds after
+// it was given.
 #pragma once
 
 #include "replication/restart/override_plan.h"
@@ -17,7 +18,7 @@ struct GiveMandates {
   using Reply = std::set<GroupId>;
   uint64_t name = 0;  // As in Group::overrides().
   std::map<GroupId, Mandate> mandates;
-  std::vector<GroupId> last_copies;  // As in OverridePlan.
+  std::map<GroupId, LastCopy> last_copies;
 };
 
 class Overrides {

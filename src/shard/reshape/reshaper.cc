@@ -13,7 +13,7 @@ namespace {
 constexpr double kColdLoad = 0.005;
 constexpr uint64_t kSmallestHotShard = 1000;  // Features. Below this, most searches would cross shards.
 constexpr Duration kDrainPatience = 50ms, kHotDrainPatience = 300ms;
-constexpr Duration kHandoverPause = 500ms;
+constexpr Duration kHandoverPause = 500ms, kNeighbourPause = 2s;
 
 constexpr uint64_t kLargestMerge = 8 << 20;
 
@@ -73,10 +73,12 @@ uint64_t features_to_hold(const Store& store) {
 
 // No ledger says when keys were lost, so the catalogue must know before any shard answers for them again.
 Task<Status> record_loss(Rpc& rpc, Catalog& catalog, KeyRange keys) {
-  if (keys.begin == keys.end || catalog.format() < kTearsFormat) co_return Done{};
+  if (catalog.format() < kTearsFormat) co_return Done{};
   std::vector<Tear> tears;
   for (const auto& [name, collection] : catalog.view().collections)
     tears.push_back(tear_of_lost_keys(collection.id, keys, rpc.clock().now()));
+  for (const auto& [id, shelved] : catalog.view().shelved)
+    tears.push_back(tear_of_lost_keys(id, keys, rpc.clock().now()));
   co_return co_await catalog.confirm_mended({}, std::move(tears), rpc.env().now() + 5s);
 }
 
@@ -108,12 +110,12 @@ void Reshaper::applied(const Command& command) {
 void Reshaper::look_for_successors() {
   superseded_ = catalog_.format() >= kSupersessionFormat && !ledger().frozen &&
                 !successors_of({group_.id(), ledger().keys, ledger().epoch}, router_.map()).empty();
-  if (!superseded_) lost_area_.reset();
+  if (!superseded_ && !watching_) lost_area_.reset();
 }
 
 bool Reshaper::awaits_acceptance(const command::Reclaim& reclaim) {
   const KeyRange keys{ledger().keys.end, reclaim.end};
-  if (keys.begin == keys.end || catalog_.release().format < 4) return false;
+  if (catalog_.release().format < 4) return false;
   if (!lost_area_ || lost_area_->keys != keys) {
     spdlog::error("no disk has the keys from {:x} to {:x}: see `varde status`", keys.begin, keys.end);
     lost_area_ = router_.lost_areas().add({group_.id(), keys});
@@ -137,13 +139,37 @@ Task<> Reshaper::answer_successors() {
     }
     if (reclaim != nullptr && reclaim->end == shard.keys.end) {
       std::ignore = co_await raise_epoch(*reclaim);
-    } else if (reclaim == nullptr || !awaits_acceptance(*reclaim)) {
-      const KeyRange lost{shard.keys.end, reclaim != nullptr ? reclaim->end : shard.keys.end};
-      const Status recorded = co_await record_loss(rpc_, catalog_, lost);
-      if (recorded && is_still(shard)) std::ignore = co_await reshape({*answer}, kHotDrainPatience);
+    } else if (reclaim == nullptr) {
+      std::ignore = co_await reshape({*answer}, kHotDrainPatience);
+    } else {
+      co_await take_on(shard, *reclaim);
     }
   }
   answering_ = false;
+}
+
+Task<> Reshaper::take_on(ShardInfo shard, command::Reclaim lost) {
+  if (awaits_acceptance(lost)) co_return;
+  const Status recorded = co_await record_loss(rpc_, catalog_, {shard.keys.end, lost.end});
+  if (recorded && is_still(shard)) std::ignore = co_await reshape({lost}, kHotDrainPatience);
+}
+
+// The mending needs every shard, so one that was lost whole would keep all the overruled ones closed.
+Task<> Reshaper::watch_neighbour() {
+  watching_ = true;
+  co_await sleep(env_, kNeighbourPause);  // Most mendings are over by then.
+  while (!superseded_ && !catalog_.view().history.unmended().empty()) {
+    const ShardInfo shard = describe_shard(group_, ledger());
+    const std::optional<command::Reclaim> lost = co_await answer_to_neighbour(rpc_, router_, catalog_, shard);
+    if (superseded_) break;
+    if (lost && is_still(shard)) {
+      co_await take_on(shard, *lost);
+    } else {
+      lost_area_.reset();
+    }
+    co_await sleep(env_, lost ? 100ms : kNeighbourPause);
+  }
+  watching_ = false;
 }
 
 // A successor on a host that is still silent is outranked too. The shard has been taking commits since its
@@ -180,6 +206,9 @@ void Reshaper::consider() {
   if (!tenure_.serving() || answering_) return;
   look_for_successors();
   if (superseded_) return tenure_.spawn(answer_successors());
+  if (!watching_ && catalog_.format() >= replica::AskAside::kSince &&
+      !catalog_.view().history.unmended().empty())
+    tenure_.spawn(watch_neighbour());
   // A split now could take the epoch of a lost one, and no route would give way to the other.
   may_have_lost_epochs_ |= !group_.overrides().empty();
   const auto is_mended = [&mended = catalog_.view().history.overrides](uint64_t name) {

@@ -49,6 +49,8 @@ class Reshaper {
   command::Split split_command(Key at);
   void look_for_successors();
   Task<> answer_successors();
+  Task<> watch_neighbour();
+  Task<> take_on(ShardInfo shard, command::Reclaim lost);
   Task<> outrank_lost_epochs();
   [[nodiscard]] bool is_still(const ShardInfo& shard) const;
   Future<Status> raise_epoch(const command::Reclaim& same_keys);
@@ -68,7 +70,7 @@ class Reshaper {
   const Concurrency& concurrency_;
   Demand& demand_;
 
-  bool superseded_ = false, answering_ = false;
+  bool superseded_ = false, answering_ = false, watching_ = false;
   bool may_have_lost_epochs_ = false;  // It was overruled, and has yet to outrank what it lost.
   std::shared_ptr<LostArea> lost_area_;
   Duration merge_backoff_;

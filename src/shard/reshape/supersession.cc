@@ -67,6 +67,16 @@ Key end_of_orphans(const ShardInfo& shard, const Holdings& holdings, Key limit) 
   return limit;
 }
 
+// An override can still bring such keys back.
+Task<bool> may_be_set_aside(Rpc& rpc, Catalog& catalog, KeyRange keys) {
+  if (keys.begin == keys.end || catalog.format() < replica::AskAside::kSince) co_return false;
+  std::vector<Task<Result<bool>>> calls;
+  for (const HostId host : catalog.hosts())
+    calls.push_back(rpc.call(host, replica::AskAside{keys.begin, keys.end}, kAnswerTime));
+  const std::vector<Result<bool>> replies = co_await all(rpc.env(), std::move(calls));
+  co_return std::ranges::any_of(replies, [](const Result<bool>& has) { return !has || *has; });
+}
+
 }  // namespace
 
 std::vector<ShardInfo> successors_of(const ShardInfo& shard, const ShardMap& map) {
@@ -104,6 +114,19 @@ Task<bool> is_replaced(Rpc& rpc, Router& router, ShardInfo shard, bool dismissed
   co_return true;
 }
 
+Task<Result<replica::AskSuccessors::Reply>> ask_successors(Env& env, Router& router,
+                                                           replica::AskSuccessors request) {
+  uint64_t version = 0;
+  for (Key key = request.claim.key; key < request.end_of_claim;) {
+    const Result<ShardInfo> owner = co_await router.call(OwnerRequest{key}, env.now() + kAnswerTime);
+    if (!owner || owner->epoch < request.claim.epoch + (owner->id == request.group ? 0 : 1))
+      co_return replica::AskSuccessors::Reply();
+    version = std::max(version, owner->members_version);
+    key = owner->keys.end;
+  }
+  co_return replica::AskSuccessors::Reply(version);
+}
+
 Task<std::optional<Command>> answer_to_successors(Rpc& rpc, Router& router, Catalog& catalog,
                                                   ShardInfo shard) {
   // A successor may have moved since this host last heard.
@@ -132,8 +155,28 @@ Task<std::optional<Command>> answer_to_successors(Rpc& rpc, Router& router, Cata
       (end != shard.keys.end && !holdings.silent.empty()))
     co_return std::nullopt;
   if (end != claimed_end && !is_settled(end, holdings, router.map())) co_return std::nullopt;
+  if (co_await may_be_set_aside(rpc, catalog, {shard.keys.end, end})) co_return std::nullopt;
   const uint64_t highest = std::ranges::max(successors, {}, &ShardInfo::epoch).epoch;
   co_return command::Reclaim{epoch_beyond(highest, rpc.env().random()), end};
+}
+
+Task<std::optional<command::Reclaim>> answer_to_neighbour(Rpc& rpc, Router& router, Catalog& catalog,
+                                                          ShardInfo shard) {
+  const Key border = shard.keys.end;
+  if (border == kOffMap || border == kEndKey ||
+      co_await router.call(OwnerRequest{border}, rpc.env().now() + kAnswerTime) ||
+      !co_await catalog.refresh(rpc.env().now() + kAnswerTime))
+    co_return std::nullopt;
+  const ShardMap::Cell next = router.map().at(border);
+  if (next.shard.id == shard.id || next.shard.epoch == 0) co_return std::nullopt;
+  const Holdings holdings = co_await ask_hosts(rpc, catalog.hosts(), shard, {border, next.keys.end});
+  const Key end = end_of_orphans(shard, holdings, next.keys.end);
+  if (!holdings.silent.empty() || end == border ||
+      std::ranges::count(holdings.replicas, next.shard.id, &ShardInfo::id) > 0 ||
+      (end != next.keys.end && !is_settled(end, holdings, router.map())) ||
+      co_await may_be_set_aside(rpc, catalog, {border, end}))
+    co_return std::nullopt;
+  co_return command::Reclaim{epoch_beyond(std::max(shard.epoch, next.shard.epoch), rpc.env().random()), end};
 }
 
 }  // namespace varde

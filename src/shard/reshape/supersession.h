@@ -8,11 +8,13 @@
 //   No host has a later replica of any of them        Its leader reclaims them, at a higher epoch.
 //
 // Until then it serves nothing. Keys that it absorbed in the lost part of its log, and that no disk has any
-// more, it takes on empty, but only once an operator has accepted their loss.
+// more, it takes on empty, but only once an operator has accepted their loss. So does the
+// shard before one of which no disk has any copy.
 #pragma once
 
 #include "catalog/catalog.h"
 #include "catalog/routing/router.h"
+#include "replication/restart/successors.h"
 #include "shard/state/ledger.h"
 
 namespace varde {
@@ -48,8 +50,16 @@ Task<> find_successors(Rpc& rpc, Router& router, Catalog& catalog, ShardInfo sha
 // group counts only if that has `dismissed` it.
 Task<bool> is_replaced(Rpc& rpc, Router& router, ShardInfo shard, bool dismissed);
 
+// See replica::AskSuccessors.
+Task<Result<replica::AskSuccessors::Reply>> ask_successors(Env& env, Router& router,
+                                                           replica::AskSuccessors request);
+
 // For a leader with successors: a Split without its child, or a Reclaim. Nothing if it must wait.
 Task<std::optional<Command>> answer_to_successors(Rpc& rpc, Router& router, Catalog& catalog,
                                                   ShardInfo shard);
+
+// For any other leader, after an override: a Reclaim of the next shard's keys, if no disk has them.
+Task<std::optional<command::Reclaim>> answer_to_neighbour(Rpc& rpc, Router& router, Catalog& catalog,
+                                                          ShardInfo shard);
 
 }  // namespace varde

@@ -93,6 +93,11 @@ class Overridden : public testing::TestWithParam<int> {
     EXPECT_EQ(missing.size(), 0) << "of " << owed_.size() << " houses are missing at node " << at;
   }
 
+  // Every copy was weighed, so none is in question.
+  void expect_nothing_set_aside(NodeId at) {
+    EXPECT_THAT(stage_.ask(at, check::get("/cluster")).body, testing::Not(HasSubstr("set aside")));
+  }
+
   Stage stage_;
   World& world_ = stage_.world;
   Cluster& cluster_ = stage_.cluster;
@@ -149,6 +154,7 @@ class LostMajority : public Overridden {
     ASSERT_NO_FATAL_FAILURE(overrule_until_well(current));
     world_.run_for(15s);
     for (const NodeId id : ids) expect_every_house(id);
+    expect_nothing_set_aside(current);
   }
 };
 
@@ -163,6 +169,40 @@ int seeds() {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, LostMajority, testing::Range(0, seeds()));
+
+class TwoSurvivors : public Overridden {
+ protected:
+  TwoSurvivors() : Overridden({.nodes = 5, .settings = {.repair_after = 24h}}) {}
+
+  void drain(NodeId id, const char* method = "PUT") {
+    ASSERT_EQ(stage_.ask(5, {method, fmt::format("/cluster/nodes/{}/drain", id)}).status, 204);
+    world_.run_for(15s);
+  }
+};
+
+// Both have all the keys at one epoch, so nothing but the override can tell which copy is the later.
+TEST_P(TwoSurvivors, ThatBothMissedSplitsGoOnFromTheLaterCopy) {
+  for (const NodeId id : {4, 5}) drain(id);
+  build_houses(5);
+  node(1).crash(Crash::process);
+  drain(4, "DELETE");
+  drain(1);
+  build_houses(5);
+  node(4).crash(random_.chance(0.5) ? Crash::power : Crash::process);
+  world_.run_for(2s);
+  for (uint64_t splits = 1 + random_.below(3); splits > 0; --splits)
+    ASSERT_EQ(stage_.ask(5, split_request({key_at(any_place())})).status, 204);
+  world_.run_for(4s);
+  for (const NodeId id : {2, 3}) lose_disk(id);
+  for (const NodeId id : shuffled_nodes()) node(id).start();
+  world_.run_for(random_.between(1s, 8s));
+  ASSERT_NO_FATAL_FAILURE(overrule_until_well(5));
+  world_.run_for(15s);
+  for (const NodeId id : {1, 4}) expect_every_house(id);
+  expect_nothing_set_aside(5);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, TwoSurvivors, testing::Range(0, seeds() / 3));
 
 class OverriddenThree : public Overridden {
  protected:
@@ -226,6 +266,8 @@ TEST_P(OverriddenAfterMerges, TheSurvivorKeepsEveryShardThatItHeld) {
   world_.run_for(5s);
   ASSERT_NO_FATAL_FAILURE(overrule_until_well(survivor, /*accept_losses=*/true));
   expect_every_house(survivor);
+  world_.run_for(10s);
+  expect_nothing_set_aside(survivor);
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, OverriddenAfterMerges, testing::Range(0, seeds() / 10));

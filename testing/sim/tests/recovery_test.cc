@@ -5,10 +5,12 @@
 
 #include "check/timeline.h"
 #include "replication/restart/overrides.h"
+#include "replication/restart/successors.h"
 #include "shard/protocol/copies.h"
 #include "sim/backup.h"
 #include "sim/rolling_upgrade.h"
 #include "sim/stage.h"
+#include "sim/torn_commits.h"
 
 namespace varde::sim {
 namespace {
@@ -73,6 +75,15 @@ class Recovery : public testing::Test {
     std::vector<std::string> ids;
     for (const auto area : parser.parse(stage_.ask(1, check::get("/cluster")).body)["lostAreas"])
       ids.emplace_back(std::string_view(area["id"]));
+    return ids;
+  }
+  std::set<NodeId> nodes_with_copies_aside() {
+    simdjson::dom::parser parser;
+    std::set<NodeId> ids;
+    for (const auto each : parser.parse(stage_.ask(1, check::get("/cluster")).body)["nodes"]) {
+      if (simdjson::minify(each).find(replica::kHasSetAside) != std::string::npos)
+        ids.insert(static_cast<NodeId>(uint64_t(each["id"])));
+    }
     return ids;
   }
   void accept_losses() {
@@ -505,6 +516,104 @@ TEST_F(RecoveryOfThree, ServesAChildWhoseParentHasAMajorityElsewhere) {
   expect_houses(kTowns + 2);
 }
 
+// Only the lost disks knew of node 5, so nothing waits for it.
+TEST_F(RecoveryOfThree, KeepsAndNamesTheCopiesOfANodeThatNoSurvivorKnewOf) {
+  for (const NodeId id : {1, 4}) node(id).crash(Crash::process);
+  stage_.cluster.add_node();
+  world_.run_for(10s);
+  ASSERT_EQ(stage_.ask(2, {"PUT", "/cluster/nodes/1/drain"}).status, 204);
+  world_.run_for(20s);
+  ASSERT_THAT(stage_.shard_of(0, 2).replicas, testing::Contains(5));
+  ASSERT_EQ(stage_.commit(2, {house_in(town(0))}).status, 200);
+  world_.run_for(2s);
+  std::vector<GroupId> held;
+  node(5).for_each_group([&](const Group& group) { held.push_back(group.id()); });
+  node(5).crash(Crash::process);
+  lose_disks({2, 3});
+  start_and_overrule({1, 2, 3, 4});
+  for (int life = 0; life < 2; ++life) {
+    upgrade(5);  // Only starts it.
+    world_.run_for(30s);
+    EXPECT_EQ(nodes_with_copies_aside(), std::set<NodeId>{5});
+    EXPECT_THAT(stage_.ask(1, check::get("/cluster")).body,
+                testing::AllOf(HasSubstr("that an override gave up"),
+                               HasSubstr(fmt::format("and {} more", held.size() - 3))));
+  }
+  expect_houses(kTowns);
+}
+
+// A majority of the last copy's own members can never vote again.
+TEST_F(RecoveryOfThree, ServesALastCopyWhoseFellowsWereRemoved) {
+  for (int added = 0; added < 2; ++added) stage_.cluster.add_node();
+  node(1).crash(Crash::process);
+  drain(4, "DELETE");
+  for (const NodeId id : {2, 3}) {
+    drain(id);
+    world_.run_for(20s);
+    ASSERT_EQ(stage_.ask(4, {"DELETE", fmt::format("/cluster/nodes/{}", id)}).status, 204);
+  }
+  std::vector<NodeId> lost = stage_.shard_of(0, 4).replicas;
+  ASSERT_EQ(std::erase(lost, 1), 1);
+  lose_disks(lost);
+  lost.push_back(1);
+  start_and_overrule(lost);
+  const Answered found = stage_.search(4, kValley);
+  ASSERT_EQ(found.status, 200) << found.body;
+  EXPECT_THAT(found.document.features, testing::SizeIs(kTowns));
+}
+
+// The drained nodes have tombstones, and so can never vote for the survivor's copy.
+TEST_F(RecoveryOfThree, RevivesACatalogueWhoseOtherReplicasMovedAndWereLost) {
+  for (int added = 0; added < 2; ++added) stage_.cluster.add_node();
+  node(1).crash(Crash::process);
+  drain(4, "DELETE");
+  for (const NodeId id : {2, 3}) drain(id);
+  world_.run_for(30s);
+  std::vector<NodeId> lost;
+  for (const NodeId id : {4, 5, 6}) {
+    node(id).for_each_group([&](const Group& group) {
+      if (group.id() == kCatalogGroup) lost.push_back(id);
+    });
+  }
+  ASSERT_THAT(lost, testing::SizeIs(2));
+  lose_disks(lost);
+  start_and_overrule({1, lost[0], lost[1]});
+  EXPECT_EQ(create(4, "lakes"), 201);
+  expect_houses(kTowns);
+}
+
+// The parent keeps a majority with the survivor, which is too far behind to replay the split.
+TEST_F(RecoveryOfThree, ServesAChildWhoseParentsSnapshotReachesTheSurvivor) {
+  stage_.cluster.add_node();
+  world_.run_for(5s);
+  drain(5);
+  ASSERT_EQ(stage_.commit(4, {house_in({5, 5, 5, 5})}).status, 200);
+  world_.run_for(2s);
+  node(1).crash(Crash::process);
+  world_.run_for(2s);
+  const GroupId parent = stage_.shard_of(0, 2).id;
+  ASSERT_EQ(stage_.ask(2, split_request({key_at({3, 3})})).status, 204);
+  world_.run_for(2s);
+  move_alone(parent, {host_id(4, 0), host_id(5, 0), host_id(1, 0)});
+  const auto has_moved = [&] {
+    bool moved = false;
+    node(4).for_each_group([&](const Group& group) {
+      moved |= group.id() == parent && group.members().votes(host_id(4, 0)) && !group.members().changing();
+    });
+    return moved;
+  };
+  ASSERT_TRUE(world_.run_until(has_moved, 10s));
+  lose_disks({2, 3});
+  for (const NodeId id : {1, 2, 3}) node(id).start();
+  world_.run_for(10s);
+  upgrade(1);  // Only restarts it.
+  EXPECT_EQ(nodes_with_copies_aside(), std::set<NodeId>{1});
+  start_and_overrule({1, 2, 3, 4, 5});
+  EXPECT_THAT(lost_areas(), testing::IsEmpty());
+  expect_houses(kTowns + 1);
+  EXPECT_THAT(nodes_with_copies_aside(), testing::IsEmpty());
+}
+
 // The tombstones that would have told it went with the disks, which were replaced one at a time.
 TEST_F(RecoveryOfThree, ALeftoverReplicaGoesOnceItsHeirVouchesForItsKeys) {
   node(1).crash(Crash::process);
@@ -522,38 +631,67 @@ TEST_F(RecoveryOfThree, ALeftoverReplicaGoesOnceItsHeirVouchesForItsKeys) {
   expect_houses(kTowns);
 }
 
-// Neighbouring shards have other nodes, so some successors of the survivor's shards live, and some are lost.
-TEST_F(RecoveryOfThree, ABackupNamesAWorkspaceThatHasReturnedWithoutItsBase) {
+TEST_F(RecoveryOfThree, AWorkspaceThatReturnsWithoutItsBaseIsDiscardedAgain) {
   const std::string workspace = override_after_a_discard();
-  const Answered refused = stage_.ask(1, {"POST", "/cluster/backups"});
-  EXPECT_EQ(refused.status, 409);
-  EXPECT_THAT(refused.body, HasSubstr(workspace.substr(workspace.rfind('/') + 1)));
-  ASSERT_EQ(stage_.ask(1, {"DELETE", workspace}).status, 204);
+  world_.run_for(30s);
+  EXPECT_EQ(stage_.ask(1, check::get(workspace)).status, 404);
   EXPECT_TRUE(stage_.cluster.run(take_backup(stage_.cluster)).value());
 }
 
-// The survivor has some commits finished in one shard, prepared in a second, and unknown in a third.
-class RecoveryMidCommit : public RecoveryOfThree, public testing::WithParamInterface<int> {};
-
-TEST_P(RecoveryMidCommit, LeavesEveryTownWritable) {
-  const auto commit_rivers = [&]() -> Task<> {
-    for (;;)
-      std::ignore = co_await stage_.cluster.send(
-          3, check::post("/transactions", check::transaction_body({}, {river()})), 1s);
-  };
-  std::optional<Scope> clients(std::in_place);
-  for (int count = 0; count < 4; ++count) clients->spawn(commit_rivers());
-  world_.cut(3, 1);
-  world_.run_for(300ms + GetParam() * 20ms);
-  clients.reset();
-  world_.heal();
+// The survivor has missed only the workspace's end, and no clean-up has passed its base yet.
+TEST_F(RecoveryOfThree, AWorkspaceThatReturnsWithoutItsPinKeepsItsEdits) {
+  const std::string workspace = stage_.open_workspace();
+  const Bytes insert = check::transaction_body({}, {house_in(town(0))});
+  ASSERT_EQ(stage_.ask(1, check::post(workspace + "/transactions", insert)).status, 200);
+  world_.run_for(2s);
   node(1).crash(Crash::process);
+  world_.run_for(2s);
+  ASSERT_EQ(stage_.ask(2, {"DELETE", workspace}).status, 204);
+  world_.run_for(2s);
   lose_disks({2, 3});
   start_and_overrule({1, 2, 3});
-  for (int32_t index = 0; index < kTowns; ++index) EXPECT_LT(stage_.time_until_writable(1, town(index)), 1s);
+  world_.run_for(15min);
+  ASSERT_EQ(stage_.ask(1, {"POST", workspace + "/commit"}).status, 200);
+  expect_houses(kTowns + 1);
 }
 
-INSTANTIATE_TEST_SUITE_P(Moments, RecoveryMidCommit, testing::Range(0, 5));
+// The survivor has some commits finished in one shard, prepared in a second, and unknown in a third.
+class MidCommit : public RecoveryOfThree {
+ public:
+  // Whether the shards were left disagreeing on a commit.
+  bool leaves_every_town_writable(int moment) {
+    const TornCommitWatch torn;
+    const auto commit_rivers = [&]() -> Task<> {
+      for (;;)
+        std::ignore = co_await stage_.cluster.send(
+            3, check::post("/transactions", check::transaction_body({}, {river()})), 1s);
+    };
+    std::optional<Scope> clients(std::in_place);
+    for (int count = 0; count < 4; ++count) clients->spawn(commit_rivers());
+    world_.cut(3, 1);
+    world_.run_for(300ms + moment * 20ms);
+    clients.reset();
+    world_.heal();
+    node(1).crash(Crash::process);
+    lose_disks({2, 3});
+    start_and_overrule({1, 2, 3});
+    for (int32_t index = 0; index < kTowns; ++index)
+      EXPECT_LT(stage_.time_until_writable(1, town(index)), 1s);
+    return torn.count() > 0;
+  }
+
+ private:
+  void TestBody() override {}
+};
+
+// Only some moments tear a commit, and which ones changes with the schedule.
+TEST(RecoveryMidCommit, LeavesEveryTownWritable) {
+  for (int moment = 0, torn = 0; moment < 5 || torn < 2; ++moment) {
+    ASSERT_LT(moment, 60) << "no moment tears a commit";
+    SCOPED_TRACE(moment);
+    torn += MidCommit().leaves_every_town_writable(moment) ? 1 : 0;
+  }
+}
 
 class RecoveryOfSeven : public Recovery, public testing::WithParamInterface<int> {
  protected:
@@ -854,7 +992,8 @@ TEST_P(TornCommits, AreMendedThroughCrashesAndWrites) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, TornCommits, testing::Range(1, 11));
 
-// One node keeps the old program, and so the cluster its format.
+// One node keeps the old program, and so the cluster its format. The override that it is asked for stands for
+// one that the old release gave, and whose mending the upgrade overtakes. It decides as the new one does.
 class TornInAnUpgrade : public TornCommits {
  protected:
   TornInAnUpgrade() : TornCommits(kOldRelease, /*largest_commit=*/8) {
@@ -907,6 +1046,20 @@ class TornInAnUpgrade : public TornCommits {
 TEST_P(TornInAnUpgrade, AreMendedAroundLostAreas) {
   lose_areas();
   expect_searches_to_agree_with_reads();
+}
+
+// What an operator meets who asks an upgraded node.
+TEST_P(TornInAnUpgrade, AreMendedOnceTheLastNodeIsUpgradedForTheOverride) {
+  asked_.reset();
+  tear();
+  for (const NodeId id : team_) node(id).start();
+  world_.run_for(10s);
+  EXPECT_EQ(overrule(team_[0]), 409);
+  upgrade(last_);
+  start_and_overrule(team_);
+  EXPECT_FALSE(is_mending());
+  expect_searches_to_agree_with_reads();
+  expect_no_answer_of_the_lost_time_to_disagree();
 }
 
 TEST_P(TornInAnUpgrade, AreMendedBeforeItsEnd) {
@@ -1081,6 +1234,50 @@ TEST_F(Override, ALostAreaEndsThePinsAndWorkspacesThatItWouldLeaveInPart) {
   EXPECT_THAT(refused.body, HasSubstr("was lost"));
   rebase(1, workspace);
   EXPECT_EQ(stage_.ask(1, {"POST", workspace + "/commit"}).status, 200);
+}
+
+TEST_F(Override, ACommitThatWaitsForALostAreaDoesNotLandInPart) {
+  const std::string workspace = stage_.open_workspace();
+  for (int32_t index = 0; index < kTowns; ++index) {
+    const Bytes insert = check::transaction_body({}, {house_in(town(index))});
+    ASSERT_EQ(stage_.ask(1, check::post(workspace + "/transactions", insert)).status, 200);
+  }
+  lose_an_area();
+  int status = 503;
+  const auto commit = [&]() -> Task<> {
+    const HttpRequest request{"POST", workspace + "/commit"};
+    while (status >= 500) {
+      const auto reply = co_await stage_.cluster.send(0, request, 11s);
+      if (reply) status = reply->status;
+    }
+  };
+  Scope client;
+  client.spawn(commit());
+  world_.run_for(100ms);
+  for (const std::string& id : lost_areas())
+    ASSERT_EQ(stage_.ask(1, {"DELETE", "/cluster/lost-areas/" + id}).status, 204);
+  world_.run_for(20s);
+  EXPECT_EQ(status, 422);
+}
+
+// No survivor's shard has any of its keys, and the mending waits for it.
+TEST_F(Override, AShardThatWasLostWholeCanBeGivenUp) {
+  build_in_every_town();
+  const std::vector<ShardState> shards = stage_.cluster.shards(1);
+  const auto is_alone = [&](const ShardState& shard) {
+    return std::ranges::count_if(shards, [&](const ShardState& other) {
+             return std::ranges::is_permutation(other.replicas, shard.replicas);
+           }) == 1;
+  };
+  const auto lost = std::find_if(shards.begin() + 1, shards.begin() + kTowns, is_alone);
+  ASSERT_NE(lost, shards.begin() + kTowns);
+  lose_disks(lost->replicas);
+  for (const NodeId id : lost->replicas) stage_.cluster.introduce(id);
+  start_and_overrule(lost->replicas);
+  EXPECT_EQ(stage_.search(1, kValley).status, 503);
+  ASSERT_THAT(lost_areas(), testing::SizeIs(1));
+  accept_losses();
+  expect_houses(kTowns - 1);
 }
 
 TEST_F(Override, ARebaseDoesNotHideTheLossOfEdits) {
@@ -1361,99 +1558,6 @@ TEST_F(OpenOverride, DoesNotReopenAWorkspaceThatIsInTheMap) {
   ASSERT_THAT(stage_.search(team[0], kValley).document.features, testing::Not(testing::IsEmpty()));
   const int status = stage_.ask(team[0], check::get(workspace)).status;
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status, 404), "200");
-}
-
-using OpenOverrideOfThree = RecoveryOfThree;
-
-TEST_F(OpenOverrideOfThree, LeavesADiscardedWorkspaceOutOfTheWayOfBackups) {
-  override_after_a_discard();
-  const Answered begun = stage_.ask(1, {"POST", "/cluster/backups"});
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(begun.status / 100, 2) << "status " << begun.status, "status 409");
-}
-
-// Only the lost disks knew of node 5, so nothing waits for it.
-TEST_F(OpenOverrideOfThree, WaitsForANodeThatJoinedWhileTheSurvivorWasDown) {
-  for (const NodeId id : {1, 4}) node(id).crash(Crash::process);
-  stage_.cluster.add_node();
-  world_.run_for(10s);
-  ASSERT_EQ(stage_.ask(2, {"PUT", "/cluster/nodes/1/drain"}).status, 204);
-  world_.run_for(20s);
-  ASSERT_THAT(stage_.shard_of(0, 2).replicas, testing::Contains(5));
-  node(5).crash(Crash::process);
-  lose_disks({2, 3});
-  for (const NodeId id : {1, 2, 3, 4}) node(id).start();
-  world_.run_for(10s);
-  const int status = overrule(1);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status, 409), "200");
-}
-
-// The last copy keeps its membership, of which a majority can never vote again.
-TEST_F(OpenOverrideOfThree, ServesALastCopyWhoseFellowsWereRemoved) {
-  for (int added = 0; added < 2; ++added) stage_.cluster.add_node();
-  node(1).crash(Crash::process);
-  drain(4, "DELETE");
-  for (const NodeId id : {2, 3}) {
-    drain(id);
-    world_.run_for(20s);
-    ASSERT_EQ(stage_.ask(4, {"DELETE", fmt::format("/cluster/nodes/{}", id)}).status, 204);
-  }
-  std::vector<NodeId> lost = stage_.shard_of(0, 4).replicas;
-  ASSERT_EQ(std::erase(lost, 1), 1);
-  lose_disks(lost);
-  lost.push_back(1);
-  for (const NodeId id : lost) node(id).start();
-  for (int round = 0; round < 2; ++round) {
-    world_.run_for(10s);
-    for (const NodeId id : lost) overrule(id);
-  }
-  EXPECT_EQ(overrule(1), 409);
-  const int status = stage_.search(4, kValley).status;
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status, 200), "503");
-}
-
-// The catalogue has no keys, so the drained nodes' tombstones delete its last copy.
-TEST_F(OpenOverrideOfThree, RevivesACatalogueWhoseOtherReplicasMovedAndWereLost) {
-  for (int added = 0; added < 2; ++added) stage_.cluster.add_node();
-  node(1).crash(Crash::process);
-  drain(4, "DELETE");
-  for (const NodeId id : {2, 3}) drain(id);
-  world_.run_for(30s);
-  std::vector<NodeId> lost;
-  for (const NodeId id : {4, 5, 6}) {
-    node(id).for_each_group([&](const Group& group) {
-      if (group.id() == kCatalogGroup) lost.push_back(id);
-    });
-  }
-  ASSERT_THAT(lost, testing::SizeIs(2));
-  lose_disks(lost);
-  start_and_overrule({1, lost[0], lost[1]});
-  const int status = create(4, "lakes");
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status, 201), "503");
-}
-
-// The parent keeps a majority with the survivor, which is too far behind to replay the split.
-TEST_F(OpenOverrideOfThree, ServesAChildWhoseParentsSnapshotReachesTheSurvivor) {
-  stage_.cluster.add_node();
-  world_.run_for(5s);
-  drain(5);
-  node(1).crash(Crash::process);
-  world_.run_for(2s);
-  const GroupId parent = stage_.shard_of(0, 2).id;
-  ASSERT_EQ(stage_.ask(2, split_request({key_at({3, 3})})).status, 204);
-  world_.run_for(2s);
-  move_alone(parent, {host_id(4, 0), host_id(5, 0), host_id(1, 0)});
-  const auto has_moved = [&] {
-    bool moved = false;
-    node(4).for_each_group([&](const Group& group) {
-      moved |= group.id() == parent && group.members().votes(host_id(4, 0)) && !group.members().changing();
-    });
-    return moved;
-  };
-  ASSERT_TRUE(world_.run_until(has_moved, 10s));
-  lose_disks({2, 3});
-  start_and_overrule({1, 2, 3, 4, 5});
-  const int status = stage_.search(1, {5, 5, 5, 5}).status;
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status, 200), "503");
 }
 
 // A new leader must log an entry, on a majority.

@@ -1,0 +1,33 @@
+# One gate before a copy is destroyed
+
+**Problem.** Testers (models) found three more ways in which a node destroyed the best copy of a shard after a majority had lost data: by a snapshot, by a leader's entries, and by leaving for a staler successor. Each had its own rule, or none.
+
+| Option | Why not, or why |
+| --- | --- |
+| Stop the whole node, as for a diverged founder | It exists, and keeps everything. But the node's other replicas would be lost to the cluster just after a majority has failed, and a wrong guess would stop a sound node |
+| Refuse the snapshot or the entries until there is proof | The group may need this very replica for its majority |
+| Keep the copy as a dormant replica, in the log | Its entries would be rewritten with every turn of the log, its machine would answer routes and inquiries, and the release before could not read that log |
+| Keep it as a file that names the checkpoint's data files | Chosen. It costs no copying of data, the replica goes on, and deleting the file is the operator's word |
+
+The rules are in [src/replication/README.md](../src/replication/README.md#the-gate).
+
+## Telling a stale copy from one that nobody weighed
+
+After an override, most copies that are overwritten are merely stale, and setting those aside would make `varde status` fail after every recovery.
+
+| Option | Why not, or why |
+| --- | --- |
+| Compare with the heir's last entry | Exact, but it would have to travel in every later membership, and says nothing across splits and merges |
+| Mark a disk whenever its stock is taken | `varde status` takes stock too, and would mark a node that has just returned |
+| Mark the disks just before disks are given up, and take a leap of the membership as the sign of an override | Chosen. It errs towards keeping: a disk that joined after an override, and then misses a merge into an overruled shard, sets its leftover aside |
+
+The seeds of `LostMajority`, `OverriddenAfterMerges` and `TwoSurvivors` demand that nothing is left aside.
+
+## Would the seeds catch the patch that was taken out?
+
+[That patch](closed-after-an-override.md#a-survivor-that-missed-a-split-and-a-move) let a stale copy go on beside a later one with the same keys and epoch. Its code no longer applies, so we put its rule into `find_last_copies`:
+a dismissed copy that has missed members is refounded at once, covered or not. None of the 60 seeds of `LostMajority` noticed, since only one node lags there. `TwoSurvivors` was written for it, and 10 of its 20 seeds then lose houses.
+
+## Left
+
+No command reads an outvoted copy. The gate is not in the model, which has neither snapshots nor splits.

@@ -1,0 +1,95 @@
+// The gate that a replica's data passes before it is deleted or overwritten. Each function here is false
+// while the copy has yet to be set aside, and is asked again. replication/README.md has the argument.
+#include "replication/group/hub.h"
+
+namespace varde::replica {
+namespace {
+
+constexpr Duration kAnswerTime = 1s;
+
+}  // namespace
+
+raft::Index Replica::known_commit() const {
+  return core_.log().holds(logged_commit_) ? std::max(logged_commit_.index, core_.commit()) : core_.commit();
+}
+
+// Whether a log that has this entry cannot have all that this one knows to be committed.
+bool Replica::is_outvoted_by(raft::EntryId entry) const {
+  const raft::Log& log = core_.log();
+  const raft::EntryId commit = log.id(known_commit());
+  if (entry.index > commit.index) return entry.term < commit.term;
+  return entry.index < log.start().index ? entry.term > log.start().term : !log.holds(entry);
+}
+
+// A new disk has nothing from before an override.
+bool Replica::may_be_unseen() const { return !hub_.aside.was_seen_by_an_override() && !core_.lost_data(); }
+
+// Only an override that gives up disks makes memberships leap.
+bool Replica::was_passed_over(uint64_t own_version, uint64_t later_version) const {
+  return later_version != kDissolved && later_version > own_version + kLostVersions / 2 && may_be_unseen();
+}
+
+// Nothing can be kept of a damaged one.
+bool Replica::may_go(Worth worth) { return !is<Staying>() || hub_.aside.secure(*this, worth); }
+
+bool Replica::may_take(const RaftMessage& message) {
+  const auto* append = std::get_if<raft::Append>(&message.message.body);
+  if (append == nullptr || message.message.term < core_.term() || !machine_) return true;
+  const raft::Log& log = core_.log();
+  leaders_version_ = message.members_version;
+  if (is_outvoted_by(append->prev)) return may_go(Worth::outvoted);
+  raft::Index index = append->prev.index;
+  for (const raft::EntryView& entry : append->entries) {
+    index = index + 1;
+    if (index > log.last().index) break;
+    if (is_outvoted_by({entry.term, index})) return may_go(Worth::outvoted);
+    if (index >= log.start().index && !log.holds({entry.term, index}))
+      return !was_passed_over(log.members().version, leaders_version_) || may_go(Worth::unseen);
+  }
+  return true;
+}
+
+bool Replica::skips_a_fork(raft::EntryId snapshot) const {
+  const auto next = forks_.upper_bound(applied_);
+  return claim() && next != forks_.end() && next->first <= snapshot.index;
+}
+
+bool Replica::may_install(const Base& snapshot, bool keys_have_leaders) {
+  if (!machine_) return true;
+  const raft::Log& log = core_.log();
+  if (is_outvoted_by(snapshot.at)) return may_go(Worth::outvoted);
+  if (!log.holds(snapshot.at) &&
+      was_passed_over(log.members().version, std::max(leaders_version_, snapshot.members.version)))
+    return may_go(Worth::unseen);
+  return keys_have_leaders || !skips_a_fork(snapshot.at) || may_go(Worth::keys);
+}
+
+// Its keys have leaders, but those may descend from a staler copy.
+bool Replica::may_leave() {
+  if (!machine_) return true;
+  const uint64_t version = core_.log().members().version;
+  if (was_passed_over(version, dismissal_->version) || was_passed_over(version, newest_known_version()))
+    return may_go(Worth::unseen);
+  if (dismissed_in_step_ || !claim() || !may_be_unseen()) return true;
+  if (!owners_version_) {
+    if (seeking_proof_.size() == 0) seeking_proof_.spawn(leave_once_owners_are_known());
+    return false;
+  }
+  // An heir's membership leaps beyond its epoch, which is about that of the shards that it has outlived.
+  return !was_passed_over(std::max(version, claim()->epoch), *owners_version_) || may_go(Worth::unseen);
+}
+
+Task<> Replica::leave_once_owners_are_known() {
+  owners_version_ = co_await hub_.aside.ask({id_, *claim(), machine_->end_of_claim()});
+  if (owners_version_) leave();
+}
+
+Task<> Replica::leave_once_led_by_one_of(std::vector<HostId> hosts) {
+  std::vector<Task<Result<Membership>>> calls;
+  calls.reserve(hosts.size());
+  for (const HostId host : hosts) calls.push_back(hub_.rpc.call(host, AskLeader{id_}, kAnswerTime));
+  const std::vector<Result<Membership>> replies = co_await all(hub_.env, std::move(calls));
+  if (std::ranges::any_of(replies, [&](const auto& led) { return led && !led->has(hub_.self); })) leave();
+}
+
+}  // namespace varde::replica

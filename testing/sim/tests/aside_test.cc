@@ -1,0 +1,83 @@
+// A machine goes back to an image with its memory, beside a node that was down. The third keeps what those
+// two outvote, and says so.
+#include <gmock/gmock.h>
+
+#include "sim/stage.h"
+
+namespace varde::sim {
+namespace {
+
+using testing::HasSubstr;
+using testing::IsEmpty;
+using testing::Not;
+using testing::SizeIs;
+
+class Outvoted : public testing::TestWithParam<int> {
+ protected:
+  Outvoted() {
+    build(1, 1);
+    world_.run_for(2s);
+    node(3).crash(Crash::process);
+    world_.run_for(2s);
+    SimNode::Image image = node(2).image();
+    image.notes.emplace_back(machine(2).note().begin(), machine(2).note().end());
+    build(3, 1);
+    for (const NodeId id : {1, 2}) node(id).crash(Crash::process);
+    node(2).restore(image);
+    for (const NodeId id : {2, 3}) node(id).start();
+    world_.run_for(10s);
+    build(GetParam(), 2);
+    node(1).start();
+    world_.run_for(20s);
+  }
+
+  SimNode& node(NodeId id) { return stage_.cluster.node(id); }
+  SimEnv& machine(NodeId id) { return world_.host(host_id(id, 0)); }
+  void build(int houses, NodeId at) {
+    for (int count = 0; count < houses; ++count)
+      ASSERT_EQ(stage_.commit(at, {house_in(town(0))}).status, 200);
+  }
+  std::string status() { return stage_.ask(2, check::get("/cluster")).body; }
+  std::vector<std::string> files_aside() {
+    std::vector<std::string> names = *machine(1).disk().list();
+    std::erase_if(names, [](const std::string& name) { return !name.ends_with(".aside"); });
+    return names;
+  }
+
+  Stage stage_{{.settings = {.repair_after = 24h}}, static_cast<uint64_t>(GetParam()) + 1};
+  World& world_ = stage_.world;
+};
+
+// How many commits the other two make meanwhile.
+INSTANTIATE_TEST_SUITE_P(Commits, Outvoted, testing::Values(0, 1, 20));
+
+TEST_P(Outvoted, CommitsAreKeptAndNamedUntilTheOperatorGivesThemUp) {
+  const std::vector<std::string> files = files_aside();
+  ASSERT_THAT(files, Not(IsEmpty()));
+  node(1).crash(Crash::power);
+  node(1).start();
+  world_.run_for(20s);
+  EXPECT_EQ(files_aside(), files);
+  EXPECT_THAT(status(), HasSubstr(files[0]));
+  EXPECT_THAT(status(), HasSubstr("has commits that the other replicas have lost"));
+  EXPECT_THAT(status(), Not(HasSubstr("damaged")));
+  EXPECT_THAT(stage_.search(1, town(0)).document.features, SizeIs(1 + GetParam()));
+
+  for (const std::string& name : files) ASSERT_TRUE(machine(1).disk().remove(name));
+  world_.run_for(10s);
+  EXPECT_THAT(status(), Not(HasSubstr("set aside")));
+}
+
+TEST_P(Outvoted, ADamagedCopyIsNamedAndStopsNothing) {
+  const std::vector<std::string> files = files_aside();
+  ASSERT_THAT(files, Not(IsEmpty()));
+  node(1).crash(Crash::process);
+  ASSERT_TRUE((*machine(1).disk().open(files[0]))->write(0, "garbage"));
+  node(1).start();
+  world_.run_for(20s);
+  EXPECT_THAT(status(), HasSubstr(files[0] + ", which is damaged"));
+  EXPECT_EQ(stage_.search(1, town(0)).status, 200);
+}
+
+}  // namespace
+}  // namespace varde::sim
