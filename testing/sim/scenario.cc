@@ -81,6 +81,24 @@ void inspect_archive(const Scenario& scenario, Cluster& cluster, const Future<St
   }
 }
 
+// No seed loses a majority of disks, so no copy is worth keeping once every shard has a leader.
+bool copies_aside_go(Cluster& cluster) {
+  const auto all_gone = [&] {
+    bool found = false;
+    for (NodeId id = 1; id <= cluster.nodes(); ++id) {
+      if (!cluster.node(id).up()) continue;
+      cluster.node(id).for_each_env([&](SimEnv& env) {
+        const Result<std::vector<std::string>> names = env.disk().list();
+        found |=
+            !names || std::ranges::any_of(*names, [](const auto& name) { return name.ends_with(".aside"); });
+      });
+    }
+    return !found;
+  };
+  for (int second = 0; second < 10 && !all_gone(); ++second) cluster.world().run_for(1s);
+  return all_gone();
+}
+
 }  // namespace
 
 Scenario Scenario::draw(uint64_t seed) {
@@ -244,6 +262,7 @@ Verdict play(const Scenario& scenario) {
     for (const auto& show : side_shows)
       std::ranges::move(cluster.run(show->finish()).value(), std::back_inserter(aside));
     std::ranges::move(copies.verdict(), std::back_inserter(aside));
+    if (!copies_aside_go(cluster)) aside.push_back({"progress", "a copy that was set aside has stayed"});
     if (!is_ready) aside.push_back({"progress", "the catalogue could not be made large"});
   }
   if (torn.count() > 0) aside.push_back({"atomic", "the shards of a commit disagreed on its outcome"});

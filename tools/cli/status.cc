@@ -4,6 +4,7 @@
 #include "cli/archive.h"
 #include "cli/certificates.h"
 #include "cli/remote.h"
+#include "replication/restart/successors.h"
 
 namespace varde {
 namespace {
@@ -185,6 +186,12 @@ void diagnose_nodes(const Json& cluster, std::set<uint64_t>& up, std::vector<std
       problems.push_back(fmt::format(
           "Node {} has {} replicas that have yet to catch up. Stop no other node until they have.", id,
           waiting));
+    }
+    if (text_or_empty(node["warning"]).find(replica::kHasSetAside) != std::string_view::npos) {
+      problems.push_back(fmt::format(
+          "Node {} has set copies aside, and the map may lack their data. Keep its data folder. An override "
+          "brings back areas that no shard has. To give up a copy, delete the file that is named above.",
+          id));
     }
     if (const std::string_view trouble = text_or_empty(node["trouble"]); !trouble.empty()) {
       problems.push_back(fmt::format("Node {} takes no work: {}. See its log.", id, trouble));
