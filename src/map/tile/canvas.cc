@@ -5,6 +5,7 @@
 #include <boost/unordered/unordered_flat_set.hpp>
 
 #include "base/allowance.h"
+#include "map/tile/raster.h"
 
 namespace varde::tile {
 namespace {
@@ -30,6 +31,11 @@ bool is_seen_as_a_shape(Kind kind, Dots path, const Measures& measures) {
   return measures.side() >= kSmallestShape &&
          (kind == Kind::line ||
           (path.size() >= 4 && measures.twice_the_area >= kNarrowestShape * measures.length));
+}
+
+// Whether an area in this box may have cells that are far from its outline.
+bool has_an_inside(const BoxOf<int>& box) {
+  return std::min(box.max_x - box.min_x, box.max_y - box.min_y) > 3 * kCell;
 }
 
 template <class T>
@@ -113,7 +119,7 @@ void Canvas::mark(const Source& source, Dots path, const Measures& measures) {
   const BoxOf<int>& box = measures.box;
   const bool has_a_corner = crosses_an_edge(box.min_x, box.max_x) && crosses_an_edge(box.min_y, box.max_y);
   const bool fills_its_box =
-      source.kind == Kind::area &&
+      source.kind == Kind::area && !has_an_inside(box) &&
       (measures.side() < kSmallestShape ||
        measures.twice_the_area >= int64_t{box.max_x - box.min_x} * (box.max_y - box.min_y));
   if (measures.side() <= kCell || fills_its_box) {
@@ -152,6 +158,27 @@ void Canvas::mark(const Source& source, Dots path, const Measures& measures) {
     }
   }
   mark(source, row, left, right);
+}
+
+void Canvas::mark(const Shape& shape) {
+  std::vector<std::vector<Path>> wide_areas;
+  bool is_wide = false;
+  for_each_path(dots_of(shape), [&](Dots path, Dot begins) {
+    if (begins == kPart) {
+      const Measures measures = Measures::of(path);
+      mark(shape.source, path, measures);
+      is_wide = shape.source.kind == Kind::area && has_an_inside(measures.box);
+      if (is_wide) wide_areas.emplace_back();
+    }
+    if (!is_wide) return;
+    Path& ring = wide_areas.back().emplace_back();
+    for (const Dot dot : path) ring.push_back({double(dot.x), double(dot.y)});
+  });
+  for (const std::vector<Path>& rings : wide_areas) {
+    merge_marks_if_many();
+    for_each_run_within(rings, {{}, kCell, cells(), cells()},
+                        [&](int row, int first, int last) { mark(shape.source, row, first, last); });
+  }
 }
 
 // The offsets are in cells.
@@ -341,9 +368,7 @@ void Canvas::keep_largest_shapes(size_t budget) {
   for (const uint64_t entry : by_size) {
     Shape& shape = shapes_[uint32_t(entry)];
     if (take(shape)) continue;
-    for_each_path(dots_of(shape), [&](Dots path, Dot begins) {
-      if (begins == kPart) mark(shape.source, path, Measures::of(path));
-    });
+    mark(shape);
     shape.count = 0;
   }
   std::erase_if(shapes_, [](const Shape& shape) { return shape.count == 0; });

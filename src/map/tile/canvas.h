@@ -83,6 +83,7 @@ class Canvas {
   void place(Shape shape, Dots dots);
   void mark(const Source& source, int row, int first, int last);
   void mark(const Source& source, Dots path, const Measures& measures);
+  void mark(const Shape& shape);
   void mark(const Span& span, int halvings, int east, int south);
   void merge_marks_if_many();
   void drop_unused_dots();

@@ -1,0 +1,39 @@
+"""Overviews of areas that are too intricate to keep their shapes."""
+
+import math
+import random
+
+from cluster import wait_until
+from mvt import Tile, degrees, place_of, units
+from service import feature, point
+from shapely.geometry import Point
+
+
+def ring(x, y, radii, start=0.0):
+    angles = (start + n * math.tau / len(radii) for n in range(len(radii)))
+    vertices = [(x + r * math.cos(a), y + r * math.sin(a)) for r, a in zip(radii, angles, strict=True)]
+    return vertices + vertices[:1]
+
+
+def covered(tile, spots):
+    areas = [one.shape for one in tile.drawn if one.shape.geom_type == "MultiPolygon"]
+    return [spot for spot in spots if any(area.intersects(Point(units(tile.place, *spot))) for area in areas)]
+
+
+def test_an_overview_covers_a_sea_with_many_islands(own_map):
+    frame, step, chance = place_of(21.5, 60.1, 8), 2040 / 140, random.Random(1)
+    cells = [(i * step, j * step) for i in range(1, 139) for j in range(1, 139) if abs(i - j) <= 33]
+    rings = [[(0, 0), (510, 0), (2040, 1530), (2040, 2040), (1530, 2040), (0, 510), (0, 0)]]
+    for x, y in cells:
+        rings.append(ring(x + step / 2, y + step / 2, [step * chance.uniform(0.38, 0.45) for _ in range(40)]))
+    sea = [[degrees(frame, *vertex) for vertex in one] for one in rings]
+    water = [degrees(frame, *cell) for cell in cells[::40]]
+    own_map.add("roads", feature({"type": "Polygon", "coordinates": sea}))
+    own_map.add("roads", *(point(*chance.choice(water)) for _ in range(6000)))
+    path = "/collections/roads/tiles/WebMercatorQuad/{}/{}/{}".format(*frame)
+    wait_until(lambda: own_map.call("GET", path, None).ok, 120)
+    tile = Tile(own_map, "roads", frame)
+    assert tile.is_overview
+    wet = covered(tile, water)
+    assert len(wet) > len(water) / 2
+    assert not covered(tile, [degrees(frame, 1800, 204), degrees(frame, 204, 1804)])
