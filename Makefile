@@ -5,10 +5,14 @@ JOBS ?= $(shell awk -v cores="$$(nproc)" '/MemTotal/ { gb = int($$2 / 1e6) + 1; 
 # A test's cluster keeps about four cores busy.
 TEST_JOBS ?= $(shell echo $$(( ($(JOBS) + 3) / 4 )))
 export JOBS
+# Tests use the real QGIS only if QGIS_PREFIX_PATH is set.
+QGIS = $(or $(QGIS_PREFIX_PATH),$(CURDIR)/.cache/qgis)
 # These need the programs of earlier releases.
 UPGRADE_TESTS = $(patsubst %,tests/upgrade/test_%.py,upgrade old_keys older_release) $(wildcard tests/upgrade/test_released_*.py)
 
-.PHONY: build tuned demo fuzz formats mutations releases test test-upgrade test-qgis test-guests lint sanitize dist deb clean compare
+.PHONY: build tuned demo fuzz formats mutations releases qgis lint dist deb clean compare
+.PHONY: test test-programs test-units test-clusters test-faults test-upgrade test-qgis test-guests
+.PHONY: sanitize sanitized sanitize-units sanitize-clusters
 .NOTPARALLEL:
 
 build: build/build.ninja
@@ -26,12 +30,22 @@ tuned:
 demo: build
 	@scripts/demo
 
-# A file's tests share a cluster, and so a worker. The long tests of faults share nothing.
-test: build
+# With --keep-going, a part that fails does not hide the others.
+test: test-units test-clusters test-faults
+
+test-programs: build
 	@scripts/install-packages test
 	@ninja -C build -j $(JOBS)
+
+test-units: test-programs
 	ctest --test-dir build -j $(JOBS) --output-on-failure
+
+# A file's tests share a cluster, and so a worker.
+test-clusters: test-programs
 	/usr/bin/python3 -m pytest -n $(TEST_JOBS) --dist loadfile --ignore tests/failures/test_faults.py $(UPGRADE_TESTS:%=--ignore %)
+
+# These are long, and share nothing.
+test-faults: test-programs
 	/usr/bin/python3 -m pytest -n $(TEST_JOBS) tests/failures/test_faults.py
 
 # Builds earlier releases from the repository's history.
@@ -44,11 +58,12 @@ test-upgrade: build releases
 	/usr/bin/python3 -m pytest -n $(TEST_JOBS) $(UPGRADE_TESTS)
 
 # Debian 12's QGIS cannot edit, so this takes conda-forge's: about 3 GB.
-test-qgis: export QGIS_PREFIX_PATH ?= $(CURDIR)/.cache/qgis
-test-qgis: build
+qgis:
+	test -e $(QGIS)/bin/qgis || micromamba create -q -y -p $(QGIS) --override-channels -c conda-forge qgis=3.44
+
+test-qgis: build qgis
 	@scripts/install-packages test
-	test -d $(QGIS_PREFIX_PATH) || micromamba create -q -y -p $(QGIS_PREFIX_PATH) -c conda-forge qgis=3.44
-	/usr/bin/python3 -m pytest tests/gis_clients/test_api_qgis.py tests/gis_clients/test_open_qgis.py tests/gis_clients/test_open_real_qgis.py tests/gis_clients/test_qgis_indexes.py tests/gis_clients/test_profiles.py tests/offline
+	QGIS_PREFIX_PATH=$(QGIS) /usr/bin/python3 -m pytest -n $(TEST_JOBS) --dist loadfile tests/gis_clients tests/offline tests/bulk
 
 # Emulated machines that lose power, links and time. It needs root.
 test-guests: export GUEST_IMAGE = $(CURDIR)/.cache/guest
@@ -61,11 +76,17 @@ lint: build
 	@scripts/install-packages lint test
 	@scripts/lint
 
-sanitize:
+sanitize: sanitize-units sanitize-clusters
+
+sanitized:
 	@scripts/install-packages build lint test
 	cmake --preset sanitize --log-level=warning
 	@ninja -C build-sanitize -j $(JOBS)
+
+sanitize-units: sanitized
 	ctest --test-dir build-sanitize -j $(JOBS) --output-on-failure --label-exclude long
+
+sanitize-clusters: sanitized
 	VARDE=$(CURDIR)/build-sanitize/bin/varde /usr/bin/python3 -m pytest -n $(TEST_JOBS) --dist loadfile \
 	  $(patsubst %,tests/api/test_%.py,access api_changes api_errors api_items api_ogc) tests/upgrade/test_kept_data.py
 
