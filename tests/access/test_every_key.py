@@ -240,7 +240,13 @@ def undrain(s: Scene) -> Iterator[Request]:
 @case("DELETE /cluster/nodes/{nodeId}")
 def dismissal(s: Scene) -> Iterator[Request]:
     s.root.call("PUT", "/cluster/nodes/3/drain", 204)
-    wait_until(lambda: s.root.get("/cluster")["nodes"][2]["replicas"] == 0, 120)
+
+    def is_drained() -> bool:
+        status = s.root.get("/cluster")
+        groups = [status["catalogue"], *status["shards"]]
+        return status["moves"] == 0 and not any(3 in group["replicas"] for group in groups)
+
+    wait_until(is_drained, 120)
     yield Request("/cluster/nodes/3")
 
 
