@@ -8,6 +8,6 @@
 
 **Fix.** If a look-up finds nothing, the shards of the area are asked afterwards whether they still have that history. Letting the cache expire would have left the same race between the marks and the look-ups.
 
-**Test.** `test_a_late_page_calls_no_live_feature_removed`.
+**Test.** `test_a_late_page_calls_no_live_feature_removed`. In `NarrowFeed.APageThatIsTurnedAfterItsHistoryHasGone`, the checker objects without the safety rule `feed-removal-history`.
 
 **Cost.** One more round for a page that has a `removed`.

@@ -13,6 +13,15 @@ Task<> read_at(User& user, SearchPlan plan, Timestamp at, Duration recent_at) {
     user.recorder().history.reads.push_back(evidence->read);
 }
 
+Task<> start_a_feed(User& user, Query query) {
+  std::string target = changes_target(query, kNever, 1);
+  target.replace(target.rfind('=') + 1, std::string::npos, "now");
+  const Reply reply = co_await user.ask(get(target), {200});
+  if (reply.status == 200)
+    user.recorder().history.feed_starts.push_back(
+        {reply.call, query, parse_stamp(reply.document.up_to).value_or(kNever)});
+}
+
 // Mostly one of the last few.
 size_t draw_index(Random& random, size_t size) {
   return size - 1 - random.below(random.chance(0.6) ? std::min<size_t>(size, 10) : size);
@@ -50,6 +59,7 @@ Task<> follow_changes(User& user, std::optional<Timestamp> kept_from) {
   Recorder& recorder = user.recorder();
   SearchPlan plan = draw_search(user, draw_area(random, whole_map(recorder.options), 32), {});
   plan.query.fields = kAllFields;
+  if (!kept_from && !plan.query.id && random.chance(0.2)) co_return co_await start_a_feed(user, plan.query);
   if (kept_from) {
     if (plan.query.layer == Layer::buildings) plan.query.layer = Layer::roads;
     plan.snapshot = kept_from;

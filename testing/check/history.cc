@@ -8,7 +8,7 @@
 namespace varde::check {
 namespace {
 
-constexpr std::string_view kMagic = "varde history 4\n";
+constexpr std::string_view kMagic = "varde history 5\n";
 
 template <class T>
 void append(std::vector<T>& to, std::vector<T>& from) {
@@ -21,6 +21,7 @@ void History::merge(History other) {
   append(reads, other.reads);
   append(transactions, other.transactions);
   append(pins, other.pins);
+  append(feed_starts, other.feed_starts);
   append(edits, other.edits);
   append(restores, other.restores);
   append(biographies, other.biographies);

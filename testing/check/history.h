@@ -52,6 +52,13 @@ struct Pin {
   Timestamp at{};
 };
 
+// What `since=now` gave.
+struct FeedStart {
+  Call call;
+  Query query;
+  Timestamp at{};
+};
+
 struct Clash {
   std::string change;
   Image base, mine, theirs, merged;
@@ -142,6 +149,7 @@ struct History {
   std::vector<Read> reads;
   std::vector<Transaction> transactions;
   std::vector<Pin> pins;
+  std::vector<FeedStart> feed_starts;
   std::vector<Edit> edits;
   std::vector<Restored> restores;
   std::vector<Biography> biographies;

@@ -44,6 +44,21 @@ void check_fresh(const Sighting& sighting, std::span<const Sighting> earlier, Ti
   }
 }
 
+void check_start(const FeedStart& start, const Timeline& timeline, std::vector<Violation>& found) {
+  timeline.visit(start.query, [&](const Ref& ref, const Life& life) {
+    const std::span<const Version> versions = life.since(kNever);
+    for (size_t index = 1; index < versions.size() && versions[index].at <= start.at; ++index) {
+      const Version& missed = versions[index];
+      if (!start.call.precedes(missed.call) ||
+          start.query.shows(versions[index - 1].image) == start.query.shows(missed.image))
+        continue;
+      found.push_back({"feed", fmt::format("{} began to follow {} at {}, and then {} changed {} at {}",
+                                           describe(start.call), describe(start.query), describe(start.at),
+                                           describe(missed.call), describe(ref), describe(missed.at))});
+    }
+  });
+}
+
 void check_client(std::vector<Sighting> sightings, const Timeline& timeline, std::vector<Violation>& found) {
   std::ranges::sort(sightings, {}, [](const Sighting& sighting) { return sighting.call.answered; });
   std::vector<Timestamp> highest{kNever};  // Among the first so many sightings.
@@ -84,6 +99,7 @@ void check_sessions(const History& history, const Timeline& timeline, std::vecto
     const auto all_of = [&](Layer layer) { return Query{.layer = layer, .area = pin.area}; };
     add({pin.call, pin.at, {all_of(Layer::roads), all_of(Layer::buildings), all_of(Layer::parcels)}});
   }
+  for (const FeedStart& start : history.feed_starts) check_start(start, timeline, found);
   for (auto& [client, sightings] : clients) check_client(std::move(sightings), timeline, found);
 }
 

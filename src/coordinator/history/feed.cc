@@ -1,6 +1,7 @@
 #include "coordinator/history/feed.h"
 
 #include "base/hash.h"
+#include "base/rules.h"
 #include "coordinator/commit/authors.h"
 #include "coordinator/history/feature_history.h"
 #include "coordinator/search/canvass.h"
@@ -221,7 +222,8 @@ Task<Result<FeedPage>> read_feed(const Context& context, Session& session, Feed 
   context.clock.observe(session.token.value_or(kNever));
   if (feed.from_now) {
     const Timestamp now = CO_TRY(co_await reader.fresh_time(areas));
-    CO_TRY(co_await reader.while_wanted(vouch_for(context, feed, areas, now, now, deadline)));
+    if (enforced("feed-start-lock"))
+      CO_TRY(co_await reader.while_wanted(vouch_for(context, feed, areas, now, now, deadline)));
     advance(session, now);
     co_return FeedPage{.up_to = now};
   }
@@ -241,7 +243,7 @@ Task<Result<FeedPage>> read_feed(const Context& context, Session& session, Feed 
   // A version that its home lacks was outside the feed only if the areas still have their history. The marks
   // are older than the look-ups, and may be much older.
   if (const auto lacking = std::ranges::find(page.changes, FeedEntry::Kind::removed, &FeedEntry::kind);
-      lacking != page.changes.end()) {
+      lacking != page.changes.end() && enforced("feed-removal-history")) {
     const Timestamp since = feed.net ? cursor.until : lacking->commit,
                     until = feed.net ? cursor.until : page.changes.back().commit;
     CO_TRY(co_await reader.while_wanted(vouch_for(context, feed, areas, since, until, deadline)));

@@ -65,6 +65,16 @@ TEST_F(Checker, WriteSkewOnEmptyAreas) {
   }
 }
 
+TEST_F(Checker, ACommitBeneathTheStartOfAFeed) {
+  commit(5, {insert("early", point_in(kWest))});
+  history_.feed_starts.push_back({call(), {.area = kWest}, Timestamp{10}});
+  commit(8, {insert("elsewhere", point_in(kEast))});
+  commit(11, {insert("later", point_in(kWest))});
+  EXPECT_THAT(broken(), IsEmpty());
+  commit(10, {insert("missed", point_in(kWest))});
+  EXPECT_THAT(broken(), ElementsAre("feed"));
+}
+
 TEST_F(Checker, ACommitInThePastIsFineUntilSomeoneHasReadThere) {
   const Read west = search(call(1), kWest, 1, {});
   commit(10, {insert("w", point_in(kWest))});
