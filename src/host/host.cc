@@ -5,14 +5,14 @@
 #include "base/counted.h"
 #include "coordinator/database.h"
 #include "coordinator/tokens.h"
+#include "host/readiness.h"
 #include "shard/overview/remnants.h"
 #include "shard/shards.h"
 
 namespace varde {
 namespace {
 
-constexpr Duration kJoiningTime = 400ms;    // What a request can spare of its ten seconds.
-constexpr Duration kReadinessTime = 700ms;  // Some balancers wait only a second for a check.
+constexpr Duration kJoiningTime = 400ms;  // What a request can spare of its ten seconds.
 
 // Half of the memory caches blocks, and a quarter holds writes. Requests and overviews take the rest.
 uint64_t cache_bytes(const HostConfig& config) { return config.memory_bytes / 2; }
@@ -48,7 +48,8 @@ struct Host::Parts {
         member(rpc, files, member_config(config)),
         shards(rpc, member.router(), member.catalog(), member.replicas().vitals(),
                member.replicas().quorums(), member.replicas().bulletin(),
-               {env, files, make_block_cache(env, cache_bytes(config))}) {}
+               {env, files, make_block_cache(env, cache_bytes(config))}),
+        readiness(rpc, member, config.lanes) {}
 
   // Whatever may be waiting inside a machine goes before the machines, and they go before their shards.
   ~Parts() {
@@ -93,22 +94,13 @@ struct Host::Parts {
     co_return Error{Errc::unavailable, member.replicas().divergence()};
   }
 
-  // Either sign is enough, so that neither a stopped catalogue nor dead neighbours take a sound node out of a
-  // balancer.
-  Task<bool> is_in_touch() {
-    int led = 0, leaderless = 0;
-    member.replicas().for_each(
-        [&](const Group& group, Machine* /*machine*/) { ++(group.leader() == kNoHost ? leaderless : led); });
-    if (led > leaderless) co_return true;
-    co_return static_cast<bool>(co_await member.catalog().refresh(env.now() + kReadinessTime));
-  }
-
   Env& env;
   std::optional<Access> access;
   Rpc rpc;
   FilePool files;
   catalog::Member member;
   Shards shards;
+  Readiness readiness;
   std::optional<Database> database;
   std::optional<Api> api;
   size_t requests = 0;
@@ -137,7 +129,7 @@ Task<HttpResponse> Host::handle(const HttpRequest& request) {
     co_return with_blank_session(api::problem(Error{Errc::unavailable, catalog.why_no_view()}));
   }
   if (is_check_of("/ready", request)) {
-    if (co_await parts_->is_in_touch()) co_return all_is_well();
+    if (co_await parts_->readiness.is_in_touch()) co_return all_is_well();
     co_return with_blank_session(api::problem(Error{
         Errc::unavailable, "this node reaches neither the catalogue nor the leaders of most of its shards"}));
   }

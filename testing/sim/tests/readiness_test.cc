@@ -26,8 +26,8 @@ TEST(Readiness, EndsSoonAfterANodeIsCutOffAndReturnsWithIt) {
   }
 }
 
-TEST(Readiness, OutlastsTheCatalogueOnNodesWhoseShardsServe) {
-  Stage stage({.nodes = 12});
+void expect_ready_without_the_catalogue(uint8_t lanes) {
+  Stage stage({.nodes = 12, .lanes = lanes});
   const std::set<NodeId> catalogue = (*stage.cluster.run(stage.cluster.survey(1, 1s)))->catalogue;
   const std::set<NodeId> dead(std::next(catalogue.begin()), catalogue.end());
   std::map<NodeId, bool> all_serve;
@@ -40,8 +40,14 @@ TEST(Readiness, OutlastsTheCatalogueOnNodesWhoseShardsServe) {
   ASSERT_FALSE(all_serve.empty());
   for (const NodeId node : dead) stage.cluster.node(node).crash(Crash::power);
   stage.world.run_for(30s);
-  for (const auto& [node, serves] : all_serve) EXPECT_EQ(readiness(stage, node), 200) << node;
+  for (const auto& [node, serves] : all_serve) {
+    for (int check = 0; check < 5 * lanes; ++check) ASSERT_EQ(readiness(stage, node), 200) << node;
+  }
 }
+
+TEST(Readiness, OutlastsTheCatalogueOnNodesWhoseShardsServe) { expect_ready_without_the_catalogue(1); }
+
+TEST(Readiness, DoesSoAlsoAtThreadsThatHoldNoReplica) { expect_ready_without_the_catalogue(4); }
 
 }  // namespace
 }  // namespace varde::sim
