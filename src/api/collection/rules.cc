@@ -130,6 +130,11 @@ bool may_loosen(const std::optional<Rules>& wanted, const Rules& known) {
          !std::ranges::includes(wanted->not_crossed_by, known.not_crossed_by);
 }
 
+Error only_admins() {
+  return {Errc::forbidden,
+          "only an admin may end a rule or a unique key, or change a schema that is enforced"};
+}
+
 Proposal proposal_of(Call& call, Rules rules) { return {call.env.random().next(), std::move(rules)}; }
 
 // Leaves the collection as it was before a proposal that has failed.
@@ -167,7 +172,8 @@ Reply list_violations(Call& call) {
 }
 
 Task<Status> add_rules(Call& call, const JsonObject& body, Collection& wanted) {
-  if (CO_TRY(body.find<JsonElement>("notCrossedBy"))) co_await refresh_if_possible(call);
+  if (CO_TRY(body.find<JsonElement>("notCrossedBy")))
+    CO_TRY(harmless(co_await call.catalog.refresh(call.deadline())));
   wanted.rules = CO_TRY(co_await wanted_rules(call, body, wanted, Description::of(wanted)));
   // The writers of the lines must first hear of it.
   if (wanted.rules && !wanted.rules->not_crossed_by.empty()) {
@@ -195,18 +201,23 @@ Task<Result<Asked>> change_rules(Call& call, const JsonObject& body, Collection&
   standing.proposal.reset();
   Result<std::optional<Rules>> own = rules;
   if (is_being_checked(collection)) own = co_await wanted_rules(call, body, standing, description);
-  if (is_being_checked(collection) && rules == collection.proposal->rules) {
-    const bool is_apart =
-        own && *own == standing.rules && is_to_enforce(standing) == is_to_enforce(collection);
-    co_return is_apart ? Asked{} : Asked{collection.proposal->id, rules};
-  }
-  const auto loosens = [&](const Rules* known) { return may_loosen(rules, *known); };
-  if (!call.session.admin && std::ranges::any_of(collection.binding_rules(), loosens))
-    co_return Error{Errc::forbidden,
-                    "only an admin may end a rule or a unique key, or change a schema that is enforced"};
   const auto are_obeyed_already = [&](const std::optional<Rules>& wanted) {
     return !wanted || !may_loosen(collection.rules, *wanted);
   };
+  if (is_being_checked(collection) && rules == collection.proposal->rules) {
+    // It shares the proposal's fate only if it needs some of that check.
+    if (!own || !are_obeyed_already(*own)) co_return Asked{collection.proposal->id, rules};
+    standing.rules = *own;
+    if (CO_TRY(body.find<JsonElement>("schema")) && is_to_enforce(standing) != is_to_enforce(collection))
+      co_return Asked{collection.proposal->id, rules};
+    if (collection.rules && may_loosen(*own, *collection.rules) && !call.session.admin)
+      co_return only_admins();
+    collection.rules = *own;
+    co_return Asked{};
+  }
+  const auto loosens = [&](const Rules* known) { return may_loosen(rules, *known); };
+  if (!call.session.admin && std::ranges::any_of(collection.binding_rules(), loosens))
+    co_return only_admins();
   if (are_obeyed_already(rules) && are_obeyed_already(CO_TRY(own))) {
     collection.rules = *own;  // Nothing of a proposal that it calls off may remain.
     collection.proposal.reset();

@@ -1,5 +1,7 @@
 #include "coordinator/rules/proposals.h"
 
+#include <ranges>
+
 #include "coordinator/rules/fence.h"
 #include "coordinator/rules/neighbourhood.h"
 #include "coordinator/rules/unique_keys.h"
@@ -18,6 +20,15 @@ const Collection* proposer_of(const CatalogView& view, CollectionId id, uint64_t
   const bool pending = collection != nullptr && collection->proposal &&
                        collection->proposal->id == proposal && collection->proposal->pending();
   return pending ? collection : nullptr;
+}
+
+// When its checker last renewed the lease, by that host's clock. kNever if it has none.
+Timestamp last_renewal(const CatalogView& view, uint64_t proposal) {
+  charge(10ns * view.pins.size());
+  for (const auto& [at, pin] : std::views::reverse(view.pins)) {
+    if (pin.kind == Pin::Kind::cursor && pin.owner == proposal) return at;
+  }
+  return kNever;
 }
 
 // What the proposal demands beyond the rules that the features obey already.
@@ -194,18 +205,27 @@ Task<> Proposals::hold_lease(uint64_t proposal) {
   }
 }
 
+// The catalogue ends a lease only at its ticks, and so much too late.
 Task<> Proposals::adopt_orphans() {
-  for (std::set<uint64_t> unclaimed;;) {
+  struct Sign {
+    Timestamp renewal{};
+    Instant seen;
+  };
+  for (std::map<uint64_t, Sign> signs;;) {
     co_await sleep(context_.env, kRenewal + 1s);
-    const std::set<uint64_t> earlier = std::exchange(unclaimed, {});
+    const std::map<uint64_t, Sign> earlier = std::exchange(signs, {});
     if (!context_.catalog.leading() || context_.catalog.view().restoring()) continue;
     std::vector<std::pair<CollectionId, uint64_t>> orphans;
     for (const auto& [name, collection] : context_.catalog.view().collections) {
       const std::optional<Proposal>& proposal = collection.proposal;
-      if (!proposal || !proposal->pending() || context_.catalog.pin_of(Pin::Kind::cursor, proposal->id))
-        continue;
-      unclaimed.insert(proposal->id);
-      if (earlier.contains(proposal->id)) orphans.emplace_back(collection.id, proposal->id);
+      if (!proposal || !proposal->pending()) continue;
+      Sign& sign =
+          signs[proposal->id] = {last_renewal(context_.catalog.view(), proposal->id), context_.env.now()};
+      const auto last = earlier.find(proposal->id);
+      if (last == earlier.end() || last->second.renewal != sign.renewal) continue;
+      sign.seen = last->second.seen;
+      if (sign.renewal == kNever || context_.env.now() - sign.seen >= kLease)
+        orphans.emplace_back(collection.id, proposal->id);
     }
     for (const auto& [collection, proposal] : orphans) start_check(collection, proposal);
     if (first_with_unfenced_ending(context_.catalog.view()) != nullptr)

@@ -15,13 +15,15 @@ class BesideACheck : public testing::Test {
   BesideACheck() {
     const Bytes wells = R"({"id":"wells","indexes":[{"fields":["ref"],"unique":true}]})";
     EXPECT_EQ(stage_.ask(1, check::post("/collections", wells)).status, 201);
-    for (int count = 0; count < 2; ++count) {
-      const Bytes well =
-          R"({"type":"Feature","geometry":{"type":"Point","coordinates":[1,1]},"properties":{"kind":1}})";
-      EXPECT_EQ(stage_.ask(1, check::post("/collections/wells/items", well)).status, 201);
-    }
+    for (int count = 0; count < 2; ++count) EXPECT_EQ(add_a_well(), 201);
     stage_.world.run_for(10s);
     keeper_ = *stage_.cluster.run(stage_.cluster.survey(1, 10s)).value()->catalogue.begin();
+  }
+
+  int add_a_well() {
+    const Bytes well =
+        R"({"type":"Feature","geometry":{"type":"Point","coordinates":[1,1]},"properties":{"kind":1}})";
+    return stage_.ask(1, check::post("/collections/wells/items", well)).status;
   }
 
   // The second request comes while the check of the first waits for a shard. Returns its status.
@@ -89,6 +91,15 @@ TEST_F(BesideACheck, AnUnenforcedSchemaDoesNotShareItsFailure) {
             200);
   EXPECT_THAT(get(""), HasSubstr("refused"));
   EXPECT_THAT(get("/schema"), HasSubstr("depth"));
+}
+
+TEST_F(BesideACheck, DroppingAKeyThatItDropsTooDoesNotShareItsFailure) {
+  EXPECT_EQ(overlap(R"({"indexes":[{"fields":["kind"],"unique":true}]})",
+                    R"({"title":"renamed","dropIndexes":[{"fields":["ref"]}]})"),
+            200);
+  EXPECT_EQ(add_a_well(), 201);
+  EXPECT_THAT(get(""), HasSubstr("renamed"));
+  EXPECT_THAT(get(""), Not(HasSubstr(R"(["ref"])")));
 }
 
 }  // namespace
