@@ -12,4 +12,4 @@
 
 **Cost.** A first page without a token now costs two packets for each host, shared by the searches that wait at one host. That is not measured on a large cluster, where a tree would be needed. A search with a token pays nothing.
 
-**Rests on** the asker's list of nodes. A round fails if any host knows of a newer node, but not if a shard's majority has moved to nodes that no host that answers has heard of.
+**Rests on** the asker's list of nodes. A round fails if any host knows of a newer node. If a host is silent, [the catalogue confirms the list](bugs/silent-host-knew-a-new-node.md).

@@ -5,4 +5,4 @@
 - **Cause.** The name was looked up in the cached catalogue, and a rebase meets no fence on its way.
 - **Fix.** A rebase with answers by name refreshes the catalogue first.
 - **Test.** `test_an_answer_names_the_successor_at_a_node_that_has_not_heard_of_it`.
-- **Cost.** One round trip to the catalogue. If that takes over a second, the cached name is used, and the 409 can still come.
+- **Cost.** One round trip to the catalogue, which the rebase [waits for](failed-refreshes-ignored.md).

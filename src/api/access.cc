@@ -9,6 +9,7 @@
 #include "api/http/first_steps.h"
 #include "api/names.h"
 #include "catalog/admin.h"
+#include "coordinator/context.h"
 
 namespace varde::api {
 namespace {
@@ -114,7 +115,14 @@ Status admit(Call& call, const Route& route, const Caller& caller) {
 Task<Status> authorize_node(Call& call, const Route& route, CertificateId certificate) {
   if (route.handler != admit_node && route.handler != get_cluster)
     co_return Error{Errc::forbidden, "a node's token serves only to join"};
-  co_await refresh_if_possible(call);
+  if (route.handler == admit_node) {
+    const Instant began = call.env.now();
+    CO_TRY(harmless(co_await call.catalog.refresh(call.deadline())));
+    call.session.spent += call.env.now() - began;
+  } else {
+    // A replacement may be what the catalogue waits for. Its token is then judged like any other.
+    co_await refresh_if_possible(call);
+  }
   if (!call.catalog.view().barred.certificates.contains(certificate)) co_return Done{};
   co_return Error{Errc::forbidden, "this node's certificate has been revoked; `varde certs` makes a new one"};
 }

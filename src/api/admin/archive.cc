@@ -108,7 +108,7 @@ JsonText describe_archive(const Call& call) {
 }
 
 Reply get_archive(Call& call) {
-  co_await refresh_if_possible(call);
+  CO_TRY(harmless(co_await call.catalog.refresh(call.deadline())));
   if (!call.catalog.view().archive) co_return no_archive();
   co_return respond(200, describe_archive(call));
 }

@@ -88,8 +88,11 @@ Task<Status> SignOn::verify(std::string token) {
   Status verified = co_await verify_by_cached_keys(token);
   if (!verified.is(Errc::not_found)) co_return verified;
   const Roll::Entry sidelined(env.sidelined(), env.now());
-  std::ignore = co_await services_.catalog.refresh(env.now() + kRefreshPatience);
+  const Status refreshed = co_await services_.catalog.refresh(env.now() + kRefreshPatience);
   verified = co_await verify_by_cached_keys(token);
+  // The catalogue may have its issuer or its key.
+  if (verified.is(Errc::not_found) && !refreshed)
+    co_return Error{Errc::unavailable, refreshed.error().detail};
   if (!verified.is(Errc::not_found) || !issuer_ || resting_) co_return verified;
   wanted_.notify();
   co_await fetched_.wait_until(env.now() + kFetchPatience);

@@ -5,6 +5,7 @@
 #include "api/names.h"
 #include "api/routes.h"
 #include "api/write/conflicts.h"
+#include "coordinator/context.h"
 
 namespace varde::api {
 namespace {
@@ -108,7 +109,7 @@ Reply rebase_workspace(Call& call) {
   Rebase rebase = CO_TRY(co_await look_up(call, [&call] { return parse_rebase(call); }));
   // Answers name their collections, and meet no fence that would tell of a successor.
   if (!rebase.answers.empty()) {
-    co_await refresh_if_possible(call);
+    CO_TRY(harmless(co_await call.catalog.refresh(call.deadline())));
     if (call.catalog.view().definitions.revision != revision) rebase = CO_TRY(parse_rebase(call));
     call.session.spent += call.env.now() - began;
   }

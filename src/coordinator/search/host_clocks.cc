@@ -1,6 +1,7 @@
 #include "coordinator/search/host_clocks.h"
 
 #include "catalog/protocol.h"
+#include "coordinator/context.h"
 
 namespace varde {
 
@@ -66,7 +67,7 @@ size_t smallest_minority(const Router& router) {
 
 }  // namespace
 
-HostClocks::HostClocks(Rpc& rpc, Router& router, const Catalog& catalog)
+HostClocks::HostClocks(Rpc& rpc, Router& router, Catalog& catalog)
     : rpc_(rpc), router_(router), catalog_(catalog), round_(rpc.env()) {
   router.hosts().serve<HostClockRequest>(
       [&](const HostClockRequest& request) { return tell_clock(rpc, catalog, request); });
@@ -98,6 +99,11 @@ Task<Result<Timestamp>> HostClocks::ask_all() {
   if (!heard.silent.empty() &&
       (unsure.size() > catalog_.view().settings.replicas / 2 || unsure.size() > smallest_minority(router_)))
     co_return Error{Errc::unavailable, "too many nodes are silent"};
+  if (!heard.silent.empty()) {
+    // They may be the only ones to have heard of a new node, which has taken a shard's replica.
+    CO_TRY(harmless(co_await catalog_.refresh(rpc_.env().now() + HostTree::kTimeToAnswer)));
+    if (catalog_.hosts() != hosts) co_return Error{Errc::unavailable, "a node has joined or left"};
+  }
   co_return rpc_.clock().now();
 }
 

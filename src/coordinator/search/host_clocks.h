@@ -13,11 +13,11 @@ namespace varde {
 
 class HostClocks {
  public:
-  HostClocks(Rpc& rpc, Router& router, const Catalog& catalog);
+  HostClocks(Rpc& rpc, Router& router, Catalog& catalog);
 
   [[nodiscard]] HostId self() const { return rpc_.self(); }
   // Fails if the nodes that are silent or in doubt could be a shard's majority, if the hosts do not agree on
-  // who the hosts are, and before format 5.
+  // who the hosts are, if some are silent and so is the catalogue, and before format 5.
   Task<Result<Timestamp>> fresh_time(Instant deadline);
 
  private:
@@ -25,7 +25,7 @@ class HostClocks {
 
   Rpc& rpc_;
   Router& router_;
-  const Catalog& catalog_;
+  Catalog& catalog_;
   SharedRound round_;
 };
 
