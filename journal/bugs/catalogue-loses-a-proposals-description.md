@@ -28,4 +28,4 @@ Every seed compares the contents of all copies, and some play a large catalogue.
 
 **What failed.** At first a cache that was ahead of the leader went unnoticed after a restart, since it had forgotten the digests of its earlier editions. A confirmed leader that is behind now counts as proof.
 
-**Left.** A CRS that 0.3.0 erased cannot be told from CRS84 if the collection has been patched since. Mixed collections go unnoticed if every cache that skipped commands was replaced before the upgrade.
+**Left.** See [closed collections](closed-collections-unnamed.md).

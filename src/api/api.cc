@@ -4,6 +4,7 @@
 
 #include "api/access.h"
 #include "api/auth/callers.h"
+#include "api/collection/damage.h"
 #include "api/collection/dataset.h"
 #include "api/collection/session_editions.h"
 #include "api/corrections.h"
@@ -275,6 +276,7 @@ Reply concluded(Call& call, Result<HttpResponse> result) {
 Api::Api(Services services) : services_(services) {
   if (services.access != nullptr) callers_ = std::make_unique<Callers>(services);
   chores_.spawn(fix_older_conversions(services.env, services.catalog));
+  chores_.spawn(close_misplaced_collections(services));
   chores_.spawn(log_conversion_trouble(services.env));
 }
 

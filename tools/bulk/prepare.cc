@@ -107,6 +107,7 @@ Async<Result<CollectionShape>> describe_collection(Client& client, std::string n
     std::string_view text;
     return root[member].get(text) == simdjson::SUCCESS ? text : "";
   };
+  if (!text_of("closed").empty()) co_return Error{Errc::unprocessable, std::string(text_of("closed"))};
   co_return CollectionShape{std::move(name), text_of("ids") == "client",
                             short_crs_name(text_of("storageCrs"))};
 }

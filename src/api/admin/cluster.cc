@@ -1,5 +1,6 @@
 // The cluster's state, and the operator's routes.
 #include "api/admin/archive.h"
+#include "api/collection/damage.h"
 #include "api/collection/dataset.h"
 #include "api/http/json_object.h"
 #include "api/http/json_stream.h"
@@ -187,6 +188,7 @@ Reply get_cluster(Call& call) {
        {"moves", status.moves},
        {"mending", status.mending},
        {"lostAreas", JsonText::array_of(lost, area)},
+       {"closedCollections", describe_closed(view)},
        {"settings", describe(view.settings)},
        {"archive", describe_archive(call)},
        {"horizon", view.horizon},

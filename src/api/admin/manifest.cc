@@ -31,7 +31,7 @@ bool is_convertible(const Collection& collection, const Crs& storage) {
 bool is_described(const Collection& collection) {
   if (collection.description.size() > catalog::kMaxDescriptionBytes || !Description::readable(collection))
     return false;
-  const auto [storage, title, about, properties, keywords, tiles] =
+  const auto [storage, title, about, properties, keywords, tiles, doubt] =
       Description::of(collection.description.view());
   if (!is_minified_object(keywords)) return false;
   simdjson::dom::parser parser;

@@ -122,7 +122,10 @@ struct Summarised {
 JsonText describe(const Summarised& summarised) {
   const auto& [collection, url, summary, rules, id, systems] = summarised;
   const Description description = Description::of(collection);
-  const Box extent = extent_in_degrees(description.storage, summary ? summary->extent : std::nullopt);
+  const Status open = check_undamaged(collection, description.storage);
+  const bool is_located = open || !has_lost_its_storage(collection);
+  const Box extent =
+      extent_in_degrees(description.storage, summary && is_located ? summary->extent : std::nullopt);
   const JsonText spatial = JsonText::object({{"bbox", JsonText::array({extent})}, {"crs", Crs{}.uri()}});
   const JsonText links = JsonText::array({
       link("self", kJson, url),
@@ -145,7 +148,8 @@ JsonText describe(const Summarised& summarised) {
       {"extent", JsonText::object({{"spatial", spatial}})},
       {"approximateCount", summary ? summary->features : JsonText()},
       {"crs", JsonText::array_of(systems, [](Crs crs) { return crs.uri(); })},
-      {"storageCrs", description.storage.uri()},
+      {"storageCrs", is_located ? JsonText(description.storage.uri()) : JsonText()},
+      {"closed", open ? JsonText() : JsonText(open.error().detail)},
       {"links", links},
   };
   members.insert(members.end() - 1, rules.begin(), rules.end());
@@ -218,6 +222,10 @@ Task<Result<Asked>> change(Call& call, const JsonObject& body, const Collection&
   const Terms terms = CO_TRY(amended(call, body, base.terms(), schema));
   if (asked.proposal == 0) wanted.set(terms);
   if (wanted.proposal && wanted.proposal->terms == wanted.terms()) wanted.proposal->terms.reset();
+
+  // Its check could not end.
+  if (asked.proposal != 0 && (was.rules || was.needs_approval))
+    CO_TRY(co_await call.database.await_format(kEndingsFormat, deadline));
 
   if (call.keyed) call.keyed->proposal = asked.proposal;
   Errand errand = call.errand(deadline, format_hex(was.id));
