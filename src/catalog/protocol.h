@@ -212,7 +212,12 @@ struct CompareCopies {
   static constexpr Format kSince = 4;
   struct Reply {
     Backlog newest;
+    uint64_t forgotten = 0;  // An edition that one of them had before its restart, and lacks now.
+    static constexpr Format kForgottenFormat = 5;
+    static constexpr std::tuple kAdded{Added{kForgottenFormat, &Reply::forgotten}};
+
     void merge(const Reply& other) {
+      forgotten = std::max(forgotten, other.forgotten);
       if (other.newest.edition > newest.edition) newest = other.newest;
     }
   };

@@ -99,16 +99,26 @@ Task<Status> CatalogClient::answer(Announce announce) {
 Task<CompareCopies::Reply> CatalogClient::answer(CompareCopies request) {
   if (request.offered.edition > view().edition)
     co_await accept_in_full({.backlog = request.offered}, env_.now() + HostTree::kTimeToAnswer);
-  co_return CompareCopies::Reply{{rpc_.self(), has_view() ? view().edition : 0}};
+  // A save may be long in coming, and the asker is about to acknowledge a new collection.
+  if (lane_of(rpc_.self()) == 0 && request.offered.edition <= view().edition)
+    co_await file_.mark_edition(env_.now() + HostTree::kTimeToAnswer / 2);
+  CompareCopies::Reply reply{{rpc_.self(), has_view() ? view().edition : 0}};
+  if (!has_answered() && format() >= CompareCopies::Reply::kForgottenFormat)
+    reply.forgotten = file_.forgotten_edition();
+  co_return reply;
 }
 
 Task<Status> CatalogClient::compare_copies(Instant deadline) {
   if (format() < CompareCopies::kSince) co_return Done{};
   const auto heard = co_await router_.hosts().ask(CompareCopies{{rpc_.self(), view().edition}}, hosts());
   const Backlog newest = heard.merged.newest;
-  if (newest.edition <= view().edition || co_await accept_in_full({.backlog = newest}, deadline))
-    co_return Done{};
-  co_return Error{Errc::unavailable, still_behind().detail};
+  if (newest.edition > view().edition && !co_await accept_in_full({.backlog = newest}, deadline))
+    co_return Error{Errc::unavailable, still_behind().detail};
+  if (heard.merged.forgotten > view().edition)
+    co_return Error{Errc::unavailable,
+                    "the catalogue does not answer, and the nodes that had heard of its "
+                    "last changes were stopped before they had saved them"};
+  co_return Done{};
 }
 
 Status CatalogClient::load_cache() {

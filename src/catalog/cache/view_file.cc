@@ -2,6 +2,7 @@
 
 #include "base/codec.h"
 #include "base/hash.h"
+#include "base/numbers.h"
 #include "catalog/state/piece_file.h"
 
 namespace varde::catalog {
@@ -11,6 +12,7 @@ namespace {
 constexpr const char* kName = "catalog.view";
 constexpr const char* kDraftName = "catalog.draft";
 constexpr std::string_view kDescriptionsSuffix = ".descriptions";
+constexpr std::string_view kMarkSuffix = ".edition";  // Of an empty file, whose name is an edition.
 constexpr Duration kLeastRest = 500ms;
 // Descriptions cost the disk alone, and the rest the loop too.
 constexpr Duration kRestPerByte = 20us, kRestPerDescriptionByte = 200ns;
@@ -32,12 +34,18 @@ Status write_descriptions(Disk& disk, const std::string& name, Pieces descriptio
   return disk.sync();
 }
 
-Status write_view(Disk& disk, const SharedBytes& outline, const std::string& descriptions) {
+std::optional<uint64_t> edition_marked_by(std::string_view name) {
+  if (!name.ends_with(kMarkSuffix)) return std::nullopt;
+  return parse_number<uint64_t>(name.substr(0, name.size() - kMarkSuffix.size()));
+}
+
+Status write_view(Disk& disk, uint64_t edition, const SharedBytes& outline, const std::string& descriptions) {
   TRY(write_pieces(*TRY(disk.create(kDraftName)), Pieces{outline, descriptions}));
   TRY(disk.rename(kDraftName, kName));
   TRY(disk.sync());
   for (const std::string& name : TRY(disk.list())) {
     if (name.ends_with(kDescriptionsSuffix) && name != descriptions) TRY(disk.remove(name));
+    if (const auto marked = edition_marked_by(name); marked && *marked <= edition) TRY(disk.remove(name));
   }
   return Done{};
 }
@@ -55,6 +63,8 @@ Result<CatalogState> read_whole(const File& file) {
 }  // namespace
 
 Result<std::optional<CatalogState>> ViewFile::load() {
+  for (const std::string& name : TRY(env_.disk().list()))
+    marked_ = std::max(marked_, edition_marked_by(name).value_or(0));
   Result<CatalogState> state = read();
   if (state) return std::optional(*std::move(state));
   if (state.is(Errc::not_found) || state.is(Errc::invalid)) return std::optional<CatalogState>();
@@ -90,6 +100,27 @@ Task<bool> ViewFile::await_revocations(Instant deadline) {
     if (!co_await written_.wait_until(deadline)) co_return false;
   }
   co_return true;
+}
+
+Task<> ViewFile::mark_edition(Instant deadline) {
+  const uint64_t edition = state_.view.edition;
+  const auto is_durable = [&] { return std::max(durable_edition_, marked_) >= edition; };
+  if (!is_durable() && std::exchange(marking_, edition) != edition) {
+    save_within(0s);
+    scope_.spawn(write_mark(edition));
+  }
+  while (!is_durable()) {
+    if (!co_await written_.wait_until(deadline)) co_return;
+  }
+}
+
+Task<> ViewFile::write_mark(uint64_t edition) {
+  auto write = [&disk = env_.disk(), edition]() -> Status {
+    TRY(disk.create(fmt::format("{}{}", edition, kMarkSuffix)));
+    return disk.sync();
+  };
+  if (co_await offload(env_, Work::read, std::move(write))) marked_ = std::max(marked_, edition);
+  written_.notify();
 }
 
 // A restart holds the saved descriptions beside their successors.
@@ -148,6 +179,7 @@ Task<> ViewFile::keep() {
 
 Task<Status> ViewFile::save(Duration& rest) {
   Disk& disk = env_.disk();
+  const uint64_t edition = state_.view.edition;
   barred_ = state_.view.barred;
   addresses_.clear();
   for (const auto& [id, node] : state_.nodes) {
@@ -157,8 +189,7 @@ Task<Status> ViewFile::save(Duration& rest) {
   const SharedBytes outline = descriptions.front();
   descriptions.erase(descriptions.begin());
   rest += std::ssize(outline.view()) * kRestPerByte;
-  Saved next{fmt::format("catalog.{}{}", state_.view.edition, kDescriptionsSuffix),
-             identities_of(descriptions)};
+  Saved next{fmt::format("catalog.{}{}", edition, kDescriptionsSuffix), identities_of(descriptions)};
   if (saved_.name.empty() || !std::ranges::equal(next.descriptions, saved_.descriptions, is_same)) {
     for (const SharedBytes& each : descriptions) rest += std::ssize(each.view()) * kRestPerDescriptionByte;
     // The view on the disk names an earlier edition's, which stays until that view has been replaced.
@@ -168,8 +199,8 @@ Task<Status> ViewFile::save(Duration& rest) {
                             }));
     saved_ = std::move(next);
   }
-  co_return co_await offload(env_, Work::background, [&disk, outline, name = saved_.name] {
-    return write_view(disk, outline, name);
+  co_return co_await offload(env_, Work::background, [&disk, edition, outline, name = saved_.name] {
+    return write_view(disk, edition, outline, name);
   });
 }
 

@@ -18,6 +18,11 @@ class ViewFile {
   // Waits until a restart would bring back no token or node that has been barred by now. False at the
   // deadline.
   Task<bool> await_revocations(Instant deadline);
+  // Leaves a durable mark of the present edition, which is much cheaper than a save. It waits for that until
+  // the deadline at most.
+  Task<> mark_edition(Instant deadline);
+  // One that was marked before the restart and is still lacking, or else zero.
+  [[nodiscard]] uint64_t forgotten_edition() const { return marked_ > state_.view.edition ? marked_ : 0; }
 
  private:
   // The descriptions have a file of their own, which is written only when they change.
@@ -33,6 +38,7 @@ class ViewFile {
   [[nodiscard]] bool would_strand() const;
   [[nodiscard]] bool would_revive_a_token() const;
   Task<> keep();
+  Task<> write_mark(uint64_t edition);
   Task<Status> save(Duration& rest);  // Adds the rest that its work has earned.
 
   Env& env_;
@@ -40,9 +46,10 @@ class ViewFile {
   Saved saved_;
   std::map<NodeId, std::string> addresses_;  // These two are as of the last save.
   Barred barred_;
-  uint64_t durable_edition_ = 0;  // Of the last save that succeeded.
-  Barred durable_barred_;         // Likewise.
-  Tokens tokens_;                 // Of that save and of all that have begun since, before kRightsFormat.
+  uint64_t durable_edition_ = 0;       // Of the last save that succeeded.
+  Barred durable_barred_;              // Likewise.
+  Tokens tokens_;                      // Of that save and of all that have begun since, before kRightsFormat.
+  uint64_t marked_ = 0, marking_ = 0;  // The last edition whose mark is durable, and whose mark was begun.
   std::optional<Instant> due_;
   Signal wanted_, written_;
   Scope scope_;

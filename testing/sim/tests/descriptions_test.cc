@@ -110,6 +110,15 @@ class WithoutTheCatalogue : public testing::Test {
     ASSERT_EQ(stage_.ask(*catalogue_.begin(), check::post("/collections", R"({"id":"pumps"})")).status, 201);
     for (const NodeId id : catalogue_) stage_.cluster.node(id).crash(Crash::power);
   }
+  void cut_the_power_of_the_rest() {
+    for (NodeId id = 1; id <= kBystander; ++id) {
+      if (!catalogue_.contains(id)) stage_.cluster.node(id).crash(Crash::power);
+    }
+    for (NodeId id = 1; id <= kBystander; ++id) {
+      if (!catalogue_.contains(id)) stage_.cluster.node(id).start();
+    }
+    stage_.world.run_for(10s);
+  }
   void expect_pumps_at(NodeId id) {
     const Answered listed = stage_.ask(id, check::get("/gdal/collections"));
     EXPECT_EQ(listed.status, 200);
@@ -138,6 +147,39 @@ TEST_F(WithoutTheCatalogue, ANodeThatWasAwayAsksTheOthersBeforeItLists) {
       if (stage_.cluster.node(id).up()) stage_.cluster.node(id).pause(false);
     }
   });
+  expect_pumps_at(kBystander);
+}
+
+TEST_F(WithoutTheCatalogue, AGisClientsListHasTheLastCollectionThatWasUndeleted) {
+  const NodeId keeper = *catalogue_.begin();
+  ASSERT_EQ(stage_.ask(keeper, check::post("/collections", R"({"id":"wells"})")).status, 201);
+  ASSERT_EQ(stage_.ask(keeper, {"DELETE", "/collections/wells"}).status, 204);
+  ASSERT_EQ(
+      stage_.ask(keeper, check::post("/cluster/deleted-collections/2/undelete", R"({"as":"pumps"})")).status,
+      201);
+  for (const NodeId id : catalogue_) stage_.cluster.node(id).crash(Crash::power);
+  expect_pumps_at(kBystander);
+}
+
+// A save rests after the one before, so the second collection is in no file yet.
+TEST_F(WithoutTheCatalogue, NoListLacksACollectionThatAllForgotInAPowerCut) {
+  ASSERT_EQ(stage_.ask(1, check::post("/collections", R"({"id":"wells"})")).status, 201);
+  stage_.world.run_for(100ms);
+  make_pumps_and_lose_it();
+  cut_the_power_of_the_rest();
+  const Answered listed = stage_.ask(kBystander, check::get("/gdal/collections"));
+  EXPECT_EQ(listed.status, 503) << listed.body;
+  EXPECT_THAT(listed.body, testing::HasSubstr("before they had saved"));
+
+  for (const NodeId id : catalogue_) stage_.cluster.node(id).start();
+  stage_.world.run_for(10s);
+  expect_pumps_at(kBystander);
+}
+
+TEST_F(WithoutTheCatalogue, AListOutlastsAPowerCutOnceItIsSaved) {
+  make_pumps_and_lose_it();
+  stage_.world.run_for(2s);
+  cut_the_power_of_the_rest();
   expect_pumps_at(kBystander);
 }
 
