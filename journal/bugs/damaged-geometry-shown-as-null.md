@@ -6,4 +6,4 @@
 - **Fix:** Searches, reads by id, history, the feed, conflicts, conversions and export check each geometry first, and fail with the feature's id. A box search finds such a feature wherever its box is.
 - **Test:** `DamagedRows.*`, which test the check but not the routes, since no request can store such a row.
 - **Cost:** One more pass over each geometry of a GeoJSON reply, and compact rows from another node are decoded twice. It was not measured.
-- **What failed:** A search by distance still ranks such a feature as if it had no vertices.
+- **Later:** A search by distance ranked such a feature as if it had no vertices, and so passed it over. It is now ranked by its box, so the reply meets it and fails (`DamagedRows.ADamagedGeometryIsNotPassedOverByDistance`).

@@ -10,7 +10,9 @@ Task<Result<Snapshot>> Database::pin_snapshot(Session& session, PinScope scope, 
                                               std::string retry_key, std::optional<KeyedRequest>& keyed,
                                               const std::optional<KeyedRequest>& earlier) {
   const Context& context = parts_->context;
-  const Instant deadline = context.deadline() - session.spent + time_for_shards(context, scope);
+  const Duration more = time_for_shards(context, scope);
+  const Instant deadline = context.deadline() - session.spent + more;
+  if (session.unkeyed) session.unkeyed->extend(more);
   Pin pin{.kind = Pin::Kind::snapshot, .owner = context.env.random().next(), .lifetime = lifetime};
   pin.rationed = session.role == Account::Role::reader;
   if (pin.rationed && context.catalog.format() < kRightsFormat) {
@@ -35,7 +37,7 @@ Task<Result<Snapshot>> Database::pin_snapshot(Session& session, PinScope scope, 
     pin.at =
         CO_TRY(co_await Reader(context, deadline).settled_time(scope.projected ? std::nullopt : pin.area));
     if (keyed) keyed->note = format_timestamp(pin.at);
-    const Status added = co_await context.catalog.add_pin(pin, {deadline, keyed});
+    const Status added = co_await context.catalog.add_pin(pin, {deadline, keyed, session.unkeyed});
     if (added.is(Errc::history_gone)) co_return too_slow_to_commit();
     CO_TRY(added);
   }

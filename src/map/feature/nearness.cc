@@ -41,7 +41,9 @@ Key steps_at_least(const Ruler& ruler, Feature feature, Key enough) {
 
 // Of a long path, it unpacks only the subpaths whose boxes are near enough.
 Key steps_to(const Ruler& ruler, Feature feature, Key enough) {
-  const BytesView bytes = packed::or_null(layout::split(feature).shape.geometry);
+  const BytesView bytes = layout::split(feature).shape.geometry;
+  // As early as its box allows, so that the reply fails at it and does not pass it over.
+  if (!packed::is_sound(bytes)) return steps_at_least(ruler, feature, enough);
   double limit = metres_up_to(enough);
   const auto box_of = [](const packed::Subpath& subpath) { return load_fixed<GridBox>(subpath.box); };
   if (constexpr size_t kSeveralSubpaths = 1000; bytes.size() > kSeveralSubpaths) {

@@ -68,6 +68,34 @@ TEST_P(LateChange, LapsesOnItsWayToTheLeader) {
   }
 }
 
+// Whether what node 6 was asked to make can appear after its client has hung up and found it absent.
+bool can_appear_late(const std::string& path, const Bytes& body) {
+  for (Duration delay = 0ms; delay < 2ms; delay += 200us) {
+    Stage stage({.nodes = 6});
+    bool gone = false;
+    Scope scope;
+    HttpRequest request = check::post(path, body);
+    request.gone = [&] { return gone; };
+    start(stage.cluster.clients(), scope, stage.cluster.send(5, std::move(request), 1min));
+    stage.world.run_for(delay);
+    stage.cluster.node(6).pause(true);
+    gone = true;
+    stage.world.run_for(2s);
+    const size_t seen = stage.ask(1, check::get(path)).document.listed.size();
+    stage.cluster.node(6).pause(false);
+    stage.world.run_for(12s);
+    if (stage.ask(1, check::get(path)).document.listed.size() > seen) return true;
+  }
+  return false;
+}
+
+TEST(LatePin, IsNotMadeOnceItsClientHasHungUp) { EXPECT_FALSE(can_appear_late("/snapshots", "{}")); }
+
+TEST(OpenLateWorkspace, IsNotOpenedOnceItsClientHasHungUp) {
+  const bool appears = can_appear_late("/workspaces", R"({"name":"edit"})");
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(appears), "");
+}
+
 // As behind a proxy that keeps the connection open.
 TEST(OpenLateChange, UndoesNoLaterOneIfItsClientOnlyStopsWaiting) {
   Abandoned change(/*of_a_feature=*/true, 0ms);

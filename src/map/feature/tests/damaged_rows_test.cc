@@ -5,6 +5,7 @@
 
 #include "map/feature/geojson.h"
 #include "map/feature/layout.h"
+#include "map/feature/nearness.h"
 
 namespace varde {
 namespace {
@@ -39,6 +40,13 @@ TEST(DamagedRows, ADamagedGeometryIsFoundAndFailsTheCheck) {
   EXPECT_TRUE(check_geometry(Feature(*make_feature({}, "{}"))));
   EXPECT_TRUE(check_geometry(Feature(cut)).is(Errc::io));
   EXPECT_TRUE(Feature(cut).intersects({9.9, 59.9, 10.001, 60.001}));
+}
+
+TEST(DamagedRows, ADamagedGeometryIsNotPassedOverByDistance) {
+  const Bytes whole = river(), cut = whole.substr(0, whole.size() - 20);
+  const Ruler ruler({9.99, 60}, *Chart::of(kWgs84));
+  const Key enough = steps_in(kHalfRoundTheEarth);
+  EXPECT_LE(steps_to(ruler, Feature(cut), enough), steps_to(ruler, Feature(whole), enough));
 }
 
 TEST(DamagedRows, AGeometryThatIsCutShortOrChangedIsReadWithinItsBytes) {
