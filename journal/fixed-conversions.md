@@ -32,4 +32,4 @@ Region locks are boxes in stored coordinates and need no conversion. A recorded 
   This is decided when a feature is tested, so it also holds for workspaces that are already open, and after a recipe has gone with its last collection.
 
 **Versions of `proj.db` that differ** for a system without a recipe let a leader miss a clash a metre inside the area. Each recorded read now carries the box of degrees that the workspace's opener found around it.
-A node that finds another box, by over 0.1 mm, goes by the opener's, which has a margin. That costs 32 bytes a read, where a recipe takes kilobytes. Reads that were recorded before format 4 have no box.
+A node that finds another box, by over 0.1 mm, goes by the opener's, which has a margin. That costs 32 bytes a read, where a recipe takes kilobytes. Reads that were recorded before format 4 have none to compare, so they [always go by the opener's](bugs/old-format-did-it-more-weakly.md).

@@ -61,7 +61,11 @@ def test_no_undo_is_offered_for_a_part_of_an_import(make_cluster, tmp_path):
     for node in cluster.nodes[:2]:
         upgrade(node)
     (path := tmp_path / "roads.ndjson").write_text(lines(range(500)) + "bad\n")
-    stopped = load(cluster, "roads", path, "--max-refused=0", "--threads=1", check=False)
+    assert "every node to be upgraded" in refusal(load(cluster, "roads", path, check=False))
+    Service(cluster.url).get("/collections/roads", 404)
+    stopped = load(
+        cluster, "roads", path, "--allow-duplicates", "--max-refused=0", "--threads=1", check=False
+    )
     assert cluster.status()["format"] == V030.format
     assert 0 < len(Service(cluster.url).ids("roads")) < 500
     upgrade(cluster.nodes[2])

@@ -1,9 +1,10 @@
 """Known issues of work that spans an upgrade from 0.3.0."""
 
 from access.test_open_credits import credited
+from api.test_fixed_conversions import add_mark, install, shown  # noqa: F401
 from cluster import varde, wait_until
 from known import fails_from_here
-from service import Service, insert, point, update
+from service import Service, point, update
 from staff import Staff
 
 from upgrade.releases import V030
@@ -14,24 +15,6 @@ from upgrade.test_versions import FORMAT
 def upgrade(cluster, admin):
     varde("cluster", "restart", "--dir", cluster.dir)
     wait_until(lambda: admin.get("/cluster", None).get("format") == FORMAT, PATIENCE)
-
-
-def test_a_batch_across_an_upgrade_is_reverted_whole_or_not_at_all(make_cluster, request):
-    with V030.installed():
-        cluster = make_cluster(nodes=1)
-    live, batch = Service(cluster.url), {"Varde-Batch": "job"}
-    roads = live.collection(historySeconds=3600)
-    before = live.get(f"/collections/{roads}/count")["snapshot"]
-    live.commit(insert(roads, point(10, 60)), headers=batch)
-    upgrade(cluster, live)
-    wait_until(lambda: "commit" in live.commit(insert(roads, point(11, 60)), headers=batch, status=None))
-    opened = live.call("POST", f"/commits/{before}/revert?batch=job", None)
-    assert opened.status_code < 500
-    if opened.ok:
-        live.post(f"/workspaces/{opened.json()['id']}/commit")
-    left = live.ids(roads)
-    fails_from_here(request, "0.3.0 drops the batch's name, and the revert does not refuse that time")
-    assert not opened.ok or not left
 
 
 def test_an_old_workspace_that_is_handed_over_credits_its_writer(make_cluster, request):
@@ -47,3 +30,18 @@ def test_an_old_workspace_that_is_handed_over_credits_its_writer(make_cluster, r
     names = credited(staff, roads, road)
     fails_from_here(request, "an edit without writers goes to the present owner")
     assert "ola" in names
+
+
+def test_nodes_with_other_grids_agree_during_an_upgrade(make_cluster, install, request):  # noqa: F811
+    install("grid")
+    with V030.installed():
+        cluster = make_cluster(nodes=2)
+    old, new = (Service(node.url) for node in cluster.nodes)
+    at = add_mark(old)
+    install("no-grid")
+    cluster.nodes[1].stop()
+    cluster.up()
+    refused = new.call("GET", "/collections/marks/items", None).status_code == 503
+    same = refused or shown(new) == at
+    fails_from_here(request, "the cluster has no recipes until format 4")
+    assert same

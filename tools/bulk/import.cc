@@ -145,6 +145,7 @@ class Import {
     }
     TRY(recognise_export(io, client, look));
     takes_given_ids_ = TRY(block_on(io, takes_given_ids(client)));
+    TRY(check_can_give_ids(wanted));
     TRY(logbook_.emplace(cluster_).open(
         options_.resume, fmt::format("{} {} {}", options_.collection, workspace_, options_.upsert),
         takes_given_ids_ && !options_.duplicates));
@@ -152,6 +153,7 @@ class Import {
     collection_ = TRY(block_on(io, options_.resume.empty() ? ensure_collection(client, wanted)
                                                            : describe_collection(client, wanted.name)));
     TRY(logbook_->check_collection(wanted.name));
+    TRY(check_can_give_ids(collection_));
     if (wanted.crs != collection_.crs) {
       return fail(Errc::unprocessable, "the collection is stored in {} but the file is in {}; {}",
                   spelled(collection_.crs), spelled(wanted.crs),
@@ -453,6 +455,18 @@ class Import {
     if (++refused_ <= options_.max_refused) return Done{};
     return fail(Errc::unprocessable, "stopped after more than {} records were refused (--max-refused)",
                 options_.max_refused);
+  }
+
+  // Given ids keep two imports from adding the same feature, and bring a deleted one back as itself.
+  [[nodiscard]] Status check_can_give_ids(const CollectionShape& collection) const {
+    if (takes_given_ids_ || collection.client_ids || !options_.resume.empty() ||
+        (options_.duplicates && !options_.overwrite))
+      return Done{};
+    return Error{
+        Errc::unavailable,
+        "this needs every node to be upgraded from 0.3.0, which cannot rule out duplicates or keep "
+        "features' ids; see `varde status`. Until then only --allow-duplicates, without --overwrite, "
+        "imports where the server makes the ids"};
   }
 
   // A workspace is reverted as the one commit that it makes.

@@ -111,6 +111,18 @@ bool may_hide_another(const CatalogView& view, const CommitTrace& trace, Timesta
   });
 }
 
+// A node of 0.3.0 drops a commit's batch. So none may have run between `at` and the first commit that has it.
+Status check_recorded_whole(const CatalogView& view, const CommitTrace& batch, Timestamp at) {
+  if (at >= view.definitions.old_keys_until.value_or(kForever) || batch.first == at + 1ns) return Done{};
+  return fail(Errc::unprocessable,
+              "that timestamp is from before the cluster's upgrade from 0.3.0, or just after, and 0.3.0 "
+              "recorded no batches{}",
+              batch.first
+                  ? fmt::format(". To revert only the commits that are recorded, use the timestamp {:016x}",
+                                raw(*batch.first - 1ns))
+                  : "");
+}
+
 Error gone() {
   return {Errc::history_gone,
           "what a commit of that time replaced is no longer kept. That takes historySeconds on every "
@@ -178,6 +190,7 @@ class Reverter {
           "is reverted as a whole, with a timestamp from before its first commit",
           raw(*trace_.first));
     }
+    if (batch_ != 0) CO_TRY(check_recorded_whole(view, trace_, at_));
     homes_ = std::move(traces.homes);
     if (context_.catalog.format() >= kArchiveFormat) holding_.spawn(hold_the_horizon(context_));
     co_return std::map<uint64_t, CommitTrace>();

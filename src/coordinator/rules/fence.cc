@@ -72,9 +72,9 @@ Task<Status> fence_shards(const Context& context, Instant deadline) {
 }
 
 Task<Result<Ending>> begin_ending(const Context& context, Instant deadline) {
-  // Until format 4, the floors that this leaves in the leaders' memory must do.
+  CO_TRY(co_await await_format(context, kEndingsFormat, deadline));
   const Timestamp at = CO_TRY(harmless(co_await Reader(context, deadline).settled_time()));
-  co_return context.catalog.format() < 4 ? Ending{} : Ending{at, /*fenced=*/false};
+  co_return Ending{at, /*fenced=*/false};
 }
 
 const Collection* first_with_unfenced_ending(const CatalogView& view) {

@@ -75,6 +75,7 @@ Status Predicate::complete(Query query) {
     tracked_area_ = std::make_shared<const Area>(TRY(Area::of(tracked->box, tracked->frame)));
   } else if (tracked) {
     const Chart chart = TRY(Chart::of(tracked->frame.epsg));
+    knows_tracked_edges_ = false;  // A read from before format 4 has nothing to compare with.
     if (const std::optional<Box>& theirs = query.around_tracked_area) {
       constexpr double kRounding = 1e-9;  // Degrees.
       const std::optional<Box> ours = chart.around(tracked->box);
