@@ -40,6 +40,26 @@ def test_a_commit_between_two_writes_of_a_batch_is_a_clash(live, roads, second_p
     assert live.item(roads, other)["properties"] == {"name": "Misspelt", "speed": 50, "lanes": 1}
 
 
+@pytest.mark.parametrize("deleter", ["batch", "colleague"])
+def test_a_feature_that_a_colleague_remade_or_deleted_in_between_is_contested(live, deleter):
+    wells = live.collection(ids="client")
+    live.token, batch = True, {"Varde-Batch": wells}
+    old, new = ({**point(10, 60, name=name), "id": 7} for name in ("old", "new"))
+    before = live.commit(insert(wells, old))["commit"]
+    if deleter == "batch":
+        live.commit(delete(wells, 7), headers=batch)
+        live.commit(insert(wells, new))
+        live.commit(update(wells, 7, checked=True), headers=batch)
+    else:
+        live.commit(update(wells, 7, checked=True), headers=batch)
+        live.commit(delete(wells, 7))
+        live.commit(insert(wells, new), headers=batch)
+    undo = revert(live, before, batch=wells)
+    refusal = undo.post("/commit", status=409)
+    assert refusal["conflicts"][0]["contested"]
+    undo.post("/rebase", {"upTo": refusal["upTo"], "others": "merge"}, 409)
+
+
 def test_a_name_that_is_used_again_reverts_no_earlier_commit(live, roads):
     live.token, batch = True, {"Varde-Batch": roads}
     earlier = live.commit(insert(roads, point(10, 60)), headers=batch)["commit"]

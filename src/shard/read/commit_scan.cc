@@ -86,11 +86,19 @@ void CommitScan::add_later_runs(const Store& store, const Runs& runs, PastChange
   const auto as_of = [&](Timestamp at) {
     return copy_of(store.find(live_layer(change.collection), change.id, at));
   };
+  bool is_anothers = false;
   for (size_t i = 1; i < runs.size(); ++i) {
     const std::optional<Bytes> found = as_of(runs[i].first - 1ns), left = as_of(runs[i].last);
-    change.interrupted |= found != as_of(runs[i - 1].last);
+    const std::optional<Bytes> earlier = as_of(runs[i - 1].last);
+    change.interrupted |= found != earlier;
     if (stubs) return;
-    change.after = change.interrupted ? merge_changes(found, left, change.after).feature : left;
+    // Once someone else has made it anew or deleted it, nothing of it is the batch's alone to take back.
+    is_anothers |= found.has_value() != earlier.has_value() && (found || change.before);
+    if (is_anothers) {
+      change.after.reset();
+    } else {
+      change.after = change.interrupted ? merge_changes(found, left, change.after).feature : left;
+    }
   }
 }
 
@@ -114,7 +122,8 @@ bool CommitScan::step(const Store& store, Evaluator& evaluator) {
 bool CommitScan::visit(const Store& store, const Evaluator& evaluator, CollectionId collection,
                        const Version& version) {
   const FeatureId id = version.feature.id();
-  if (!homes_.contains(id.home)) return true;
+  if (!homes_.contains(id.home) || (!times_->contains(version.begin) && !times_->contains(version.end)))
+    return true;
   const Layer layer = live_layer(collection);
   const Runs runs = batch_ == 0 ? Runs{Run{at_, at_}} : runs_of_the_batch(store, collection, id);
   if (runs.empty()) return true;

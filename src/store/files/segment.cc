@@ -348,14 +348,20 @@ bool Segment::scan_ids(const IdChild& entry, Block*& slot, uint32_t height, IdKe
 }
 
 void Segment::for_each_candidate(OpenTree& tree, FeatureId id, const Bitmap& dead,
-                                 FunctionRef<bool(RowNumber)> visit) const {
+                                 FunctionRef<bool(RowNumber)> visit, const RowNumber& from) const {
   const IdKey key = IdKey::of(id);
   const auto offer = [&](RowNumber row) { return dead.contains(row) || visit(row); };
   if (!summary_.history && tree.ids.prepare(tree, *file_->file, *cache_))
     return tree.ids.for_each_candidate(tree, key, offer);
   scan_ids(tree.id_root, tree.cached_id_root, tree.id_height, key, [&](std::span<const IdEntry> entries) {
-    return std::ranges::all_of(entries,
-                               [&](const IdEntry& entry) { return entry.key() == key && offer(entry.row); });
+    if (from > 0) charge(kVisit);
+    for (auto entry = entries.begin(); entry != entries.end(); ++entry) {
+      if (entry->key() == key && entry->row < from)
+        entry = std::lower_bound(entry, entries.end(), IdEntry{key.home, key.tag_hash, from});
+      if (entry == entries.end()) break;
+      if (entry->key() != key || !offer(entry->row)) return false;
+    }
+    return true;
   });
 }
 
@@ -366,15 +372,20 @@ void Segment::for_each_row(const Layer& layer, FeatureId id, const Lifetimes& li
   OpenTree* tree = tree_of(layer);
   if (tree == nullptr) return;
   std::optional<Node> node;  // One feature's versions mostly share their nodes.
-  for_each_candidate(*tree, id, dead, [&](RowNumber row) {
+  RowNumber from = 0;
+  const auto consider = [&](RowNumber row) {
     if (!node || row < node->rows.begin || row >= node->rows.end) node = locate(*tree, row, lifetimes);
     if (!node) return false;
-    if (!node->entry->bounds.may_hold(lifetimes)) return true;
+    if (!node->entry->bounds.may_hold(lifetimes)) {
+      from = node->rows.end;
+      return true;
+    }
     const std::optional<CachedLeaf> leaf = load_cheapest(*node);
     if (!leaf) return false;
     const Version version = leaf->version(row - node->rows.begin);
     return version.feature.id() != id || !lifetimes.admits(version.begin, version.end) || visit(row, version);
-  });
+  };
+  for_each_candidate(*tree, id, dead, consider, from);
 }
 
 std::optional<Row> Segment::find(const Layer& layer, FeatureId id, Timestamp at, const Bitmap& dead) const {

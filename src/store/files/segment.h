@@ -82,8 +82,9 @@ class Segment final : public Run {
   [[nodiscard]] std::optional<Node> locate(OpenTree& tree, RowNumber row, const Lifetimes& lifetimes) const;
   [[nodiscard]] OpenTree& tree_with(RowNumber row) const;
   // Visits the rows that may have this id, until `visit` returns false or a block is missing.
+  // It may skip the rows below `from`, which a visit may raise.
   void for_each_candidate(OpenTree& tree, FeatureId id, const Bitmap& dead,
-                          FunctionRef<bool(RowNumber)> visit) const;
+                          FunctionRef<bool(RowNumber)> visit, const RowNumber& from = 0) const;
   template <class Visit>
   void for_each_row(const Layer& layer, FeatureId id, const Lifetimes& lifetimes, const Bitmap& dead,
                     Visit visit) const;

@@ -252,11 +252,25 @@ Row Memtable::stored_in(const Layer& layer, size_t slot) const {
   return row_at(rows_[row], row);
 }
 
-void Memtable::index_ids(const Table& table) {
+void Memtable::index_ids(const Table& table) const {
   for (auto slot = static_cast<uint32_t>(table.previous.size()); slot < table.slots.size(); ++slot) {
     uint32_t& newest = table.newest.try_emplace(table.slots[slot].id, kNoSlot).first->second;
     table.previous.push_back(std::exchange(newest, slot));
+    if (const auto timeline = table.timelines.find(table.slots[slot].id); timeline != table.timelines.end()) {
+      timeline->second.add(stored(table.slots[slot].row), table.slots[slot].row);
+      summary_.bytes += Timeline::kBytesPerRow;
+    }
   }
+}
+
+const Timeline& Memtable::timeline_of(const Table& table, FeatureId id) const {
+  const auto [timeline, is_new] = table.timelines.try_emplace(id);
+  for (uint32_t slot = table.newest.at(id); is_new && slot != kNoSlot; slot = table.previous[slot]) {
+    charge(kVisit);
+    timeline->second.add(stored(table.slots[slot].row), table.slots[slot].row);
+    summary_.bytes += Timeline::kBytesPerRow;
+  }
+  return timeline->second;
 }
 
 void Memtable::for_each_row(const Layer& layer, FeatureId id, const Bitmap& dead,
@@ -275,7 +289,14 @@ void Memtable::for_each_row(const Layer& layer, FeatureId id, const Bitmap& dead
 
 std::optional<Row> Memtable::find(const Layer& layer, FeatureId id, Timestamp at, const Bitmap& dead) const {
   std::optional<Row> found;
+  size_t passed = 0;
   for_each_row(layer, id, dead, [&](RowNumber row) {
+    if (++passed > kFewRows) charge(kVisit);
+    if (const Timeline* timeline = passed == kFewRows ? &timeline_of(*table_of(layer), id) : nullptr;
+        timeline != nullptr && !timeline->overlaps()) {
+      if (const auto then = timeline->row_at(at); then && !dead.contains(*then)) found = {*then, read(*then)};
+      return false;
+    }
     if (const Version version = read(row); version.begin <= at && at < version.end) found = {row, version};
     return !found;
   });

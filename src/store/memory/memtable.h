@@ -5,6 +5,7 @@
 #include "store/cache/block_cache.h"
 #include "store/coded_rows.h"
 #include "store/memory/rtree.h"
+#include "store/memory/timeline.h"
 #include "store/run.h"
 
 namespace varde::storage {
@@ -86,6 +87,8 @@ class Memtable final : public Run {
     // The slots with one id form a chain, newest first. It covers as many slots as `previous` is long.
     mutable boost::unordered_flat_map<FeatureId, uint32_t, FeatureIdHash> newest;
     mutable std::vector<uint32_t> previous;
+    mutable std::map<FeatureId, Timeline>
+        timelines;  // Of long chains that find() has met. They cover as much.
   };
 
   template <class Head>
@@ -97,7 +100,8 @@ class Memtable final : public Run {
   [[nodiscard]] const char* coded_copy(RowNumber row) const;
   // It makes a copy if there is none and `allowance` is not used up, and otherwise gives the row as it is.
   Version read_coded(RowNumber row, size_t& allowance) const;
-  static void index_ids(const Table& table);
+  void index_ids(const Table& table) const;
+  const Timeline& timeline_of(const Table& table, FeatureId id) const;
   // Visits the rows with this id, newest first, until `visit` returns false.
   void for_each_row(const Layer& layer, FeatureId id, const Bitmap& dead,
                     FunctionRef<bool(RowNumber)> visit) const;

@@ -43,6 +43,26 @@ class StoreTest : public testing::Test, protected TestHost {
   Store store{context()};
 };
 
+TEST_F(StoreTest, FindsEachOfAFeaturesManyVersionsWithoutPassingTheOthers) {
+  constexpr uint64_t kVersions = 20'000;
+  const auto expect_all_found = [&](uint64_t last) {
+    const Duration before = effort.total;
+    for (uint64_t time = 1; time <= last; ++time) {
+      const std::optional<Version> found = store.find(kRoads, id_of(7), Timestamp{time});
+      ASSERT_EQ(found.has_value(), time % 10 != 0);
+      if (found) ASSERT_EQ(found->begin, Timestamp{time});
+    }
+    EXPECT_LT(effort.total - before, 20 * kLookUp * last);
+  };
+  for (uint64_t time = 1; time <= kVersions; ++time) {
+    time % 10 == 0 ? store.erase(kRoads, id_of(7), Timestamp{time})
+                   : store.put(kRoads, Feature(row_at(7, time)), Timestamp{time});
+    if (time % (kVersions / 2) == 0) expect_all_found(time);
+  }
+  ASSERT_TRUE(checkpoint(store));
+  expect_all_found(kVersions);
+}
+
 TEST(IdTable, AnswersWhileItIsBuiltAndEvictedAndThenSparesTheIndex) {
   constexpr uint64_t kBudget = 1200 << 10;  // Less than the leaves take.
   TestHost host(1, kBudget);
