@@ -2,6 +2,9 @@
 
 #include <spdlog/spdlog.h>
 
+#include "coordinator/search/cells.h"
+#include "shard/protocol/copies.h"
+
 namespace varde {
 
 // A workspace is pinned before its record is written. So one that is listed, and has no pin afterwards, has
@@ -11,20 +14,30 @@ Task<Status> settle_lost_bases(const Context& context, Workspaces& workspaces) {
   const auto collect = [&](Feature note, Timestamp /*version*/) {
     bases.push_back(base_pin(decode_trusted<WorkspaceRecord>(note.payload())));
   };
-  Session session{.admin = true};
+  Session session;
   const Predicate everything = *Predicate::compile({});
   Reader reader(context, context.deadline());
   CO_TRY(co_await reader.for_each(everything, {present_for(session)}, collect, Layer::Kind::workspaces));
+  if (bases.empty()) co_return Done{};
+  std::set<WorkspaceId> landed;
+  const Instant deadline = context.deadline() + time_for_shards(context, kEverywhere);
+  const auto shards = CO_TRY(co_await sweep(context, {kEverywhere}, InventoryRequest{}, deadline));
+  for (const InventoryRequest::Reply& shard : shards) landed.insert(shard.landed.begin(), shard.landed.end());
   CO_TRY(co_await context.catalog.refresh(context.deadline()));
   for (const Pin& base : bases) {
-    if (context.catalog.pin_of(Pin::Kind::workspace, base.owner)) continue;
-    Status settled = co_await context.catalog.add_pin(base, context.deadline());
-    if (settled.is(Errc::history_gone)) {
-      settled = co_await workspaces.discard(session, base.owner);
-      if (settled)
-        spdlog::warn("after an override, workspace {:016x} had no base, and is discarded", base.owner);
+    std::string_view trouble = "was committed, and only a part of it may be in the map";
+    if (!landed.contains(base.owner)) {
+      if (context.catalog.pin_of(Pin::Kind::workspace, base.owner)) continue;
+      const Status pinned = co_await context.catalog.add_pin(base, context.deadline());
+      if (pinned) continue;
+      if (!pinned.is(Errc::history_gone)) co_return pinned;
+      trouble = "has lost its base";
     }
-    if (!settled.is(Errc::not_found)) CO_TRY(settled);
+    const Status closed = co_await workspaces.discard(session, base.owner);
+    if (closed.is(Errc::not_found)) continue;
+    CO_TRY(closed);
+    spdlog::warn("workspace {:016x} was open after an override, and is now closed: it {}", base.owner,
+                 trouble);
   }
   co_return Done{};
 }

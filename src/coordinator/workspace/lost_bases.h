@@ -6,7 +6,8 @@
 
 namespace varde {
 
-// Pins each such workspace again. One whose base has gone meanwhile can never be read, and is discarded.
+// Pins each such workspace again. One whose base has gone meanwhile can never be read, and is discarded. So
+// is one that some shard has landed, whose copies a second commit would tear.
 Task<Status> settle_lost_bases(const Context& context, Workspaces& workspaces);
 
 }  // namespace varde

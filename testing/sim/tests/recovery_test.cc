@@ -1280,6 +1280,26 @@ TEST_F(Override, AShardThatWasLostWholeCanBeGivenUp) {
   expect_houses(kTowns - 1);
 }
 
+TEST_F(Override, ClosesAWorkspaceThatIsInTheMapAgain) {
+  const std::vector<NodeId> team = stage_.cluster.shards(1).back().replicas;  // It has the record.
+  const std::string workspace = stage_.open_workspace();
+  std::vector<check::Write> houses;
+  for (int32_t index = 0; index < kTowns; ++index) houses.push_back(house_in(town(index)));
+  ASSERT_EQ(
+      stage_.ask(1, check::post(workspace + "/transactions", check::transaction_body({}, houses))).status,
+      200);
+  world_.run_for(2s);
+  node(team[0]).crash(Crash::process);
+  world_.run_for(5s);
+  ASSERT_EQ(stage_.ask(team[1], check::post(workspace + "/commit")).status, 200);
+  world_.run_for(2s);
+  lose_disks({team[1], team[2]});
+  start_and_overrule(team);
+  ASSERT_THAT(stage_.search(team[0], kValley).document.features, testing::Not(testing::IsEmpty()));
+  world_.run_for(30s);
+  EXPECT_EQ(stage_.ask(team[0], check::get(workspace)).status, 404);
+}
+
 TEST_F(Override, ARebaseDoesNotHideTheLossOfEdits) {
   const std::string workspace = stage_.open_workspace();
   for (int32_t index = 0; index < kTowns; ++index) {
@@ -1538,26 +1558,6 @@ TEST_F(OpenOverride, KeepsOrRefusesAPinOfAWhollyLostCommit) {
   const Answered found = stage_.search(team_[0], town(0), "&snapshot=" + check::describe(pin));
   ASSERT_EQ(found.status, 200) << found.body;
   EXPECT_NONFATAL_FAILURE(EXPECT_THAT(found.document.features, testing::SizeIs(1)), "size");
-}
-
-TEST_F(OpenOverride, DoesNotReopenAWorkspaceThatIsInTheMap) {
-  const std::vector<NodeId> team = stage_.cluster.shards(1).back().replicas;  // It has the record.
-  const std::string workspace = stage_.open_workspace();
-  std::vector<check::Write> houses;
-  for (int32_t index = 0; index < kTowns; ++index) houses.push_back(house_in(town(index)));
-  ASSERT_EQ(
-      stage_.ask(1, check::post(workspace + "/transactions", check::transaction_body({}, houses))).status,
-      200);
-  world_.run_for(2s);
-  node(team[0]).crash(Crash::process);
-  world_.run_for(5s);
-  ASSERT_EQ(stage_.ask(team[1], check::post(workspace + "/commit")).status, 200);
-  world_.run_for(2s);
-  lose_disks({team[1], team[2]});
-  start_and_overrule(team);
-  ASSERT_THAT(stage_.search(team[0], kValley).document.features, testing::Not(testing::IsEmpty()));
-  const int status = stage_.ask(team[0], check::get(workspace)).status;
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status, 404), "200");
 }
 
 // A new leader must log an entry, on a majority.
