@@ -4,6 +4,7 @@
 
 #include <ranges>
 
+#include "catalog/cache/editions.h"
 #include "check/checker.h"
 #include "check/side_show.h"
 #include "check/workload.h"
@@ -79,6 +80,15 @@ void inspect_archive(const Scenario& scenario, Cluster& cluster, const Future<St
     restore_and_inspect(*cluster.world().objects, at, random.next(), {.settings = scenario.cluster.settings},
                         history, troubled ? scenario.plan.faults : std::vector<Fault>{});
   }
+}
+
+bool has_had_an_override(Cluster& cluster) {
+  bool known = false;
+  for (NodeId id = 1; id <= cluster.nodes(); ++id) {
+    cluster.node(id).for_each_catalogue(
+        [&](const catalog::Editions& copy) { known |= !copy.state().view.history.overrides.empty(); });
+  }
+  return known;
 }
 
 // No seed loses a majority of disks, so no copy is worth keeping once every shard has a leader.
@@ -271,7 +281,12 @@ Verdict play(const Scenario& scenario) {
   if (upgrade)
     std::ranges::move(upgrade->verdict(!scenario.destruction), std::back_inserter(history.complaints));
   if (backup) {
-    const Result<Backup> taken = world.run(*backup).value_or(Error{Errc::unavailable, "it hangs"});
+    const Error hangs{Errc::unavailable, "it hangs"};
+    Result<Backup> taken = world.run(*backup).value_or(hangs);
+    // An override ends a running backup, and the operator takes another.
+    if (!taken && taken.error().detail.find("or been released") != std::string::npos &&
+        has_had_an_override(cluster))
+      taken = cluster.run(take_backup(cluster)).value_or(hangs);
     if (taken) {
       restore_and_inspect(*taken, scenario.seed, {.settings = scenario.cluster.settings}, history,
                           scenario.troubled_restore ? scenario.plan.faults : std::vector<Fault>{});
