@@ -28,6 +28,15 @@ The seeds of `LostMajority`, `OverriddenAfterMerges` and `TwoSurvivors` demand t
 [That patch](closed-after-an-override.md#a-survivor-that-missed-a-split-and-a-move) let a stale copy go on beside a later one with the same keys and epoch. Its code no longer applies, so we put its rule into `find_last_copies`:
 a dismissed copy that has missed members is refounded at once, covered or not. None of the 60 seeds of `LostMajority` noticed, since only one node lags there. `TwoSurvivors` was written for it, and 10 of its 20 seeds then lose houses.
 
+## Noticing what an override has torn
+
+| Idea | Result |
+| --- | --- |
+| Ask the other shards' votes | A committed vote names its other parts only while those may still ask, and stamps name none. By the time of an override, nothing says where else a commit wrote. Keeping that would add to every commit across shards |
+| Ask which workspaces the shards have landed | Built: such a workspace [is closed again](bugs/workspace-without-its-pin.md) |
+| Refuse all reads from the survivor's last commit until the mending | The override now knows whether it gave up disks, but a survivor that lost nothing cannot prove that. Every pin of that span would end, which `AnOverrideThatLostNothingEndsNoPin` forbids. Not built |
+| Say when the lost time began | Built: an overruled shard's leader logs the date of its last commit |
+
 ## Left
 
 No command reads an outvoted copy. The gate is not in the model, which has neither snapshots nor splits.

@@ -1,5 +1,8 @@
 #include "shard/shard.h"
 
+#include <fmt/chrono.h>
+#include <spdlog/spdlog.h>
+
 #include "shard/shards.h"
 #include "shard/state/history.h"
 
@@ -75,6 +78,13 @@ bool Shard::has_unreported_override() const {
 }
 
 void Shard::lead() {
+  if (has_unreported_override()) {
+    Timestamp last = kNever;
+    for (const auto& [layer, info] : state_.store().layers()) last = std::max(last, info.newest);
+    const Duration date(raw(context_.catalog.view().history.date_of(last)));
+    spdlog::warn("after an override, shard {} may lack what was committed there after {:%FT%T}Z", id_,
+                 fmt::gmtime(static_cast<time_t>(date / 1s)));
+  }
   leader_ = std::make_shared<Leader>(context_, group_, state_);
   leader_->take(seat_ = shards_.overview_.add(*this));
   shards_.changed(*this);

@@ -5,7 +5,7 @@ import subprocess
 import threading
 
 from cluster import VARDE, varde, wait_until
-from failures.test_overrides import TEARABLE, tear_and_overrule
+from failures.test_overrides import TEARABLE, is_well, tear_and_overrule
 from service import Service, point
 
 from backup.mock_bucket import PLACE
@@ -56,3 +56,27 @@ def test_an_override_ends_a_running_backup(make_cluster, bucket):
         finally:
             backup.kill()
     assert "not a finished backup" in refusal("backup", "verify", PLACE, env=bucket.env)
+
+
+def test_status_names_an_undeletion_that_an_override_may_have_torn(make_cluster):
+    cluster = make_cluster(threads=1)
+    live = Service(cluster.url)
+    name = live.collection()
+    live.add(name, point(1, 1))
+    live.call("DELETE", f"/collections/{name}", 204)
+    varde("collection", "undelete", name, "--as", name, "--url", cluster.url)
+    wait_until(lambda: is_well(cluster.url))
+    assert "undeleted" not in varde("status", "--url", cluster.url).stdout
+    for node in cluster.nodes[1:]:
+        node.wipe()
+    for node in cluster.nodes[1:]:
+        node.start()
+
+    def overrule():
+        for node in cluster.nodes:
+            varde("admin", "trust-disk", node.id, "--accept-loss", "--url", cluster.url, check=False)
+        said = varde("status", "--url", cluster.url, check=False).stdout
+        return f"'{name}' was undeleted shortly before an override" in said
+
+    wait_until(overrule, 60)
+    assert "may lack what was committed there after" in cluster.node(1).log.read_text()

@@ -359,6 +359,20 @@ std::vector<std::string> warnings_in(const Json& cluster) {
   return warnings;
 }
 
+// Only an admin may ask.
+void warn_of_undeletions(const Remote& remote, std::vector<std::string>& warnings) {
+  const Result<Json> deleted = remote.call("GET", "/cluster/deleted-collections");
+  if (!deleted) return;
+  for (const Element original : (*deleted)["collections"]) {
+    const std::string_view copy = text_or_empty(original["overruledCopy"]);
+    if (copy.empty()) continue;
+    warnings.push_back(fmt::format(
+        "The collection '{}' was undeleted shortly before an override, and may lack features. Its original, "
+        "number {}, is kept for {:.0f} more hours: undelete that under another name, and compare them.",
+        copy, uint64_t(original["number"]), double(original["secondsLeft"]) / (1h / 1s)));
+  }
+}
+
 // The catalogue does not hear of a shard that has no sound replica left. This request asks every shard.
 Status ask_every_shard(const Remote& remote, const Json& cluster) {
   const std::string_view readable = text_or_empty(cluster["readableFrom"]);
@@ -394,6 +408,7 @@ Status report(const Options& options) {
     }
     if (is_archived) print_archive(cluster["archive"]);
     std::vector<std::string> lines = warnings_in(cluster);
+    if (catalogue_trouble(cluster).empty()) warn_of_undeletions(options.remote, lines);
     std::set<std::string> urls{options.remote.url};
     for (const Element node : cluster["nodes"]) {
       if (bool(node["up"])) urls.emplace(std::string_view(node["url"]));

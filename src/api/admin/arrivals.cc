@@ -43,6 +43,15 @@ Status find_lines(const CatalogView& view, std::span<const Collection> backed_up
   return Done{};
 }
 
+// Only an override makes an original count as deleted again while its heir is there.
+JsonText overruled_heir(const CatalogView& view, const Shelved& shelved) {
+  if (shelved.is_arriving() || catalog::heir_of(shelved) != 0 || view.history.overrides.empty()) return {};
+  for (const auto& [name, collection] : view.collections) {
+    if (collection.request == Arrivals::undeletion(shelved.collection.id, name)) return name;
+  }
+  return {};
+}
+
 JsonText describe(const CatalogView& view, const Shelved& shelved) {
   const bool has_a_date = !shelved.is_arriving() && shelved.at != kNever;
   return JsonText::object(
@@ -52,6 +61,7 @@ JsonText describe(const CatalogView& view, const Shelved& shelved) {
                  : catalog::heir_of(shelved) != 0 ? "undeleted"
                                                   : "deleted"},
        {"deletedTime", has_a_date ? format_date(view.history.date_of(shelved.at)) : JsonText()},
+       {"overruledCopy", overruled_heir(view, shelved)},
        {"secondsLeft", seconds(shelved.left)}});
 }
 
