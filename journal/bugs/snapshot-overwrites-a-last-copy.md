@@ -5,4 +5,4 @@
 - **Cause.** A snapshot replaced the replica's state unasked, though that had more keys than the snapshot.
 - **Fix.** [The gate](../one-gate.md) sets the old copy aside unless confirmed leaders have all its keys. An override goes on from it, and no area counts as lost while such a copy has it.
 - **Test.** `RecoveryOfThree.ServesAChildWhoseParentsSnapshotReachesTheSurvivor`.
-- **Cost.** A snapshot that skips a split waits up to 250 ms for the proof. Without it, the old copy keeps its room until its keys have leaders.
+- **Cost.** A snapshot that skips a split waits up to 250 ms for the proof, or 10 s on a nearly full disk. Without it, the old copy keeps its room until its keys have leaders.

@@ -237,7 +237,9 @@ Task<Status> Snapshots::pull(GroupId group, HostId source, uint64_t transfer) {
   bool keys_have_leaders = false;
   if (replica != nullptr && replica->skips_a_fork(offer.at)) {
     const AskSuccessors keys{group, *replica->claim(), replica->machine()->end_of_claim()};
-    keys_have_leaders = (co_await hub_.aside.ask(keys, kProofTime)).has_value();
+    // A full disk may have no room to set anything aside.
+    const Duration patience = hub_.budget.short_of_room() ? kLease : kProofTime;
+    keys_have_leaders = (co_await hub_.aside.ask(keys, patience)).has_value();
     replica = hub_.find(group);
   }
   tombstone = hub_.tombstone(group);
