@@ -15,4 +15,10 @@ and `with_untouched_as_given` takes from each record what is only respelled. Whe
 
 The base also records the outcome of each edit, as landed, not landed or in doubt. An edit in doubt is never sent over a feature that has changed, since that may be its correction.
 
-A spreadsheet that saves the text `0301` as `301` still makes an edit: the file is the one that typing it would give.
+## One idea of an edit, for imports and checkouts
+
+They share the merge, the columns' kinds and one model of what a user did (`tests/offline/in_qgis`). The comparison of a row stays in two places.
+A checkout's is Python, which must run without the program, and sees typed cells. An export's is C++, and sees JSON from formats that round.
+Their rules differ on purpose: an export forgives 15 digits, and a checkout must not.
+
+In 14 seeds for a checkout and for each of seven formats, that model found no fault. It lets one thing pass: a copy in an export is stored as the file has it, so with its lists as text if the format has none.

@@ -1,0 +1,37 @@
+import json
+import os
+import subprocess
+from pathlib import Path
+
+import pytest
+
+
+@pytest.fixture(scope="module")
+def desk(tmp_path_factory):
+    """Has a running QGIS do one thing to a file, and save it: see desk.py."""
+    if not (prefix := os.environ.get("QGIS_PREFIX_PATH")):
+        pytest.skip("it needs QGIS_PREFIX_PATH")
+    settings = {
+        "QT_QPA_PLATFORM": "offscreen",
+        "QGIS_CUSTOM_CONFIG_PATH": str(tmp_path_factory.mktemp("qgis")),
+        "PYTHONPATH": f"{prefix}/share/qgis/python",
+        "PROJ_DATA": f"{prefix}/share/proj",
+        "GDAL_DATA": f"{prefix}/share/gdal",
+        "TZ": "Europe/Oslo",
+    }
+    command = [f"{prefix}/bin/python", Path(__file__).with_name("desk.py")]
+    running = []
+
+    def order(*words):
+        if not running or running[-1].poll() is not None:
+            pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
+            running.append(subprocess.Popen(command, env=os.environ | settings, text=True, **pipes))
+        print(json.dumps(words), file=running[-1].stdin, flush=True)
+        answer = running[-1].stdout.readline()
+        assert answer or not running[-1].wait(), words
+        return json.loads(answer)
+
+    yield order
+    for qgis in running:
+        qgis.kill()
+        qgis.communicate()

@@ -1,0 +1,157 @@
+"""A user of QGIS, a colleague on the map, and a model that knows only what each of them did.
+
+Every value that they enter is new, so a field that both have set must clash, and any other must end as its
+one author left it. A feature is its properties and its "shape".
+"""
+
+import itertools
+import json
+import random
+from copy import deepcopy
+
+import pytest
+from cluster import varde
+from service import Service, delete, line, update
+from tablet import by_name
+
+UNTOUCHED = {
+    "code": "0301",
+    "share": 1 / 7,
+    "lit": True,
+    "tags": {"roof": ["red"]},
+    "routes": [1, 2],
+    "built": "2021-03-04",
+    "seen": "2024-03-01T00:30:00",
+}
+
+
+class World:
+    """`given` is what the file's edits were made to."""
+
+    def __init__(self, make_cluster, live, desk, path, seed):
+        self.make_cluster, self.live, self.desk, self.path = make_cluster, live, desk, path
+        self.random, self.numbers = random.Random(seed), itertools.count(1)
+        self.roads, self.map, self.log = live.collection(), {}, []
+        self.is_export, self.drawn = False, set()  # The latter has the x of each cut.
+        self.columns, self.frozen = list("abcd"), set()  # The user edits none of the latter.
+        self.acts = ["edit"] * 3 + ["move", "delete", "copy", "split", "merge"]
+        self.acts += ["add_column", "drop_column", "move_column"]
+        for _ in range(8):
+            self.colleague_adds()
+
+    def fresh(self, start="v"):
+        return f"{start}{next(self.numbers)}"
+
+    def colleague_adds(self):
+        name, y = self.fresh("f"), next(self.numbers) / 8
+        values = {key: self.fresh() for key in "abcd"} | UNTOUCHED
+        shape = [[x / 7, y] for x in (1, 100, 200)]
+        self.live.add(self.roads, line(*shape, name=name, **values))
+        self.map[name] = values | {"shape": shape}
+
+    def colleague_acts(self):
+        act, name = self.random.choice(["add", "delete", *"abcd"]), self.random.choice(sorted(self.map))
+        self.log.append(("colleague", act, name))
+        if act == "add" or len(self.map) < 4:
+            return self.colleague_adds()
+        id = by_name(self.live, self.roads)[name]["id"]
+        if act == "delete":
+            del self.map[name]
+            return self.live.commit(delete(self.roads, id))
+        self.map[name][act] = self.fresh()
+        return self.live.commit(update(self.roads, id, **{act: self.map[name][act]}))
+
+    def do(self, *order):
+        self.log.append(order)
+        return self.desk(str(self.path), *order)
+
+    def user_acts(self):
+        act, names = self.random.choice(self.acts), sorted(self.file.keys() - self.frozen)
+        if len(names) < 3:
+            return
+        name, other = self.random.sample(names, 2)
+        row, new, key = self.file[name], self.fresh("n"), self.random.choice(self.columns)
+        shape = row["shape"]
+        if act == "add_column":
+            key = self.fresh("c")
+            self.columns.append(key)
+        if act in ("edit", "add_column"):
+            row[key] = self.fresh()
+            self.do(act, name, key, row[key])
+        elif act == "move":
+            row["shape"] = [[-next(self.numbers) / 8, shape[0][1]], *shape[1:]]
+            self.do(act, name, row["shape"][0][0])
+        elif act == "delete":
+            self.do(act, name)
+            del self.file[name]
+        elif act == "copy":
+            self.do(act, name, new, self.is_export)
+            self.file[new] = self.copy_of(row)
+        elif act == "split" and len({y for _, y in shape}) == 1 and shape == sorted(shape):
+            kept = self.do(act, name, new, self.is_export, (shape[0][0] + shape[1][0]) / 2, shape[0][1])
+            is_first = kept[0] == pytest.approx(shape[0])
+            cut = kept[-1 if is_first else 0]
+            parts = [[shape[0], cut], [cut, *shape[1:]]]
+            self.drawn.add(cut[0])
+            row["shape"], self.file[new] = parts[not is_first], self.copy_of(row) | {"shape": parts[is_first]}
+        elif act == "merge":
+            self.do(act, name, other)
+            row["shape"] = shape + self.file.pop(other)["shape"]
+        elif act == "drop_column" and len(self.columns) > 2:
+            self.do(act, key)
+            self.columns.remove(key)
+            self.forget_edits(key)
+        elif act == "move_column":
+            self.do(act, *self.random.sample(self.columns, 2))
+
+    def copy_of(self, row):
+        return dict(row)
+
+    def forget_edits(self, key):
+        for name, row in self.file.items():
+            row.pop(key, None)
+            if key in self.given.get(name, ()):
+                row[key] = self.given[name][key]
+
+    def merged(self, mine_wins):
+        """What the map must become, and the features that must clash."""
+        result, clashes = deepcopy(self.map), set()
+        for name in self.given | self.file:
+            base, mine, theirs = (side.get(name) for side in (self.given, self.file, self.map))
+            if mine == base or (self.is_export and not mine):
+                continue
+            if base and mine and theirs:
+                changes = {key: value for key, value in mine.items() if value != base.get(key)}
+                is_clash, mine = any(theirs.get(key) != base.get(key) for key in changes), theirs | changes
+            else:
+                is_clash = theirs not in (base, mine)
+            if is_clash:
+                clashes.add(name)
+            result[name] = theirs if is_clash and not mine_wins else deepcopy(mine)
+        return {name: feature for name, feature in result.items() if feature}, clashes
+
+    def play(self):
+        for act, most in ((self.colleague_acts, 4), (self.user_acts, 6)):
+            for _ in range(self.random.randrange(most)):
+                act()
+
+    def back_up(self):
+        varde("backup", "--url", self.live.url, folder := self.path.with_name(self.fresh("backup")))
+        return folder
+
+    def restore(self, folder):
+        self.log.append("restore")
+        self.live = Service(self.make_cluster(nodes=1, restore=True).url)
+        varde("restore", "--url", self.live.url, folder)
+
+    def check_map(self):
+        print(self.log)
+        found = by_name(self.live, self.roads)
+        assert found.keys() == self.map.keys()
+        for name, one in found.items():
+            self.check_feature(name, one["properties"], one["geometry"]["coordinates"])
+
+    def check_feature(self, name, properties, shape):
+        meant = dict(self.map[name], name=name)
+        assert shape == meant.pop("shape"), name
+        assert json.dumps(properties, sort_keys=True) == json.dumps(meant, sort_keys=True), name
