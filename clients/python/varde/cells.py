@@ -62,14 +62,14 @@ def edited_value(value: Any, base: Any) -> Any:
     return base if is_wrapped or is_cut or same_value(value, base) else value
 
 
-def shows(kind: Kind, cell: Any, value: Any) -> bool:
+def shows(kind: Kind, cell: Any, value: Any, is_marked: bool) -> bool:
     """Whether the cell is the value, perhaps as a program has saved it again or given it another type."""
     if same_value(from_cell(kind, cell), value):
         return True
     if cell is None or value is None:
         return False
-    if kind is Kind.JSON:  # A program may also save a string without its quotes.
-        return cell == value or same_value(edited_value(from_cell(kind, cell), value), value)
+    if kind is Kind.JSON:  # In a column that is marked as JSON, a program may drop a string's quotes.
+        return (is_marked and cell == value) or same_value(edited_value(from_cell(kind, cell), value), value)
     with suppress(ValueError, TypeError, AttributeError):
         if kind in (Kind.DATE, Kind.MOMENT):
             one, other = (datetime.fromisoformat(text.replace("Z", "+00:00")) for text in (cell, value))
@@ -160,8 +160,11 @@ def bounds_of_blob(blob: bytes) -> Bounds | None:
     return west, east, south, north
 
 
-def edited_geometry(blob: bytes | None, base: Json | None) -> Json | None:
-    """`base` itself if the blob shows it. A GIS saves a geometry in its layer's type, and that is undone."""
+def edited_geometry(blob: bytes | None, base: Json | None, holds_heights: bool = False) -> Json | None:
+    """`base` itself if the blob shows it. A GIS saves a geometry in its layer's type, and that is undone.
+
+    In a layer that `holds_heights`, one that has lost them and is otherwise the same is flat on purpose.
+    """
     if blob is None:
         return None
     geometry = from_blob(blob)
@@ -170,6 +173,8 @@ def edited_geometry(blob: bytes | None, base: Json | None) -> Json | None:
     geometry, exact = as_type(geometry, base["type"]), wkb_of(base)
     if wkb_of(geometry) == exact:
         return base
+    if holds_heights and wkb_of(geometry) == wkb_of(flat := _with_positions(base, lambda one: one[:2])):
+        return dict(flat)
     known = {tuple(position[:2]): position for position in positions(base)}
     was_flat = not has_heights(base)
 

@@ -131,16 +131,18 @@ class Client(Definitions, History, Map):
         keep: Resolver = "merge",
         *,
         answers: Mapping[tuple[str, FeatureId], Keep] | None = None,
-        reviewers: Sequence[str] = ("*",),
+        reviewers: Sequence[str] | None = None,
     ) -> Synced:
         """Lands a checkout's edits as one commit, and brings in the map's changes. Repeat it after any error.
 
         Conflict lists the clashes that are left. `answers` is for those of the last listing, by collection
         and id, and `keep` for all others. If the edits need approval, they wait in a workspace that
-        `reviewers` may see, and a later sync() lands them.
+        `reviewers` may see, by default those of the edits that wait or else all. A later sync() lands them.
         """
         named = {(collection, str(id)): answer for (collection, id), answer in (answers or {}).items()}
-        return synchronise(self._transport, os.fspath(path), keep, named, list(reviewers))
+        return synchronise(
+            self._transport, os.fspath(path), keep, named, None if reviewers is None else list(reviewers)
+        )
 
     def changes(
         self,

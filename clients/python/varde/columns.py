@@ -10,6 +10,8 @@ from typing import Any
 
 # Few formats keep ids of every kind, so exported files carry them in this field.
 ID_FIELD = "varde_id"
+# In the description of a checkout's column, which follows it when a GIS renames it.
+JSON_NOTE = "(JSON or plain text)"
 
 _DATE = re.compile(r"[1-9]\d{3}-\d\d-\d\d", re.ASCII)
 # Only the spellings that GDAL gives back as they were.

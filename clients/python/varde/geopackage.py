@@ -18,7 +18,7 @@ from .cells import (
     to_blob,
     to_cell,
 )
-from .columns import ID_FIELD, Column, Kind, free_name, to_json
+from .columns import ID_FIELD, JSON_NOTE, Column, Kind, free_name, to_json
 from .errors import VardeError
 from .values import Json
 from .wkb import has_heights
@@ -40,8 +40,6 @@ _KINDS = (
     | dict.fromkeys(("INT", "MEDIUMINT", "SMALLINT", "TINYINT"), Kind.LONG)
     | dict.fromkeys(("FLOAT", "DOUBLE"), Kind.REAL)
 )
-# In a column's description, which follows it when a GIS renames it.
-_JSON_NOTE = "(JSON or plain text)"
 _BITS = {"TINYINT": 8, "SMALLINT": 16, "MEDIUMINT": 32}
 _HEX = re.compile("([0-9A-F]{2})*")
 _ZONE = re.compile(r"Z$|[-+]\d\d:\d\d$")
@@ -202,7 +200,7 @@ class Table:
         self._hidden: dict[str, bool] = about.setdefault("hidden", {})
         self._db, self.name, self._sql, self._known = db, name, quoted(name), known
         described = db.execute(
-            "SELECT column_name, geometry_type_name, srs_id, organization_coordsys_id "
+            "SELECT column_name, geometry_type_name, srs_id, organization_coordsys_id, z "
             "FROM gpkg_geometry_columns JOIN gpkg_spatial_ref_sys USING (srs_id) WHERE table_name = ?",
             (name,),
         ).fetchone()
@@ -214,7 +212,7 @@ class Table:
             raise VardeError(
                 "invalid", f"the layer {name} has lost the field {ID_FIELD}, which names its features"
             )
-        self._geom, self._shape, self._system, code = described
+        self._geom, self._shape, self._system, code, self._heights = described
         if code != epsg:
             raise VardeError("invalid", f"the layer {name} is no longer in EPSG:{epsg}")
         self._fid = quoted(keys[0])
@@ -222,7 +220,7 @@ class Table:
         self._declared = {column: declared.upper() for column, declared, _ in columns}
         self.marked = {column for (column,) in db.execute(query, (name, "application/json"))}
         query = "SELECT column_name FROM gpkg_data_columns WHERE table_name = ? AND instr(description, ?)"
-        json_columns = self.marked | {column for (column,) in db.execute(query, (name, _JSON_NOTE))}
+        json_columns = self.marked | {column for (column,) in db.execute(query, (name, JSON_NOTE))}
         self.fields: dict[str, Field] = {}  # By property.
         for column, declared, is_key in columns:
             if not is_key and column not in (ID_FIELD, self._geom):
@@ -252,13 +250,13 @@ class Table:
     def feature_of(self, row: Row, base: Json) -> Json:
         """`base` with whatever has been edited in its row, or `base` itself."""
         properties, is_edited = dict(base["properties"]), False
-        for (key, (_, kind)), cell in zip(self.fields.items(), row[3:], strict=True):
-            if not shows(kind, cell, properties.get(key)):
+        for (key, (column, kind)), cell in zip(self.fields.items(), row[3:], strict=True):
+            if not shows(kind, cell, properties.get(key), column in self.marked):
                 properties[key], is_edited = edited_value(from_cell(kind, cell), properties.get(key)), True
                 if properties[key] is None:
                     del properties[key]
         try:
-            geometry = edited_geometry(row[2], base["geometry"])
+            geometry = edited_geometry(row[2], base["geometry"], bool(self._heights))
             if geometry is base["geometry"] and not is_edited:
                 return base
             to_json([geometry, properties])
@@ -409,6 +407,7 @@ class Table:
         describe = "UPDATE gpkg_geometry_columns SET {} WHERE table_name = ?"
         if any(map(has_heights, geometries)):
             self._db.execute(describe.format("z = 2"), (self.name,))  # They are optional.
+            self._heights = 2
         if (shape := common_shape({self._shape, *(one["type"] for one in geometries)})) != self._shape:
             self._shape = shape
             self._db.execute(describe.format("geometry_type_name = ?"), (shape, self.name))
@@ -430,7 +429,7 @@ class Table:
         self.fields[key], self._known[field.column] = field, [key, field.kind is Kind.JSON]
         self._declared[field.column] = _DECLARED[field.kind]
         self.marked.discard(field.column)
-        place, note = (self.name, field.column), _JSON_NOTE if field.kind is Kind.JSON else ""
+        place, note = (self.name, field.column), JSON_NOTE if field.kind is Kind.JSON else ""
         if note:
             self._db.execute(
                 "INSERT OR IGNORE INTO gpkg_data_columns (table_name, column_name) VALUES (?, ?)", place
@@ -439,7 +438,7 @@ class Table:
             "UPDATE gpkg_data_columns SET mime_type = NULL, "
             "description = nullif(trim(trim(replace(coalesce(description, ''), ?, '')) || ' ' || ?), '') "
             "WHERE table_name = ? AND column_name = ?",
-            (_JSON_NOTE, note, *place),
+            (JSON_NOTE, note, *place),
         )
 
     def _widen(self, key: str, new: list[Any]) -> None:
@@ -448,7 +447,8 @@ class Table:
         old = []
         for cell, name, fid in self._db.execute(f"{query} WHERE {quoted(column)} NOTNULL").fetchall():
             meant = self._meant(str(name)).get(key)
-            old.append((meant if shows(kind, cell, meant) else from_cell(kind, cell), fid))
+            is_shown = shows(kind, cell, meant, column in self.marked)
+            old.append((meant if is_shown else from_cell(kind, cell), fid))
         kind = _kind_for([*new, *(value for value, _ in old)], kind)
         self._declare(column, _DECLARED[kind])
         self._note_field(key, Field(column, kind))

@@ -11,12 +11,13 @@ import tempfile
 import time
 import uuid
 from base64 import b64encode
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import closing, contextmanager
 from dataclasses import dataclass
 from functools import partial
 from urllib.parse import quote
 
+from .awaiting import contents_of, has_other_work
 from .cells import wkb_of
 from .columns import Kind
 from .errors import Conflict, HistoryGone, Unavailable, VardeError
@@ -54,7 +55,8 @@ class Synced:
     sent: int = 0  # Edits that have landed,
     commit: str | None = None  # and when.
     unsent: int = 0  # Edits that await approval, or were saved during the sync.
-    workspace: str | None = None  # Where they await it.
+    workspace: str | None = None  # Where they await it,
+    owner: str | None = None  # or, once approved, this other account's commit.
     recovered: int = 0  # Earlier edits that a restore had lost, and that were sent again.
     waiting: int = 0  # Changes that stay out of the layers until other programs have closed the file.
 
@@ -204,10 +206,11 @@ class _Sync:
         ledger: Ledger,
         keep: Resolver,
         answers: Mapping[tuple[str, str], Keep],
-        reviewers: list[str],
+        reviewers: list[str] | None,
     ) -> None:
         self._transport, self._ledger, self._state = transport, ledger, ledger.state
         self._keep, self._answers, self._reviewers = keep, dict(answers), reviewers
+        self._named = set(answers)  # `keep` is never for these.
         self._download = _Download(transport, self._state["area"], ledger.holdings(), ledger.largest_shapes())
         self._result = Synced()
 
@@ -229,6 +232,8 @@ class _Sync:
         result.snapshot = self._download.finish()
         with self._ledger.transaction():
             result.received, result.waiting, result.unsent = self._ledger.catch_up(self._download.holdings)
+            if not result.unsent:
+                self._state.pop("sharing", None)
         return result
 
     def _step(self) -> bool:
@@ -266,16 +271,17 @@ class _Sync:
             # A workspace would take the edits whatever map it is in, so the file is shown to the map first.
             if not self._download.introductions and not self._receive():
                 return False
-            return (
-                self._seek_approval(batch, is_current, still_wanted(_edits_of(batch), edits)) and is_current
-            )
+            is_wanted = still_wanted(_edits_of(batch), edits) and not self._to_drop(edits)
+            return self._seek_approval(batch, is_current, is_wanted)
         if _is_too_large(batch["body"]):  # It can only have landed through a workspace.
-            more = {"workspace": None, "reviewers": self._reviewers, "is_repeat": is_repeat}
-            self._set_batch(edits, batch["after"], **more)
+            self._set_batch(edits, batch["after"], workspace=None, is_repeat=is_repeat, **self._sharing())
             return False
         query = self._download.query()
-        if is_repeat:  # One that the user has gone on from should land together with the rest.
-            query |= {"triedAfter": batch["after"], "withdraw": None if is_current else "true"}
+        if is_repeat:
+            query["triedAfter"] = batch["after"]
+        # One that the user has gone on from should land together with the rest.
+        if not is_current or self._to_drop(edits):
+            query["withdraw"] = "true"
         tries = Tries(batch["key"], in_doubt=is_repeat)
         try:
             reply = self._send(batch["body"], "/sync", query, tries, _tells_fate)
@@ -291,6 +297,15 @@ class _Sync:
         answer = read_reply(reply)
         self._download.take(answer, self._note_landed(batch, answer["commit"]))
         return is_current
+
+    def _to_drop(self, edits: Iterable[Edit]) -> list[Edit]:
+        """They must not land, even if they no longer clash."""
+        return [edit for edit in edits if self._answers.get(edit[:2]) == "theirs"]
+
+    def _sharing(self) -> Json:
+        """For a new workspace. Unless told otherwise, it is shared as the last one, while any edit waits."""
+        earlier: Json = self._state.get("sharing", {"reviewers": ["*"]})
+        return earlier if self._reviewers is None else earlier | {"reviewers": self._reviewers}
 
     def _other_clashes(self, edits: Sequence[Edit], unseen: list[Json]) -> list[Json]:
         """So that all are listed at once. Edits that are withdrawn at their first try never land."""
@@ -347,7 +362,7 @@ class _Sync:
         """Raises it, unless another step may get past it."""
         problem = reply.json
         if (problem.get("needsApproval") or reply.status == 413) and is_current:
-            self._set_batch(_edits_of(batch), batch["after"], workspace=None, reviewers=self._reviewers)
+            self._set_batch(_edits_of(batch), batch["after"], workspace=None, **self._sharing())
         elif "conflicts" in problem and (is_current or problem.get("inDoubt")):
             self._answer_clashes(_edits_of(batch), problem, batch["after"])
         elif not self._follows_restore(reply):
@@ -357,18 +372,20 @@ class _Sync:
 
     def _answer_clashes(self, batch: Sequence[Edit], problem: Json, after: str = "") -> None:
         edits = {(edit.collection, edit.name): edit for edit in batch}
-        answered, left, listed = [], [], {}
+        answered: list[tuple[Edit, Json | None, Json | None]] = []
+        left, listed, dropped = [], {}, set()
         for one in problem["conflicts"]:
             key = one["collection"], str(one["id"])
             edit, label, theirs = edits[key], "/".join(key), one["theirs"]
             change = "deleted" if theirs is None else "updated" if edit.base else "inserted"
             sides = {"change": change, "base": edit.base, "mine": edit.mine, "merged": edit.mine} | one
             clash = Clash.parse(sides)
-            keep = self._answers.pop(key, None)
             # An answer holds only for the clash as it was listed.
-            shown = [one.get("etag"), one["contested"]]
-            if keep is None or self._state["listed"].get(label) != shown:
+            keep, shown = self._answers.pop(key, "merge"), [one.get("etag"), one["contested"]]
+            if key not in self._named:
                 keep = self._keep if isinstance(self._keep, str) else self._keep(clash)
+            elif self._state["listed"].get(label) != shown:
+                keep = "merge"
             if keep not in ("merge", "mine", "theirs"):
                 raise ValueError(f'an answer is "merge", "mine" or "theirs", not {keep!r}')
             if keep == "merge":
@@ -376,6 +393,15 @@ class _Sync:
                 listed[label] = shown
             else:
                 answered.append((edits.pop(key), theirs, theirs if keep == "theirs" else sides["merged"]))
+            if keep == "theirs":
+                dropped.add(label)
+        for edit in self._to_drop(edits.values()):  # Its clash has gone.
+            if (label := "/".join(edit[:2])) not in self._state["listed"]:
+                if not problem.get("inDoubt"):
+                    self._set_batch()
+                raise VardeError("invalid", f"nothing was written: no clash of {label} has been listed")
+            answered.append((edits.pop(edit[:2]), edit.base, edit.base))
+            dropped.add(label)
         with self._ledger.transaction():
             layers = self._ledger.layers() if answered else {}
             for edit, theirs, chosen in answered:
@@ -384,7 +410,8 @@ class _Sync:
             doubted = list(edits.values()) if problem.get("inDoubt") else []
             self._state |= {
                 "batch": self._new_batch(doubted, after),
-                "listed": listed or self._state["listed"],
+                "listed": listed
+                or {label: one for label, one in self._state["listed"].items() if label not in dropped},
             }
         if left:
             conflict = Conflict(
@@ -443,43 +470,69 @@ class _Sync:
         )
 
     def _seek_approval(self, batch: Json, is_current: bool, is_wanted: bool) -> bool:
-        """Takes the batch on through a workspace. Returns whether it has landed, or must wait."""
+        """Takes the batch on through a workspace. Returns whether no edit can get further."""
         send = self._transport.send
         if batch["workspace"] is None:
             self._submit(batch)
             return False
         root = f"/workspaces/{batch['workspace']}"
-        if not is_wanted and self._discard(root):
+        if not is_wanted and self._discard(batch, "has an edit that the file has changed or taken back"):
             return False
         reply = send("POST", f"{root}/commit")
         if reply.status == 200:
             self._note_landed(batch, reply.json["commit"])
-            return True
+            return is_current
         if reply.status == 404:  # It was discarded, or landed too long ago to be known.
             self._set_batch(_edits_of(batch), batch["after"])
-        elif not is_current or reply.status in (409, 410):
-            self._discard(root)
-        elif reply.status == 403 and send("GET", root).checked():
+        elif reply.status in (409, 410):
+            self._discard(batch, "must be rebased")
+        elif not is_current and self._discard(batch):
+            pass
+        elif reply.status == 403 and (about := send("GET", root).checked()):
+            if about.get("commit"):  # By its owner.
+                self._note_landed(batch, about["commit"])
+                return is_current
             self._result.workspace = batch["workspace"]
+            self._result.owner = about.get("owner") if about.get("approvedBy") else None
             return True
         else:
             reply.checked()
         return False
 
-    def _discard(self, root: str) -> bool:
-        """Drops the batch with its workspace. Returns False if that has gone, and so may have landed."""
-        reply = self._transport.send("DELETE", root)
-        if reply.status != 404:
+    def _discard(self, batch: Json, need: str = "") -> bool:
+        """Drops the batch with its workspace. Returns False if that has gone, and so may have landed.
+
+        One that is another's, or has other work, stays. That is an error if there is a `need` to replace it.
+        """
+        id, root = batch["workspace"], f"/workspaces/{batch['workspace']}"
+        reply = self._transport.send("GET", root)
+        if reply.status == 404 or (about := reply.checked())["state"] != "open":
+            return False
+        if has_other_work(self._transport, about, batch.get("contents")):
+            obstacle = "someone has worked in it"
+        elif (reply := self._transport.send("DELETE", root)).status == 403:
+            obstacle = f"it belongs to {about.get('owner')}"
+        elif reply.status == 404:
+            return False
+        else:
             reply.checked()
-            self._set_batch()
-        return reply.status != 404
+            with self._ledger.transaction():
+                self._state["batch"] = None
+                self._state["sharing"] = {key: about.get(key, []) for key in ("reviewers", "editors")}
+            return True
+        if need:
+            raise VardeError(
+                "conflict",
+                f"the workspace {id} {need}, but {obstacle}. Have it committed or discarded, and sync again",
+            )
+        return False
 
     def _submit(self, batch: Json) -> None:
         area = self._state["area"]
         wanted: Json = {
             "name": f"Offline edits of {', '.join(self._state['layers'])}"[:100],
             "reviewers": batch["reviewers"],
-        }
+        } | ({"editors": batch["editors"]} if batch.get("editors") else {})
         box = {"bbox": list(map(float, area["bbox"].split(",")))} if area["bbox"] else {}
         send = partial(self._transport.send, "POST", "/workspaces", query={"bbox-crs": area["bbox-crs"]})
         reply = send(wanted | box, tries=Tries(batch["key"]))
@@ -490,17 +543,19 @@ class _Sync:
         opened = reply.checked()
         root = f"/workspaces/{opened['id']}"
         refusals = self._fill(root, batch)
-        if not refusals:
+        if not refusals and not self._to_drop(_edits_of(batch)):
+            contents = None if _is_too_large(batch["body"]) else contents_of(self._transport, root)
             with self._ledger.transaction():
-                batch["workspace"] = opened["id"]
+                batch |= {"workspace": opened["id"], "contents": contents}
+                self._state["sharing"] = {key: batch.get(key, []) for key in ("reviewers", "editors")}
             return
         self._transport.send("DELETE", root)
         self._set_batch()
-        if refusals[-1].status not in (404, 409, 410):
+        if refusals and refusals[-1].status not in (404, 409, 410):
             refusals[-1].checked()
-        if clashes := [clash for reply in refusals for clash in reply.json.get("conflicts", ())]:
-            problem = max((reply.json for reply in refusals), key=lambda one: "inDoubt" in one)
-            self._answer_clashes(_edits_of(batch), problem | {"conflicts": clashes}, batch["after"])
+        clashes = [clash for reply in refusals for clash in reply.json.get("conflicts", ())]
+        problem = max((reply.json for reply in refusals), key=lambda one: "inDoubt" in one, default={})
+        self._answer_clashes(_edits_of(batch), problem | {"conflicts": clashes}, batch["after"])
 
     def _fill(self, root: str, batch: Json) -> list[Reply]:
         """Returns the workspace's refusals."""
@@ -534,7 +589,7 @@ def synchronise(
     path: str,
     keep: Resolver,
     answers: Mapping[tuple[str, str], Keep],
-    reviewers: list[str],
+    reviewers: list[str] | None,
 ) -> Synced:
     if not os.path.exists(path):
         raise VardeError("invalid", f"there is no file {path}")

@@ -70,7 +70,7 @@ def sync(
         answers[collection, id] = "mine" if name in mine else "theirs"
     try:
         done = Client(url, route=False).sync(
-            path, keep or "merge", answers=answers, reviewers=reviewers or ["*"]
+            path, keep or "merge", answers=answers, reviewers=reviewers or None
         )
     except Conflict as conflict:
         for clash in map(_as_json, conflict.clashes):
@@ -94,7 +94,10 @@ def sync(
             "Not yet in the layers, since another program may be editing the file: "
             f"{_count(done.waiting, 'change')}. Save and close it there, and sync again."
         )
-    if done.workspace:
+    if done.owner:
+        _print(f"Approved, but only {done.owner} or an admin can commit the workspace {done.workspace}.")
+        _print(f"Not yet on the map: {unsent}. Sync again after that.")
+    elif done.workspace:
         _print(f"Waiting for approval: {unsent}, in the workspace {done.workspace}. Sync again after that.")
     elif done.unsent:
         _print(f"Saved meanwhile, and not yet sent: {unsent}.")

@@ -5,9 +5,9 @@ from collections.abc import Iterator
 from datetime import datetime, timedelta
 
 from osgeo import gdal, ogr
-from varde.columns import json_or_text
+from varde.columns import JSON_NOTE, json_or_text
 
-from .fields import fields_of, shortest_single, without_nan
+from .fields import Getter, fields_of, shortest_single, without_nan
 from .library import Json, Refusal, check, checked_name, excerpt, note
 from .opened import DAMAGED, Opened
 
@@ -117,6 +117,20 @@ def _value(name: str, field: ogr.FieldDefn | None, stored: str, encoding: str) -
     return value
 
 
+def _getters_of_checkout(dataset: gdal.Dataset, name: str) -> dict[str, Getter]:
+    """For its columns of JSON, which are plain text."""
+    query = "SELECT name FROM sqlite_master WHERE name IN ('gpkgext_varde_state', 'gpkg_data_columns')"
+    if len(list(_select(dataset, query))) < 2:
+        return {}
+    note("the file is a checkout, and import stores all its features. Only varde sync stores just the edits")
+    described = _select(dataset, "SELECT table_name, column_name, description FROM gpkg_data_columns")
+    return {
+        row["column_name"]: lambda feature, index: json_or_text(feature.GetFieldAsString(index))
+        for row in described
+        if row["table_name"] == name and JSON_NOTE in (row["description"] or "")
+    }
+
+
 def open_table(dataset: gdal.Dataset, name: str) -> Opened:
     layer, table = dataset.GetLayerByName(name), _quoted(name)
     fields = {field.GetName(): field for field in fields_of(layer)}
@@ -142,8 +156,9 @@ def open_table(dataset: gdal.Dataset, name: str) -> Opened:
     checked = [one for one in checked if "deflate" not in types[one.GetName()].lower()]
     if checked:
         _check_values(dataset, table, checked)
+    getters = _getters_of_checkout(dataset, name)
     if not exact:
-        return Opened(dataset, layer)
+        return Opened(dataset, layer, getters=getters)
     [encoding] = [row.GetField(0) for row in _select(dataset, "PRAGMA encoding")]
     _fix_order(dataset, layer)
     layer.SetIgnoredFields([column for column in exact if column in fields])
@@ -160,4 +175,4 @@ def open_table(dataset: gdal.Dataset, name: str) -> Opened:
         for at, column in enumerate(exact):
             properties[column] = _value(column, fields.get(column), row.GetFieldAsString(at), encoding)
 
-    return Opened(dataset, layer, getters=dict.fromkeys(exact, lambda *_: None), amend=amend)
+    return Opened(dataset, layer, getters=getters | dict.fromkeys(exact, lambda *_: None), amend=amend)
