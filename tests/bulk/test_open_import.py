@@ -6,6 +6,7 @@ import shutil
 import pytest
 from api.test_undelete_tries import undelete
 from gis_clients.test_open_qgis import known
+from osgeo import ogr
 
 from bulk import test_bulk_edited_exports, test_bulk_repeats
 from bulk.test_bulk import load, point
@@ -81,3 +82,18 @@ def test_a_long_deleted_addition_is_no_clash_after_an_undeletion(make_cluster, t
     assert 5 not in houses.states()
     if "a clash" in done.stderr:
         pytest.fail("it is named as a clash")
+
+
+@known("an addition is stored as the file has it")
+def test_a_copy_in_a_table_keeps_the_types_of_its_original(district, live):
+    houses = district("sqlite")
+    source = ogr.Open(str(houses.path), 1)
+    layer = source.GetLayer(0)
+    copy = layer.GetNextFeature()
+    copy.SetFID(-1)
+    copy["varde_id"], copy["varde_etag"] = 5, None
+    assert layer.CreateFeature(copy) == 0
+    del layer, source
+    assert houses.send().returncode == 0
+    if live.item(houses.name, 5)["properties"]["tags"] != houses.more["tags"]:
+        pytest.fail("its object has become text")

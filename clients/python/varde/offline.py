@@ -554,7 +554,7 @@ class _Sync:
         if refusals and refusals[-1].status not in (404, 409, 410):
             refusals[-1].checked()
         clashes = [clash for reply in refusals for clash in reply.json.get("conflicts", ())]
-        problem = max((reply.json for reply in refusals), key=lambda one: "inDoubt" in one, default={})
+        problem: Json = max((reply.json for reply in refusals), key=lambda one: "inDoubt" in one, default={})
         self._answer_clashes(_edits_of(batch), problem | {"conflicts": clashes}, batch["after"])
 
     def _fill(self, root: str, batch: Json) -> list[Reply]:

@@ -1,13 +1,16 @@
 import json
 import os
 import subprocess
+from collections.abc import Callable, Iterator
 from pathlib import Path
+from subprocess import PIPE
+from typing import Any
 
 import pytest
 
 
 @pytest.fixture(scope="module")
-def desk(tmp_path_factory):
+def desk(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Callable[..., Any]]:
     """Has a running QGIS do one thing to a file, and save it: see desk.py."""
     if not (prefix := os.environ.get("QGIS_PREFIX_PATH")):
         pytest.skip("it needs QGIS_PREFIX_PATH")
@@ -19,13 +22,14 @@ def desk(tmp_path_factory):
         "GDAL_DATA": f"{prefix}/share/gdal",
         "TZ": "Europe/Oslo",
     }
-    command = [f"{prefix}/bin/python", Path(__file__).with_name("desk.py")]
-    running = []
+    command = [f"{prefix}/bin/python", str(Path(__file__).with_name("desk.py"))]
+    running: list[Any] = []
 
-    def order(*words):
+    def order(*words: Any) -> Any:
         if not running or running[-1].poll() is not None:
-            pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
-            running.append(subprocess.Popen(command, env=os.environ | settings, text=True, **pipes))
+            running.append(
+                subprocess.Popen(command, env=os.environ | settings, text=True, stdin=PIPE, stdout=PIPE)
+            )
         print(json.dumps(words), file=running[-1].stdin, flush=True)
         answer = running[-1].stdout.readline()
         assert answer or not running[-1].wait(), words

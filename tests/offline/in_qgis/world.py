@@ -7,11 +7,14 @@ one author left it. A feature is its properties and its "shape".
 import itertools
 import json
 import random
+from collections.abc import Callable
 from copy import deepcopy
+from pathlib import Path
+from typing import Any
 
 import pytest
 from cluster import varde
-from service import Service, delete, line, update
+from service import Json, Service, delete, line, update
 from tablet import by_name
 
 UNTOUCHED = {
@@ -28,44 +31,53 @@ UNTOUCHED = {
 class World:
     """`given` is what the file's edits were made to."""
 
-    def __init__(self, make_cluster, live, desk, path, seed):
+    def __init__(
+        self, make_cluster: Callable[..., Any], live: Service, desk: Callable[..., Any], path: Path, seed: str
+    ) -> None:
         self.make_cluster, self.live, self.desk, self.path = make_cluster, live, desk, path
         self.random, self.numbers = random.Random(seed), itertools.count(1)
-        self.roads, self.map, self.log = live.collection(), {}, []
-        self.is_export, self.drawn = False, set()  # The latter has the x of each cut.
-        self.columns, self.frozen = list("abcd"), set()  # The user edits none of the latter.
+        self.roads = live.collection()
+        self.map: dict[str, Json] = {}
+        self.given: dict[str, Json] = {}
+        self.file: dict[str, Json] = {}
+        self.log: list[Any] = []
+        self.is_export = False
+        self.drawn: set[float] = set()  # The x of each cut.
+        self.columns = list("abcd")
+        self.frozen: set[str] = set()  # The user edits none of these.
         self.acts = ["edit"] * 3 + ["move", "delete", "copy", "split", "merge"]
         self.acts += ["add_column", "drop_column", "move_column"]
         for _ in range(8):
             self.colleague_adds()
 
-    def fresh(self, start="v"):
+    def fresh(self, start: str = "v") -> str:
         return f"{start}{next(self.numbers)}"
 
-    def colleague_adds(self):
+    def colleague_adds(self) -> None:
         name, y = self.fresh("f"), next(self.numbers) / 8
         values = {key: self.fresh() for key in "abcd"} | UNTOUCHED
         shape = [[x / 7, y] for x in (1, 100, 200)]
         self.live.add(self.roads, line(*shape, name=name, **values))
         self.map[name] = values | {"shape": shape}
 
-    def colleague_acts(self):
+    def colleague_acts(self) -> None:
         act, name = self.random.choice(["add", "delete", *"abcd"]), self.random.choice(sorted(self.map))
         self.log.append(("colleague", act, name))
-        if act == "add" or len(self.map) < 4:
-            return self.colleague_adds()
         id = by_name(self.live, self.roads)[name]["id"]
-        if act == "delete":
+        if act == "add" or len(self.map) < 4:
+            self.colleague_adds()
+        elif act == "delete":
             del self.map[name]
-            return self.live.commit(delete(self.roads, id))
-        self.map[name][act] = self.fresh()
-        return self.live.commit(update(self.roads, id, **{act: self.map[name][act]}))
+            self.live.commit(delete(self.roads, id))
+        else:
+            self.map[name][act] = self.fresh()
+            self.live.commit(update(self.roads, id, **{act: self.map[name][act]}))
 
-    def do(self, *order):
+    def do(self, *order: Any) -> Any:
         self.log.append(order)
         return self.desk(str(self.path), *order)
 
-    def user_acts(self):
+    def user_acts(self) -> None:
         act, names = self.random.choice(self.acts), sorted(self.file.keys() - self.frozen)
         if len(names) < 3:
             return
@@ -104,16 +116,16 @@ class World:
         elif act == "move_column":
             self.do(act, *self.random.sample(self.columns, 2))
 
-    def copy_of(self, row):
+    def copy_of(self, row: Json) -> Json:
         return dict(row)
 
-    def forget_edits(self, key):
+    def forget_edits(self, key: str) -> None:
         for name, row in self.file.items():
             row.pop(key, None)
             if key in self.given.get(name, ()):
                 row[key] = self.given[name][key]
 
-    def merged(self, mine_wins):
+    def merged(self, mine_wins: bool) -> tuple[dict[str, Json], set[str]]:
         """What the map must become, and the features that must clash."""
         result, clashes = deepcopy(self.map), set()
         for name in self.given | self.file:
@@ -130,28 +142,28 @@ class World:
             result[name] = theirs if is_clash and not mine_wins else deepcopy(mine)
         return {name: feature for name, feature in result.items() if feature}, clashes
 
-    def play(self):
+    def play(self) -> None:
         for act, most in ((self.colleague_acts, 4), (self.user_acts, 6)):
             for _ in range(self.random.randrange(most)):
                 act()
 
-    def back_up(self):
+    def back_up(self) -> Path:
         varde("backup", "--url", self.live.url, folder := self.path.with_name(self.fresh("backup")))
         return folder
 
-    def restore(self, folder):
+    def restore(self, folder: Path) -> None:
         self.log.append("restore")
         self.live = Service(self.make_cluster(nodes=1, restore=True).url)
         varde("restore", "--url", self.live.url, folder)
 
-    def check_map(self):
+    def check_map(self) -> None:
         print(self.log)
         found = by_name(self.live, self.roads)
         assert found.keys() == self.map.keys()
         for name, one in found.items():
             self.check_feature(name, one["properties"], one["geometry"]["coordinates"])
 
-    def check_feature(self, name, properties, shape):
+    def check_feature(self, name: str, properties: Json, shape: list[list[float]]) -> None:
         meant = dict(self.map[name], name=name)
         assert shape == meant.pop("shape"), name
         assert json.dumps(properties, sort_keys=True) == json.dumps(meant, sort_keys=True), name
