@@ -11,7 +11,7 @@ namespace {
 // What is noted of a try, beside the features that arrived in it and the digests of the one whose refusal
 // began it.
 constexpr std::string_view kBegun = "begun", kWarned = "warned", kPastRepeats = "past its repeats";
-// The facts of this number are about all tries: whether a feature has arrived, and the values of each.
+// The facts of this number are about all tries: whether a feature has arrived, and the digests of each.
 constexpr uint64_t kAnyTry = UINT64_MAX;
 constexpr std::string_view kArrival = "arrival";
 constexpr std::string_view kWord = "word of repeat";  // These have numbers of their own.
@@ -72,7 +72,7 @@ Task<Status> InsertTries::admit(Feature sent, std::optional<FeatureId> stored, b
 // QGIS sends a save's requests without a break, so a pause after a success is most likely the end of a save.
 // A wrong clock or a stall costs only a refusal.
 Task<Status> InsertTries::note_any_pause(Instant deadline) {
-  const uint64_t now = present_second();
+  const uint64_t now = arrival_;
   pauses_ = CO_TRY(co_await count(kPause, deadline));
   if (!CO_TRY(co_await knows(*present_, kAnswered, deadline))) co_return Done{};
   for (const uint64_t lately : {now, now - 1, now - 2, now + 1}) {
@@ -128,20 +128,25 @@ Task<Result<bool>> InsertTries::has_arrived(FeatureId id, Instant deadline) {
   co_return false;
 }
 
-// The first new feature after a refusal should be the refused one, mended.
+// The first new feature after a refusal should be the refused one, mended. It shows that by a shape or by
+// values that no stored one has had.
 Task<Result<bool>> InsertTries::may_be_changed(Instant deadline) {
   if (*present_ == 0 || !CO_TRY(co_await knows(kAnyTry, kArrival, deadline))) co_return false;
-  for (const std::string_view settled : {kPastRepeats, kWarned, std::string_view(shape_)}) {
-    if (!settled.empty() && CO_TRY(co_await knows(*present_, settled, deadline))) co_return false;
+  for (const std::string_view settled : {kPastRepeats, kWarned}) {
+    if (CO_TRY(co_await knows(*present_, settled, deadline))) co_return false;
   }
-  if (!CO_TRY(co_await knows(*present_, values_, deadline))) co_return true;
-  co_return co_await knows(kAnyTry, values_, deadline);
+  for (const std::string_view digest : {std::string_view(shape_), std::string_view(values_)}) {
+    if (digest.empty() || !CO_TRY(co_await knows(*present_, digest, deadline))) continue;
+    if (!CO_TRY(co_await knows(kAnyTry, digest, deadline))) co_return false;
+  }
+  co_return true;
 }
 
 Task<> InsertTries::note_insert() {
   const Instant deadline = call_.env.now() + kRefreshPatience;
   if (*present_ > 0) co_await note(*present_, kPastRepeats, deadline);
   co_await note(kAnyTry, values_, deadline);
+  if (!shape_.empty()) co_await note(kAnyTry, shape_, deadline);
 }
 
 Task<> InsertTries::note_reply(FeatureId id) {
@@ -157,6 +162,8 @@ Task<> InsertTries::note_reply(FeatureId id) {
 
 Task<> InsertTries::note_refusal(Instant deadline) {
   if (call_.env.now() >= deadline || !co_await find_present(deadline)) co_return;
+  // It was refused before admit(). Without the pause, the next try would take a copy for a repeat.
+  if (values_.empty() && !co_await note_any_pause(deadline)) co_return;
   if (doubted_ && !second_.empty()) {
     // Without this note, no other try may begin: it would take the feature for a repeat.
     if (!co_await must_note(kAnyTry, second_, deadline)) co_return;

@@ -45,6 +45,7 @@ class InsertTries {
   Task<Result<bool>> may_be_changed(Instant deadline);
 
   Call& call_;
+  uint64_t arrival_ = present_second();
   std::optional<uint64_t> present_;  // The number of refusals so far.
   std::string shape_, values_;       // Digests of what was sent. The first is empty without a geometry.
   uint64_t pauses_ = 0;
