@@ -43,3 +43,6 @@ leaves alone and QGIS unwraps. On saving, the old value or the feature that was 
 
 **GDAL** gets a token too. A host remembers the layers whose schema or sample it refused, and refuses their pages. Remembering those that it served would also
 catch a proxy's own 503, but would refuse sound reads after every reconnection.
+
+**A merge that keeps the other's unique key** cannot be helped. QGIS sends the shape, the values and the deletion, and stops at the values' 422. Those two requests are also an enlargement with a mistyped key,
+so deleting the key's holder would be a guess. Undoing the shape is worse: QGIS counts it as saved, so the mended save would delete the other feature and leave a hole.

@@ -6,4 +6,4 @@
 - **Fix.** The finder follows `next` until it has 20 matches, and the first view and the layers until they have a feature (`searchFor`). So do GDAL's schema and its choice of ids (`first_rows`).
 - **Test.** `tests/map_page/test_map_short_pages.py`, for the finder and the layers. The first view and the two readers for GDAL have none of their own.
 - **Cost.** Those readers wait for as many pages as it takes.
-- **Left.** A QGIS save reads one page of a feature's neighbours to restore rounded vertices. Its box is the feature's own, so it seldom has many shards.
+- **Later.** A QGIS save read one page of a feature's neighbours to restore rounded vertices. It now follows `next` too, up to 2,000 features or 16 MiB. No test makes that page end early.

@@ -4,6 +4,7 @@
 
 #include "api/compat/escaped_ids.h"
 #include "api/compat/qgis_digits.h"
+#include "api/compat/qgis_pieces.h"
 #include "api/compat/qgis_reshaped.h"
 #include "api/compat/qgis_schema.h"
 #include "api/compat/qgis_values.h"
@@ -19,6 +20,7 @@ using Op = Write::Op;
 
 constexpr Timestamp kAnyVersion = kForever;  // In the note of a deed.
 constexpr uint32_t kMostNeighbours = 2000;
+constexpr size_t kEnoughBytesOfNeighbours = 16 << 20;
 // A split shortens the old feature first, so its other vertices are only in the past: before the save
 // began, but after the one before it.
 constexpr std::array<Duration, 4> kAgesOfSave{2s, 10s, 1min, 4min};
@@ -93,6 +95,8 @@ Task<Result<Outcome>> QgisSave::commit(Edit& edit) {
   // A repeat. Its result is settled already, so a second commit would have no note to fall back on.
   if (own_ && with_id(Feature(result), {}, "") == with_id(Feature(old_), {}, ""))
     co_return Outcome{*own_, {id_}};
+  if (write.patch.geometry)
+    CO_TRY(co_await check_pieces_can_be_added(call_, dataset_, Feature(old_), Feature(result)));
   if (write.op == Op::update) CO_TRY(noted_before_writing(co_await keep_former_shape(Feature(result))));
   CO_TRY(noted_before_writing(co_await note_joints(with_id(Feature(result), id_, ""))));
   const Turn turn = CO_TRY(co_await open_turn(Feature(result)));
@@ -375,16 +379,24 @@ Task<Result<Bytes>> QgisSave::rows_around(Feature sent, std::optional<Timestamp>
   if (!sent.has_geometry()) co_return Bytes();
   const Box box = CO_TRY(co_await box_around(sent));
   Session session = call_.session;
-  Result<Page> page =
-      co_await call_.database.search(session, {.workspace = at_base ? kLiveMap : call_.workspace,
-                                               .query = {.collection = dataset_.id, .bbox = box},
-                                               .limit = kMostNeighbours,
-                                               .snapshot = past,
-                                               .track = false,
-                                               .storage = dataset_.storage.epsg});
-  if (page.is(Errc::history_gone) || (past && (page.is(Errc::deleted) || page.is(Errc::not_found))))
-    co_return Bytes();
-  co_return std::move(CO_TRY(std::move(page)).rows);
+  Search search{.workspace = at_base ? kLiveMap : call_.workspace,
+                .query = {.collection = dataset_.id, .bbox = box},
+                .limit = kMostNeighbours,
+                .snapshot = past,
+                .track = false,
+                .storage = dataset_.storage.epsg};
+  for (Bytes rows;;) {
+    Result<Page> found = co_await call_.database.search(session, search);
+    if (found.is(Errc::history_gone) || (past && (found.is(Errc::deleted) || found.is(Errc::not_found))))
+      co_return rows;
+    Page page = CO_TRY(std::move(found));
+    rows += page.rows;
+    // A page may end early for want of time.
+    if (page.next.empty() || page.count >= search.limit || rows.size() >= kEnoughBytesOfNeighbours)
+      co_return rows;
+    search.limit -= page.count;
+    search.cursor = std::move(page.next);
+  }
 }
 
 // The shapes that this layer has replaced with the present rows', and the values that they had then.

@@ -1,0 +1,74 @@
+"""Layers of editors with an area, and of guests."""
+
+import pytest
+from gis import GDAL, QGIS, linked
+from service import feature, line, point
+from staff import Staff
+
+from gis_clients.test_qgis_saves import save
+
+
+@pytest.fixture(scope="module")
+def staff(make_module_cluster):
+    return Staff(make_module_cluster(nodes=1, tls=True))
+
+
+def plot(west, east):
+    ring = [[west, 60], [east, 60], [east, 60.5], [west, 60.5], [west, 60]]
+    return feature({"type": "Polygon", "coordinates": [ring]})
+
+
+def road(west, east):
+    return line(*((x, 60 + (x - 10) / 7) for x in (west, east)))
+
+
+def local_layer(staff, collection):
+    """Its editor's area ends at 11 degrees east."""
+    layer = staff.hire(f"editor-of-{collection}", role="editor", area=[9, 59, 11, 61])
+    layer.http.headers.update(QGIS)
+    layer.url = f"{linked(layer.get('/'), 'data')}/{collection}"
+    return layer
+
+
+@pytest.mark.parametrize("shape", [road, plot])
+@pytest.mark.parametrize(("cut", "status"), [(12, 403), (11, 204), (10.5, 204)])
+def test_a_split_is_begun_only_if_its_piece_can_be_saved(staff, shape, cut, status):
+    roads = staff.root.collection()
+    [id] = staff.root.add(roads, shape(10, 13))
+    before, layer = staff.root.features(roads), local_layer(staff, roads)
+    layer.call("PATCH", f"/items/{id}", status, json={"geometry": shape(10, cut)["geometry"]})
+    if status == 204:
+        assert save(layer, shape(cut, 13)) == 201
+    else:
+        assert staff.root.features(roads) == before
+
+
+@pytest.mark.parametrize(
+    ("old", "new"), [(road(10, 13), line((10, 60), (12, 60))), (plot(10, 13), plot(10, 14))]
+)
+def test_a_vertex_outside_the_area_can_still_be_moved(staff, old, new):
+    roads = staff.root.collection()
+    [id] = staff.root.add(roads, old)
+    local_layer(staff, roads).call("PATCH", f"/items/{id}", 204, json={"geometry": new["geometry"]})
+
+
+def test_guests_notes_have_a_quota_and_their_reads_go_on(make_cluster):
+    staff = Staff(make_cluster(nodes=2, tls=True))
+    wells = staff.root.collection()
+    staff.root.add(wells, point(10, 60, depth=1))
+    staff.root.run("group", "set", "anonymous", "--role=reader", "--collections", wells)
+
+    def is_noted(token):
+        """Whether another node knows the steps of an opening."""
+        reader, elsewhere = staff.bearer(token, 0), staff.bearer(token, 1)
+        for one in reader, elsewhere:
+            one.http.headers.update(GDAL)
+        items = linked(reader.get(f"/collections/{wells}"), "items").removeprefix(reader.url)
+        reader.get(items.replace("/items", "/schema"), profile="geojson")
+        reader.get(items, limit=1)
+        assert reader.get(items, limit=5, bbox="9,59,11,61")["features"]
+        return elsewhere.call("GET", items + "?limit=5&bbox=9,59,11,61", None).ok
+
+    assert is_noted("")
+    assert not all(is_noted("") for _ in range(300))
+    assert is_noted(staff.guest.secret)
