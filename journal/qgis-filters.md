@@ -44,3 +44,5 @@ to test itself. So indexed fields are offered that way, and none of the faults a
 
 Only `string` and `integer` are offered: for `number` QGIS writes a double with six digits. GDAL within QGIS reads the same document, and would send those fields in an older CQL,
 although its own `=` ignores case. The parameters therefore stand behind a JSON pointer with an empty step, which QGIS follows and GDAL does not.
+
+That offer was withdrawn after 0.4.0: see [the bug](bugs/qgis-garbles-joined-parameters.md).

@@ -46,6 +46,19 @@ Task<Status> begin_opening(Call& call, std::string_view profile_root, Purpose pu
   co_return Done{};
 }
 
+bool may_store_note(Call& call, size_t bytes) {
+  return !call.is_stranger || call.recent_steps->take_from_guests_quota(call.env.now(), bytes);
+}
+
+// Two small notes a second, and a minute's worth at once.
+bool RecentSteps::take_from_guests_quota(Instant now, size_t bytes) {
+  constexpr size_t kSmallNote = 128;
+  const Instant paid = std::max(guests_paid_until_, now) + Duration(500ms) * (1 + bytes / kSmallNote);
+  if (paid > now + 1min) return false;
+  guests_paid_until_ = paid;
+  return true;
+}
+
 void RecentSteps::record(std::string step, Status end) {
   constexpr size_t kMostSteps = 4096;
   if (steps_.size() == kMostSteps) steps_.pop_back();

@@ -39,6 +39,9 @@ Result<std::string_view> enter_opening(Call& call, std::string_view path);
 // Has the reply's links carry a new one, below the profile's root.
 Task<Status> begin_opening(Call& call, std::string_view profile_root, Purpose purpose);
 
+// Whether a read may leave a note of so many bytes about its opening. A host's guests share one quota.
+bool may_store_note(Call& call, size_t bytes = 0);
+
 // How the last few thousand steps of openings have ended at one host, by their names.
 class RecentSteps {
  public:
@@ -50,7 +53,10 @@ class RecentSteps {
   [[nodiscard]] std::shared_ptr<Given> given_to(const Opening& opening) const;
   void begin_giving(const Opening& opening);
 
+  bool take_from_guests_quota(Instant now, size_t bytes);
+
  private:
+  Instant guests_paid_until_{};
   std::deque<std::pair<std::string, std::shared_ptr<Given>>> given_;
   std::deque<std::pair<std::string, Status>> steps_;  // The newest comes first.
 };

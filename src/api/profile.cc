@@ -34,6 +34,11 @@ Task<Result<Page>> Profile::search(Call& call, const Search& search) const {
   return call.database.search(call.session, search);
 }
 
+Task<Result<std::optional<uint64_t>>> Profile::number_matched(Call& /*call*/,
+                                                              const Dataset& /*dataset*/) const {
+  co_return std::optional<uint64_t>();
+}
+
 Task<Status> Profile::show(Call& /*call*/, const Dataset& /*dataset*/, Page& /*page*/) const {
   co_return Done{};
 }

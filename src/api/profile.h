@@ -46,6 +46,8 @@ class Profile {
   [[nodiscard]] virtual std::string crs_name(const Call& call, Crs crs) const;
 
   virtual Task<Result<Page>> search(Call& call, const Search& search) const;
+  // The number of matches for a page that does not have them all, if the client asks for that in this way.
+  virtual Task<Result<std::optional<uint64_t>>> number_matched(Call& call, const Dataset& dataset) const;
   // Respells a page of plain rows, which have the fields and the CRS that were asked for.
   virtual Task<Status> show(Call& call, const Dataset& dataset, Page& page) const;
   [[nodiscard]] virtual std::unique_ptr<Save> save(Call& call) const;

@@ -209,7 +209,7 @@ def test_a_client_with_the_habits_of_gdal_needs_no_schema(live, roads, own):
 def test_gdal_is_led_to_test_dates_itself(live, roads):
     gdal = client(live.url, GDAL)
     [operation] = gdal.get("/api")["paths"].values()
-    assert operation["get"]["parameters"][-1]["schema"]["enum"] == ["cql-text"]
+    assert operation["get"]["parameters"][-1]["schema"]["enum"] == ["json-filter-expr"]
     assert gdal.get(f"/collections/{roads}/queryables")["properties"] == {}
     gdal.search(roads, 400, datetime="2020-01-01T/..")
 

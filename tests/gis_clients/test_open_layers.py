@@ -1,30 +1,14 @@
 """Known issues of layers in QGIS and GDAL, shown by the requests that they send."""
 
 import subprocess
-import time
 
-from gis import QGIS, linked, qgis_layer
+from gis import qgis_layer
 from known import fails_from_here
-from service import feature, line, point
+from service import line, point
 from staff import Staff
 
+from gis_clients.test_qgis_rights import local_layer, road
 from gis_clients.test_qgis_saves import save
-
-
-def test_a_split_across_an_editors_border_loses_no_piece(make_cluster, request):
-    staff = Staff(make_cluster(nodes=1, tls=True))
-    roads = staff.root.collection()
-    [road] = staff.root.add(roads, line((10, 60), (13, 60)))
-    layer = staff.hire("local", role="editor", area=[9, 59, 11, 61])
-    layer.http.headers.update(QGIS)
-    layer.url = f"{linked(layer.get('/'), 'data')}/{roads}"
-    if layer.call(
-        "PATCH", f"/items/{road}", None, json={"geometry": line((10, 60), (12, 60))["geometry"]}
-    ).ok:
-        save(layer, line((12, 60), (13, 60)))
-    ends = [one["geometry"]["coordinates"][-1] for one in staff.root.features(roads)]
-    fails_from_here(request, "the shortened road touches her area, and the piece does not")
-    assert [13, 60] in ends
 
 
 def test_a_merge_that_keeps_the_others_key_is_not_left_half_done(own_map, request):
@@ -42,44 +26,19 @@ def test_a_merge_that_keeps_the_others_key_is_not_left_half_done(own_map, reques
     assert saved or after == before
 
 
-def test_a_mended_feature_at_a_refused_ones_place_is_stored_once(own_map, request):
-    flats = own_map.collection(indexes=[{"fields": ["code"], "unique": True}])
-    layer = qgis_layer(own_map, flats)
-    assert save(layer, point(10, 60, name="A", code=11), point(10, 60, name="B", code=11)) == 422
-    time.sleep(4)  # The user mends both.
-    save(layer, point(10, 60, name="A", code=12), point(10, 60, name="B", code=13))
-    names = [one["properties"]["name"] for one in own_map.features(flats)]
-    fails_from_here(request, "a feature with the refused one's shape is taken for that one")
-    assert names.count("A") == 1
+def test_two_cuts_across_an_editors_border_lose_no_piece(make_cluster, request):
+    staff = Staff(make_cluster(nodes=1, tls=True))
+    roads = staff.root.collection()
+    [id] = staff.root.add(roads, road(10, 13))
+    layer = local_layer(staff, roads)
+    layer.call("PATCH", f"/items/{id}", 204, json={"geometry": road(10, 10.5)["geometry"]})
+    fails_from_here(request, "the first request is that of one cut, whose piece she may add")
+    assert save(layer, road(10.5, 12), road(12, 13)) == 201
 
 
-def test_a_copy_long_after_a_malformed_feature_is_stored_or_refused(own_map, request):
-    layer, plot = qgis_layer(own_map, "roads"), point(2, 60, name="A")
-    assert save(layer, plot) == 201
-    time.sleep(4)  # Longer than the pauses within a save.
-    assert save(layer, feature({"type": "Polygon", "coordinates": [[[4, 60], [5, 61], [4, 60]]]})) == 400
-    time.sleep(4)
-    outcome = save(layer, plot), len(own_map.ids("roads"))
-    fails_from_here(request, "no pause is noted around a body that fails to parse")
-    assert outcome in ((201, 2), (409, 1))
-
-
-def test_gdal_finds_the_features_without_a_value(own_map, request):
-    own_map.add("roads", point(10, 60, lanes=1, name=None), point(11, 60, lanes=2, name="Storgata"))
-
-    def rows(where):
-        command = [
-            "ogr2ogr",
-            "-f",
-            "CSV",
-            "/vsistdout/",
-            "-where",
-            where,
-            f"OAPIF:{own_map.url}/gdal",
-            "roads",
-        ]
-        return subprocess.run(command, capture_output=True, text=True, timeout=60).stdout.splitlines()[1:]
-
-    assert len(rows("lanes = 1")) == 1
-    fails_from_here(request, "the filter language that is offered to GDAL is refused")
-    assert len(rows("name IS NULL")) == 1
+def test_gdal_finds_both_of_two_ids(own_map, request):
+    where = " OR ".join(f"id = '{id}'" for id in own_map.add("roads", point(10, 60, n=1), point(11, 60, n=2)))
+    command = ["ogr2ogr", "-f", "CSV", "/vsistdout/", "-where", where, f"OAPIF:{own_map.url}/gdal", "roads"]
+    done = subprocess.run(command, capture_output=True, text=True, timeout=120, check=True)
+    fails_from_here(request, "GDAL asks only for the last, by its id")
+    assert len(done.stdout.splitlines()[1:]) == 2

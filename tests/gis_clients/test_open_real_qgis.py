@@ -1,70 +1,13 @@
 """Known issues of what real QGIS shows. `make test-qgis` runs this."""
 
-import json
-
 from known import fails_from_here
 from relay import relay_to
-from service import line, point
+from service import point
 
 from gis_clients import test_api_qgis
+from gis_clients.test_real_qgis_layers import in_qgis
 
 pytestmark = test_api_qgis.pytestmark
-
-
-def in_qgis(folder, url, collection, steps, options=""):
-    """The `result` that the steps leave."""
-    script = f"""
-import json, os, urllib.request
-from qgis.core import *
-application = QgsApplication([], False)
-application.initQgis()
-layer = QgsVectorLayer("url='{url}' typename='{collection}' {options}", "roads", "OAPIF")
-assert layer.isValid()
-{steps}
-print(json.dumps(result, default=repr), flush=True)
-os._exit(0)
-"""
-    return json.loads(test_api_qgis.python(folder, "-c", script))
-
-
-def test_a_large_layer_has_its_true_count(own_map, tmp_path, request):
-    own_map.add("roads", *(point(10 + n / 1e4, 60, n=n) for n in range(3000)))
-    steps = "result = len(list(layer.getFeatures())), layer.featureCount()"
-    read, count = in_qgis(tmp_path, own_map.url, "roads", steps)
-    assert read == 3000
-    fails_from_here(request, "without numberMatched, QGIS stops counting at 1,000")
-    assert count in (3000, -1)
-
-
-def test_indexes_do_not_change_a_selection_in_a_filtered_layer(own_map, tmp_path, request):
-    roads = own_map.collection(indexes=[{"fields": ["municipality"]}, {"fields": ["road_class", "n"]}])
-    for n in range(50):
-        values = {"n": n, "municipality": 300 + n % 5, "road_class": ["main", "minor"][n % 2]}
-        own_map.add(roads, line((10 + n / 100, 60), (10 + n / 100, 60.5), **values))
-    steps = """
-assert layer.setSubsetString('"municipality" = 301')
-assert len(list(layer.getFeatures(QgsRectangle(10, 60, 10.1, 61)))) == 2
-layer.selectByExpression("road_class = 'main'")
-result = sorted(road["n"] for road in layer.selectedFeatures())
-"""
-    selected = in_qgis(tmp_path, own_map.url, roads, steps, "restrictToRequestBBOX='1'")
-    fails_from_here(request, "QGIS garbles two simple parameters when it joins them")
-    assert selected == [6, 16, 26, 36, 46]
-
-
-def test_an_open_layer_shows_a_colleagues_fraction_or_nothing(own_map, tmp_path, request):
-    own_map.add("roads", point(10, 60, name="old", width=3, house=7))
-    body = json.dumps(point(10, 61, name="new", width=2.75, house="12B")).encode()
-    steps = f"""
-assert list(layer.getFeatures())
-url, kind = "{own_map.url}/collections/roads/items", {{"Content-Type": "application/json"}}
-urllib.request.urlopen(urllib.request.Request(url, {body!r}, kind))
-layer.reload()
-result = [[road["width"], road["house"]] for road in layer.getFeatures() if road["name"] == "new"]
-"""
-    shown = in_qgis(tmp_path, own_map.url, "roads", steps)
-    fails_from_here(request, "pages are not compared with the types that the layer was given")
-    assert shown in ([], [[2.75, "12B"]])
 
 
 def test_a_layer_that_lost_a_page_is_saved_whole_or_not_at_all(own_map, tmp_path, request):
@@ -89,3 +32,11 @@ result = int(error), QgsVectorLayer("{copy}").featureCount()
         error, saved = in_qgis(tmp_path, relay.url, "roads", steps, "pageSize='1000'")
     fails_from_here(request, "QGIS's cache takes a failed download for a finished one")
     assert error or saved == 3000
+
+
+def test_a_filtered_layer_has_its_true_count(own_map, tmp_path, request):
+    own_map.add("roads", *(point(10 + n / 1e4, 60, n=n) for n in range(1500)))
+    steps = "assert layer.setSubsetString('n >= 100')\nresult = layer.featureCount()"
+    count = in_qgis(tmp_path, own_map.url, "roads", steps)
+    fails_from_here(request, "QGIS asks for no count, and stops its own at 1,000")
+    assert count in (1400, -1)

@@ -1,4 +1,4 @@
-"""QGIS sends equality on an indexed field as a parameter."""
+"""QGIS is offered no parameters for indexed fields. A layer that 0.4.0 has opened still sends them."""
 
 import json
 from pathlib import Path
@@ -26,14 +26,8 @@ def test_only_indexed_fields_are_parameters_and_only_for_qgis(live: Service) -> 
             one["properties"]["n"] for page in layer.pages(f"/items?{query}") for one in page["features"]
         )
 
-    paths = layer.get(layer.url.split("/collections")[0] + "/api")["paths"]
-    references = [one["$ref"] for one in paths[f"/collections/{roads}/items"]["get"]["parameters"][2:]]
-    offered = [paths["x-fields"][""][reference.rpartition("/")[2]] for reference in references]
-    assert {one["name"]: one["schema"]["type"] for one in offered} == {
-        "n": "integer",
-        "ref": "string",
-        "blå": "string",
-    }
+    [operation] = layer.get(layer.url.split("/collections")[0] + "/api")["paths"].values()
+    assert [one.get("name") for one in operation["get"]["parameters"]] == [None, "filter-lang"]
     assert numbers("ref=E6") == numbers("ref=E6&n=0") == [0]
     assert numbers("ref=A+1") == [2] and numbers("ref=A%201") == [3]
     assert numbers("n=1&n=2") == []
@@ -63,7 +57,7 @@ def test_real_qgis_shows_the_same_rows_as_of_a_local_layer(live: Service, tmp_pa
 
 
 @test_api_qgis.pytestmark
-def test_real_qgis_sends_the_field_and_gdal_within_it_does_not(live: Service, tmp_path: Path) -> None:
+def test_neither_real_qgis_nor_gdal_within_it_sends_the_field(live: Service, tmp_path: Path) -> None:
     roads = roads_in(live)
     script = f"""
 import json
@@ -84,4 +78,4 @@ for provider, source in sources.items():
     del layer
 print(json.dumps(found))
 """
-    assert json.loads(test_api_qgis.python(tmp_path, "-c", script)) == [[[3], True], [[3], False]]
+    assert json.loads(test_api_qgis.python(tmp_path, "-c", script)) == [[[3], False], [[3], False]]

@@ -3,7 +3,9 @@
 #include "api/collection/outage.h"
 #include "api/collection/schema.h"
 #include "api/compat/choice.h"
+#include "api/compat/gdal_filters.h"
 #include "api/compat/gdal_pages.h"
+#include "api/compat/given_types.h"
 #include "api/routes.h"
 #include "api/service/service.h"
 #include "coordinator/workspace/keys.h"
@@ -48,7 +50,7 @@ Task<> record_step(Call& call, std::string_view step, Status end) {
   if (!end && end.error().detail.size() > kLongestText) end = Error{end.error().code, "it was refused"};
   if (end && call.session.gone && call.session.gone()) end = Error{Errc::unavailable, "its connection ended"};
   call.recent_steps->record(name_of_step(call, step), end);
-  if (!end || is_in_an_outage(call)) co_return;
+  if (!end || is_in_an_outage(call) || !may_store_note(call)) co_return;
   std::ignore = co_await call.database.keys().note(name_of_step(call, step), call.opening->home(),
                                                    call.env.now() + kCatalogPatience);
 }
@@ -89,6 +91,7 @@ class Gdal final : public Profile {
     if (route.method != "GET" && (call.opening || !call.profile_root.empty()))
       co_return Error{Errc::forbidden,
                       "these URLs respell values for GDAL, so they only read; write at the plain ones"};
+    CO_TRY(translate_filter_from_gdal(call));
     // It takes a collection's links.
     if (!call.opening && (route.handler == list_collections || route.handler == get_collection)) {
       const bool outage = co_await call.database.has_stranded_shards();
@@ -131,6 +134,7 @@ class Gdal final : public Profile {
 
   Task<Status> show(Call& call, const Dataset& dataset, Page& page) const override {
     CO_TRY(co_await check_fields_were_given(call, dataset.id, page));
+    CO_TRY(co_await check_given_types(call, page));
     const bool has_schema = call.opening && CO_TRY(co_await end_of_step(call, kSchema));
     // A client without a name shows that it is GDAL by fetching the schema that only GDAL reads.
     if (!has_schema && call.profile_root.empty() && name_of_client(call).empty() &&
@@ -150,15 +154,12 @@ class Gdal final : public Profile {
 
 }  // namespace
 
-Bytes items_for_gdal(BytesView more_parameters) {
-  return Bytes(R"({"get":{"parameters":[{"$ref":"#/components/parameters/limit"},)"
-               R"({"name":"filter-lang","in":"query","schema":{"enum":["cql-text"]}})")
-      .append(more_parameters)
-      .append("]}}");
-}
-
 Reply get_openapi_for_gdal(Call& call) {
-  co_return openapi_document(call, JsonText::object({{kItemsPath, JsonText::raw(items_for_gdal(""))}}));
+  const Bytes items = fmt::format(R"({{"get":{{"parameters":[{{"$ref":"#/components/parameters/limit"}},)"
+                                  R"({{"name":"filter-lang","in":"query","schema":{{"enum":["{}"]}}}}]}}}})",
+                                  kLanguageForGdal);
+  co_return openapi_document(call,
+                             JsonText::object({{"/collections/{collectionId}/items", JsonText::raw(items)}}));
 }
 
 const Profile& gdal_profile() {

@@ -8,8 +8,5 @@ namespace varde::api {
 // GDAL sends a test of a date as `datetime`, without the field, and a test of a field that is named like a
 // parameter as that parameter. If it is offered a language and no queryables, it tests everything itself.
 Reply get_openapi_for_gdal(Call& call);
-// Its one path, and the JSON of that. Each further parameter begins with a comma.
-inline constexpr std::string_view kItemsPath = "/collections/{collectionId}/items";
-Bytes items_for_gdal(BytesView more_parameters);
 
 }  // namespace varde::api

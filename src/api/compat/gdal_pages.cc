@@ -8,6 +8,7 @@
 #include "api/collection/schema.h"
 #include "api/compat/page_values.h"
 #include "api/profile.h"
+#include "coordinator/workspace/keys.h"
 #include "map/feature/json.h"
 #include "map/feature/patch.h"
 #include "map/feature/traits.h"
@@ -91,6 +92,22 @@ Error unreadable_id(Feature feature) {
               feature.client_id());
 }
 
+// A workspace has no snapshot at which all pages could find the same first feature.
+Task<Status> check_kind_of_ids_stays(Call& call, bool as_text) {
+  const auto fact = [&](bool text) {
+    return fmt::format("{} {} has ids as text: {}", call.opening->token, call.collection, text);
+  };
+  if (call.recent_steps->find(fact(as_text))) co_return Done{};
+  Keys& keys = call.database.keys();
+  if (call.recent_steps->find(fact(!as_text)) ||
+      CO_TRY(co_await keys.is_noted(fact(!as_text), call.opening->home(), call.deadline())))
+    co_return Error{Errc::conflict,
+                    "GDAL would lose ids, since the first has changed its kind; open the layer again"};
+  call.recent_steps->record(fact(as_text), Done{});
+  std::ignore = co_await keys.note(fact(as_text), call.opening->home(), call.env.now() + kRefreshPatience);
+  co_return Done{};
+}
+
 // The collection's first feature decides whether ids are FIDs or text. On a page with a negative id, GDAL
 // takes FIDs only from a property `id`, and a sample with one gives the layer a field of that name.
 Task<Status> spell_ids(Call& call, const Dataset& dataset, Page& page) {
@@ -110,6 +127,8 @@ Task<Status> spell_ids(Call& call, const Dataset& dataset, Page& page) {
   // A feature that is read by itself cannot have a negative FID.
   const bool in_property = call.id.empty() && (has_negative_id(first) || has_negative_id(page.rows));
   const bool as_text = has_text_id(take_row(first).first);
+  if (call.opening && call.workspace != kLiveMap && !is_in_an_outage(call))
+    CO_TRY(co_await check_kind_of_ids_stays(call, as_text));
   std::optional<Error> failure;
   co_await rewrite_rows(call.env, page, [&](Feature feature) {
     const BytesView id = feature.client_id();

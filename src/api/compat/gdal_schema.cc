@@ -3,6 +3,7 @@
 #include "api/collection/schema.h"
 #include "api/compat/choice.h"
 #include "api/compat/gdal_pages.h"
+#include "api/compat/given_types.h"
 #include "map/feature/json.h"
 
 namespace varde::api {
@@ -36,6 +37,13 @@ std::optional<Bytes> definition_for_gdal(uint32_t kinds, BytesView declared, siz
   return write(&list, usual, place);
 }
 
+// The kinds of value that GDAL reads rightly into such a field. Without a definition, its sample types it.
+uint32_t held_by_gdal(uint32_t kinds, const std::optional<Bytes>& definition) {
+  const Type& type = definition ? *declared_type(*definition) : type_for(kinds);
+  if (type.name == kInteger) return (kinds & kLong) != 0 ? kIntegers : bits_of(int32);
+  return kinds | (type.items == kString ? kLists : type.holds);
+}
+
 }  // namespace
 
 Reply feature_schema(Call& call) {
@@ -48,12 +56,17 @@ Reply feature_schema(Call& call) {
   for_each_row(page.rows, [&](Feature feature, Timestamp /*version*/) {
     for (const auto& [key, value] : json::members(feature.properties())) first[key] = value;
   });
+  const bool is_gdal = call.profile == &gdal_profile();
   json::ObjectWriter properties;
+  GivenTypes given;
   for (size_t place = 1; const auto& [key, kinds, declared] : schema.fields) {
-    if (call.profile == &gdal_profile() ? gdal_must_sample(key) : key.find('/') != Bytes::npos) continue;
-    if (const auto definition = definition_for_gdal(kinds, declared, place++, first[key]))
-      properties.add({key, *definition});
+    const bool is_sampled = is_gdal ? gdal_must_sample(key) : key.find('/') != Bytes::npos;
+    const auto definition =
+        is_sampled ? std::nullopt : definition_for_gdal(kinds, declared, place++, first[key]);
+    if (definition) properties.add({key, *definition});
+    given[key] = held_by_gdal(kinds, definition);
   }
+  if (is_gdal) co_await record_given_types(call, std::move(given));
   const JsonText nested =
       JsonText::object({{"type", "object"}, {"properties", JsonText::raw(properties.finish())}});
   co_return schema_document(call, "/schema?profile=geojson", JsonText::object({{"properties", nested}}));

@@ -3,6 +3,7 @@
 #include "api/compat/choice.h"
 #include "api/compat/escaped_ids.h"
 #include "api/compat/gdal.h"
+#include "api/compat/given_types.h"
 #include "api/compat/page_values.h"
 #include "api/compat/qgis_digits.h"
 #include "api/compat/qgis_fields.h"
@@ -14,6 +15,8 @@
 
 namespace varde::api {
 namespace {
+
+constexpr Duration kCountPatience = 3s;
 
 // QGIS takes the quote out of \" and misreads \\ before a quote, so this gives it both as \u escapes.
 HttpResponse with_escapes(HttpResponse response) {
@@ -41,7 +44,7 @@ HttpResponse with_escapes(HttpResponse response) {
 
 // GDAL within QGIS comes here too, by way of the landing page.
 Reply get_openapi_for_qgis(Call& call) {
-  return call.opening ? get_openapi_with_fields(call) : get_openapi(call);
+  return call.opening ? get_openapi_for_gdal(call) : get_openapi(call);
 }
 
 class Qgis final : public Profile {
@@ -122,13 +125,32 @@ class Qgis final : public Profile {
     co_return co_await first_rows(call, call.session, std::move(search));
   }
 
+  // It asks for a layer's count by a page of one, each time, and its window waits. Without a number it would
+  // count up to 1,000 by itself, and after a refusal it says that the count is unknown.
+  Task<Result<std::optional<uint64_t>>> number_matched(Call& call, const Dataset& dataset) const override {
+    if (!call.opening || call.parameters.size() != 1 || call.parameter("limit") != "1" ||
+        call.header("cache-control") || call.header("pragma"))
+      co_return std::optional<uint64_t>();
+    const Error too_slow{Errc::too_large, "counting takes too long for QGIS to wait; use `varde count`"};
+    const std::string step = fmt::format("{} {} was not counted", call.opening->token, dataset.id);
+    if (call.recent_steps->find(step)) co_return too_slow;
+    Search all{.workspace = call.workspace, .query = {.collection = dataset.id}, .track = false};
+    all.query.ids_only = true;
+    const Result<Page> counted =
+        co_await within(call.env, kCountPatience, first_rows(call, call.session, all), too_slow);
+    if (counted.is(too_slow.code)) call.recent_steps->record(step, too_slow);
+    if (!counted) co_return counted.error();
+    co_return std::optional<uint64_t>(counted->count);
+  }
+
   Task<Status> show(Call& call, const Dataset& dataset, Page& page) const override {
     co_await escape_ids(call.env, dataset, page);
     if (!call.opening) co_return Done{};
     if (call.id.empty()) {
+      CO_TRY(co_await check_given_types(call, page));
       co_await spell_for_qgis(call, page);
     } else if (page.count > 0) {
-      co_await InsertTries(call).note_arrival(dataset.feature_id(call.id));
+      if (!call.is_stranger) co_await InsertTries(call).note_arrival(dataset.feature_id(call.id));
       co_await rewrite_rows(call.env, page, [](Feature feature) { return without_properties(feature); });
     }
     if (is_sample_for_qgis(call)) {

@@ -3,6 +3,7 @@
 #include "api/collection/dataset.h"
 #include "api/collection/field_types.h"
 #include "api/collection/schema.h"
+#include "api/compat/given_types.h"
 #include "api/compat/qgis_filters.h"
 #include "api/routes.h"
 #include "api/service/service.h"
@@ -26,6 +27,13 @@ Bytes definition_for_qgis(uint32_t kinds, BytesView declared, size_t place) {
   const Type* stated = declared_type(declared);
   const bool of_dates = stated != nullptr && stated->holds == bits_of(date) && within(kinds, bits_of(date));
   return write(of_dates ? nullptr : &type_for_qgis(kinds | declared_kinds(declared)), declared, place);
+}
+
+GivenTypes given_to_qgis(const Schema& schema) {
+  GivenTypes given;
+  for (const auto& [key, kinds, declared] : schema.fields)
+    given[key] = kinds | declared_type(definition_for_qgis(kinds, declared, 0))->holds;
+  return given;
 }
 
 // A value that leads it to the same type.
@@ -88,9 +96,14 @@ Reply get_collection_for_qgis(Call& call) {
   const Result<Schema> schema = co_await schema_of(call, collection);
   // Its next request is for the conformance classes, and does not name the collection.
   if (schema && call.opening && !needs_cql_in_qgis(*schema)) {
-    std::ignore = co_await call.database.keys().note(note_of_no_cql(call), call.opening->home(),
-                                                     call.env.now() + kRefreshPatience);
+    call.recent_steps->record(note_of_no_cql(call), Done{});
+    if (may_store_note(call)) {
+      std::ignore = co_await call.database.keys().note(note_of_no_cql(call), call.opening->home(),
+                                                       call.env.now() + kRefreshPatience);
+    }
   }
+  if (schema && schema->fields.size() <= kMostFields)
+    co_await record_given_types(call, given_to_qgis(*schema));
   if (schema ? schema->fields.size() <= kMostFields : !schema.is(Errc::too_large))
     co_return std::move(description);
   co_return fail(Errc::too_large,
@@ -101,6 +114,7 @@ Reply get_collection_for_qgis(Call& call) {
 // With CQL2, QGIS sends only TRUE of a filter `a AND TRUE`, and never tests the rest.
 Reply get_conformance_for_qgis(Call& call) {
   if (!call.opening) co_return conformance(/*with_cql=*/true);
+  if (call.recent_steps->find(note_of_no_cql(call))) co_return conformance(/*with_cql=*/false);
   const Result<bool> needless = co_await call.database.keys().is_noted(
       note_of_no_cql(call), call.opening->home(), call.env.now() + kRefreshPatience);
   co_return conformance(/*with_cql=*/!needless || !*needless);

@@ -188,7 +188,12 @@ class RowsAsGeoJson {
 // first.
 Reply feature_collection(Call& call, const Dataset& dataset, Page page, EtagMember etags, bool at_once) {
   const std::string_view cursor = call.parameter("cursor").value_or("");
-  const bool whole = cursor.empty() && page.next.empty();
+  std::optional<uint64_t> matched;
+  if (cursor.empty() && page.next.empty()) {
+    matched = page.count;
+  } else if (!call.profile->is_plain()) {
+    matched = CO_TRY(co_await call.profile->number_matched(call, dataset));
+  }
   const JsonText next = page.next.empty() ? JsonText() : link("next", kGeoJson, call.page_url(page.next));
   const bool features_first = call.profile->habits().needs_features_first;
   JsonText rest =
@@ -196,7 +201,7 @@ Reply feature_collection(Call& call, const Dataset& dataset, Page page, EtagMemb
                         {"snapshot", page.snapshot},
                         {"receipt", page.receipt},
                         {"numberReturned", page.count},
-                        {"numberMatched", whole ? JsonText(page.count) : JsonText()},
+                        {"numberMatched", matched ? JsonText(*matched) : JsonText()},
                         {"links", JsonText::array({link("self", kGeoJson, call.page_url(cursor)), next})}});
   if (!call.profile->is_plain()) CO_TRY(co_await call.profile->show(call, dataset, page));
   const uint32_t count = page.count;

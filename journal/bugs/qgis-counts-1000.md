@@ -1,0 +1,15 @@
+# QGIS counted 1,000 features in any larger layer
+
+**Found** by an independent tester (a model), in the part clients and files.
+
+**Seen.** `featureCount()` gave 1,000 of 3,000.
+
+**Cause.** QGIS asks for a page of one and reads its `numberMatched`. Without that it counts by itself, and stops at 1,000.
+
+**Fix.** That request gets the count. If counting takes over 3 s it is refused, at once from then on, and QGIS reports an unknown count.
+
+**Test.** `test_qgis_gets_the_count_only_where_it_asks_for_it`, and `test_a_large_layer_has_its_true_count` with the real QGIS.
+
+**Cost.** A count each time that QGIS asks.
+
+**Tried.** A layer with a filter still counts to 1,000: QGIS then asks the server for no count.

@@ -1,0 +1,64 @@
+"""What a layer of the real QGIS shows."""
+
+import json
+
+from service import line, point
+
+from gis_clients import test_api_qgis
+
+pytestmark = test_api_qgis.pytestmark
+
+
+def in_qgis(folder, url, collection, steps, options=""):
+    """The `result` that the steps leave."""
+    script = f"""
+import json, os, urllib.request
+from qgis.core import *
+application = QgsApplication([], False)
+application.initQgis()
+layer = QgsVectorLayer("url='{url}' typename='{collection}' {options}", "roads", "OAPIF")
+assert layer.isValid()
+{steps}
+print(json.dumps(result, default=repr), flush=True)
+os._exit(0)
+"""
+    return json.loads(test_api_qgis.python(folder, "-c", script))
+
+
+def test_a_large_layer_has_its_true_count(own_map, tmp_path):
+    own_map.add("roads", *(point(10 + n / 1e4, 60, n=n) for n in range(3000)))
+    steps = "result = len(list(layer.getFeatures())), layer.featureCount()"
+    read, count = in_qgis(tmp_path, own_map.url, "roads", steps)
+    assert read == 3000
+    assert count in (3000, -1)
+
+
+def test_indexes_do_not_change_a_selection_in_a_filtered_layer(own_map, tmp_path):
+    roads = own_map.collection(indexes=[{"fields": ["municipality"]}, {"fields": ["road_class", "n"]}])
+    for n in range(50):
+        values = {"n": n, "municipality": 300 + n % 5, "road_class": ["main", "minor"][n % 2]}
+        own_map.add(roads, line((10 + n / 100, 60), (10 + n / 100, 60.5), **values))
+    steps = """
+assert layer.setSubsetString('"municipality" = 301')
+assert len(list(layer.getFeatures(QgsRectangle(10, 60, 10.1, 61)))) == 2
+layer.selectByExpression("road_class = 'main'")
+result = [sorted(road["n"] for road in layer.selectedFeatures())]
+layer.selectByExpression("road_class = 'main' AND n = 6")
+result.append([road["n"] for road in layer.selectedFeatures()])
+"""
+    selected = in_qgis(tmp_path, own_map.url, roads, steps, "restrictToRequestBBOX='1'")
+    assert selected == [[6, 16, 26, 36, 46], [6]]
+
+
+def test_an_open_layer_shows_a_colleagues_fraction_or_nothing(own_map, tmp_path):
+    own_map.add("roads", point(10, 60, name="old", width=3, house=7))
+    body = json.dumps(point(10, 61, name="new", width=2.75, house="12B")).encode()
+    steps = f"""
+assert list(layer.getFeatures())
+url, kind = "{own_map.url}/collections/roads/items", {{"Content-Type": "application/json"}}
+urllib.request.urlopen(urllib.request.Request(url, {body!r}, kind))
+layer.reload()
+result = [[road["width"], road["house"]] for road in layer.getFeatures() if road["name"] == "new"]
+"""
+    shown = in_qgis(tmp_path, own_map.url, "roads", steps)
+    assert shown in ([], [[2.75, "12B"]])
