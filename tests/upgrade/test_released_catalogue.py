@@ -15,11 +15,9 @@ import requests
 from cluster import Cluster, Node, varde, wait_until
 from service import Service, point
 
-from upgrade.releases import Release, from_each_release
+from upgrade.releases import V030, Release, from_each_release
 from upgrade.test_upgrade import PATIENCE, is_well
 from upgrade.test_versions import FORMAT
-
-pytestmark = from_each_release
 
 WELLS, FEATURES = "/collections/wells", 600
 LONG_SCHEMA = {"properties": {"a": {"description": "x" * 60_000}}}
@@ -99,10 +97,10 @@ class Site:
     def settle(self) -> None:
         wait_until(lambda: is_well(self.keepers[0]), PATIENCE)
 
-    def upgrade(self) -> None:
+    def upgrade(self, *, closes: bool = False) -> None:
         restart(self.cluster.nodes)
-        nodes = self.cluster.nodes
-        wait_until(lambda: all(is_well(node) and format_at(node) == FORMAT for node in nodes), PATIENCE)
+        nodes, is_done = self.cluster.nodes, has_only_closed_collections if closes else is_well
+        wait_until(lambda: all(is_done(node) and format_at(node) == FORMAT for node in nodes), PATIENCE)
 
     def expect_everywhere(self, title: str) -> None:
         made = self.live.collection()
@@ -115,6 +113,13 @@ class Site:
             service.add(made, point(17, 60))
 
 
+def has_only_closed_collections(node: Node) -> bool:
+    status = varde("status", "--url", node.url, check=False)
+    problems = status.stdout.rpartition("\n\n")[2].splitlines()
+    problems = [line for line in problems if not line.endswith("See its log.") or "takes no work" in line]
+    return status.returncode == 2 and all(" is closed, since " in line for line in problems)
+
+
 def format_at(node: Node) -> Any:
     return requests.get(f"{node.url}/cluster", timeout=30).json().get("format")
 
@@ -125,6 +130,7 @@ def site(make_cluster: Callable[..., Cluster], release: Release) -> Site:
         return Site(make_cluster(nodes=5, threads=1, shard_features=40))
 
 
+@from_each_release
 def test_a_node_whose_cache_has_frozen_follows_again(site: Site, release: Release) -> None:
     frozen = site.keepers[-1]
     with release.installed(), site.checking():
@@ -137,6 +143,7 @@ def test_a_node_whose_cache_has_frozen_follows_again(site: Site, release: Releas
     site.expect_everywhere("new")
 
 
+@from_each_release
 def test_a_collection_that_has_lost_its_crs_is_closed_until_that_is_named(
     site: Site, release: Release
 ) -> None:
@@ -146,15 +153,38 @@ def test_a_collection_that_has_lost_its_crs_is_closed_until_that_is_named(
         restart(site.keepers)
     assert described(site.keepers[0])["storageCrs"].endswith("CRS84")
 
-    site.upgrade()
+    site.upgrade(closes=True)
+    assert "'wells' is closed" in varde("status", "--url", site.live.url, check=False).stdout
+    for shown in (site.live.get(WELLS), site.live.get("/collections")["collections"][-1]):
+        assert "storageCrs" not in shown and "erased its storageCrs" in shown["closed"]
     for node in site.cluster.nodes:
         assert "PATCH that names its storageCrs" in Service(node.url).search("wells", 503)["detail"]
     site.live.call("PATCH", WELLS, 503, json={"title": "again"})
     site.live.call("PATCH", WELLS, 200, json={"title": "again", "storageCrs": "EPSG:25833"})
     site.expect_everywhere("again")
     site.live.call("PATCH", WELLS, 400, json={"storageCrs": "EPSG:25832"})
+    assert "closed" not in site.live.get(WELLS)
+    site.settle()
 
 
+@pytest.mark.parametrize("release", [V030])  # 0.4.0 kept the CRS with its conversion too.
+def test_an_erased_crs_is_found_although_a_later_patch_has_hidden_that(site: Site, release: Release) -> None:
+    site.make_large()
+    sound = site.live.collection()
+    site.live.add(sound, point(180, 90), point(-180, -90), {**point(0, 0), "geometry": None})
+    with release.installed(), site.checking():
+        site.checkpoint()
+        restart(site.keepers)
+    site.live.call("PATCH", WELLS, 200, json={"title": "later"})
+
+    site.upgrade(closes=True)
+    assert [one["id"] for one in site.cluster.status()["closedCollections"]] == ["wells"]
+    site.live.search("wells", 503)
+    site.live.call("PATCH", WELLS, 200, json={"storageCrs": "EPSG:25833"})
+    site.expect_everywhere("later")
+
+
+@from_each_release
 def test_a_closed_collection_takes_no_workspace_and_is_restored_closed(
     site: Site, release: Release, make_cluster: Callable[..., Cluster], tmp_path: Path
 ) -> None:
@@ -167,7 +197,7 @@ def test_a_closed_collection_takes_no_workspace_and_is_restored_closed(
         workspace = "/workspaces/" + site.live.post("/workspaces", {"name": name}, 201)["id"]
         site.live.call("POST", f"{workspace}/collections/{name}/items", 201, json=point(15, 60))
         commits[name] = workspace + "/commit"
-    site.upgrade()
+    site.upgrade(closes=True)
 
     varde("backup", "--url", site.live.url, tmp_path / "backup")
     assert "is closed" in site.live.call("POST", commits["wells"], 503).text
@@ -191,6 +221,7 @@ def change_after_a_bad_checkpoint(site: Site) -> None:
     time.sleep(1.5)
 
 
+@from_each_release
 def test_replicas_that_differ_go_on_from_the_one_that_has_missed_nothing(
     site: Site, release: Release
 ) -> None:
@@ -210,6 +241,7 @@ def test_replicas_that_differ_go_on_from_the_one_that_has_missed_nothing(
         site.expect_everywhere("last")
 
 
+@from_each_release
 def test_undone_changes_return_and_mixed_collections_are_closed(site: Site, release: Release) -> None:
     change_after_a_bad_checkpoint(site)
     with release.installed():
@@ -224,7 +256,7 @@ def test_undone_changes_return_and_mixed_collections_are_closed(site: Site, rele
             stored.append(name)
     assert stored != names, "the caches have skipped no command"
 
-    site.upgrade()
+    site.upgrade(closes=True)
     site.expect_everywhere("last")
     for node in site.cluster.nodes:
         for name in (names[0], *stored):

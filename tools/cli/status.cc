@@ -301,6 +301,9 @@ std::vector<std::string> diagnose(const Json& cluster) {
                       std::string_view(area["id"]), simdjson::minify(area["bbox"])));
     }
   }
+  if (Array closed; cluster["closedCollections"].get(closed) == simdjson::SUCCESS) {
+    for (const Element one : closed) problems.push_back(fmt::format("{}.", std::string_view(one["reason"])));
+  }
   return problems;
 }
 
