@@ -35,7 +35,10 @@ Task<Result<Workspace>> Workspaces::open(Session& session, Workspace workspace, 
   workspace.editors.erase(session.user);
   workspace.id = context_.env.random().next() | 1;
   workspace.owner = session.user;
-  deadline += time_for_shards(context_, scope.box && !scope.projected ? to_grid(*scope.box) : kEverywhere);
+  const Duration more =
+      time_for_shards(context_, scope.box && !scope.projected ? to_grid(*scope.box) : kEverywhere);
+  deadline += more;
+  if (session.unkeyed) session.unkeyed->extend(more);
   const Result<Workspace> opened = co_await create(session, workspace, scope, retry_key, deadline, first);
   if (opened || retry_key.empty() || opened.is(Errc::outcome_unknown)) co_return opened;
 
@@ -110,7 +113,10 @@ Task<Result<Workspace>> Workspaces::create(Session& session, Workspace workspace
     if (!retry_key.empty()) plan.changes.push_back(once);
     co_return plan;
   };
-  advance(session, CO_TRY(co_await committer_.commit(plan, deadline)));
+  // A revert takes as long as its size needs, so no bound is promised for it.
+  Task<Result<Timestamp>> opening =
+      first ? committer_.commit(plan, deadline) : committer_.commit_for(session, plan, deadline);
+  advance(session, CO_TRY(co_await std::move(opening)));
   co_return record.about;
 }
 

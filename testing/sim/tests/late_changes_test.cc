@@ -91,9 +91,8 @@ bool can_appear_late(const std::string& path, const Bytes& body) {
 
 TEST(LatePin, IsNotMadeOnceItsClientHasHungUp) { EXPECT_FALSE(can_appear_late("/snapshots", "{}")); }
 
-TEST(OpenLateWorkspace, IsNotOpenedOnceItsClientHasHungUp) {
-  const bool appears = can_appear_late("/workspaces", R"({"name":"edit"})");
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(appears), "");
+TEST(LateWorkspace, IsNotOpenedOnceItsClientHasHungUp) {
+  EXPECT_FALSE(can_appear_late("/workspaces", R"({"name":"edit"})"));
 }
 
 // As behind a proxy that keeps the connection open.

@@ -1,5 +1,6 @@
 // A node that has just started or woken must not take its own clock, or its old term, for the present.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "sim/leaps.h"
 #include "sim/stage.h"
@@ -63,6 +64,28 @@ TEST(Staleness, AWokenLeaderOfALargeClusterAsksItsMajority) {
   stage.cluster.node(leader).pause(false);
   stage.world.after(500ms, [&] { stage.world.heal(); });
   EXPECT_EQ(stage.ask(leader, search).document.features.size(), 1);
+}
+
+// To itself, it was paused for a moment.
+TEST(OpenStaleness, ALeaderWhoseClocksBothStoodStillAsksItsMajority) {
+  Stage stage({.nodes = 3, .settings = {.repair_after = 1h}});
+  const NodeId leader = stage.shard_of(0).leader, other = leader % 3 + 1;
+  const HttpRequest search = with_token(stage, leader, {.area = town(0)});
+  SimNode& node = stage.cluster.node(leader);
+  const Duration began = stage.world.now();
+  node.pause(true);
+  node.for_each_env([](SimEnv& env) { env.set_clock_rate(1e-6); });
+  stage.world.isolate(leader);
+  ASSERT_LT(stage.time_until_writable(other, town(0)), 10s);
+  stage.world.run_for(20s);
+  node.for_each_env([&](SimEnv& env) {
+    env.set_clock_rate(1);
+    env.wall_clock_error = began - stage.world.now();
+  });
+  node.pause(false);
+  stage.world.after(500ms, [&] { stage.world.heal(); });
+  const size_t found = stage.ask(leader, search).document.features.size();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(found, 1), "");
 }
 
 TEST(Description, IsNotAnOldOneAtANodeThatIsCutOff) {

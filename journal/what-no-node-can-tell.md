@@ -1,0 +1,10 @@
+# Four wrong answers that no node can tell from right ones
+
+Each has a twin: a run without the fault, in which the node gets the same messages and reads the same clocks, and must go on.
+
+| Case | Its twin | The only way out, and why it was not taken |
+| --- | --- | --- |
+| A cut-off node lists the collections to a GIS client, without a new one (`OpenCutOff.*`) | All the other nodes are dead, and no collection was made | Make no collection while any shard is down, or open no layer while the catalogue is. Other clients do get 503 |
+| A change without a key takes effect after its client has stopped waiting, with the connection open (`OpenLateChange.*`) | The client still waits | Demand keys, which OGC clients cannot send |
+| A proxy repeats a write without a key | The client sends the same write twice, as when it counts two birds at one place | Refuse the second of two equal writes, which would lose it. The manual's proxy adds a key |
+| A leader whose two clocks stood still answers a token's read from the past (`OpenStaleness.*`) | No time has passed | Ask the majority for every read. That is what a read without a token does, and it is right here too |
