@@ -59,7 +59,8 @@ Task<> follow_changes(User& user, std::optional<Timestamp> kept_from) {
   Recorder& recorder = user.recorder();
   SearchPlan plan = draw_search(user, draw_area(random, whole_map(recorder.options), 32), {});
   plan.query.fields = kAllFields;
-  if (!kept_from && !plan.query.id && random.chance(0.2)) co_return co_await start_a_feed(user, plan.query);
+  if (recorder.options.starts_feeds && !kept_from && !plan.query.id && random.chance(0.2))
+    co_return co_await start_a_feed(user, plan.query);
   if (kept_from) {
     if (plan.query.layer == Layer::buildings) plan.query.layer = Layer::roads;
     plan.snapshot = kept_from;

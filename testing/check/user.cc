@@ -19,9 +19,10 @@ Duration extra_time(const HttpRequest& request, const WorkloadOptions& options) 
                                                            : options.time_for_shards;
 }
 
-// Format 3 could not keep the collection.
-bool is_a_deletion_in_an_upgrade(std::string_view summary, const Error& refusal) {
-  return summary.starts_with("DELETE /collections/") && std::ranges::count(summary, '/') == 2 &&
+// Format 3 could not keep a deleted collection, nor the moment at which a rule ended.
+bool is_beyond_format_3(std::string_view summary, const Error& refusal) {
+  return (summary.starts_with("DELETE /collections/") || summary.starts_with("PATCH /collections/")) &&
+         std::ranges::count(summary, '/') == 2 &&
          refusal.detail.find("at format 3, this needs every node to be upgraded") != std::string::npos;
 }
 
@@ -106,7 +107,7 @@ Task<Result<HttpResponse>> User::try_once(HttpRequest request, Repeat repeat) {
   const Error error =
       response ? Error{response->status == 504 ? Errc::outcome_unknown : Errc::unavailable, response->body}
                : response.error();
-  if (is_a_deletion_in_an_upgrade(summary, error)) co_return error;
+  if (is_beyond_format_3(summary, error)) co_return error;
   // A node may always turn a connection away.
   const bool may_shed = !recorder_.options.has_room || gateway.now() - sent >= kShortestCrowdedWait;
   if (calm && (response ? response->status != 429 || !may_shed : response.is(Errc::outcome_unknown)))

@@ -27,7 +27,8 @@ struct WorkloadOptions {
   bool deletes = false;   // Its collections are deleted, after which a repeat may get another answer.
   bool confined =
       false;  // Every search, pin and workspace has a box, so that few of a large map's shards take part.
-  bool accounts = false;  // The gateway signs in as an admin, so that workspaces can need approval.
+  bool starts_feeds = false;  // With since=now, which 0.3.0 lacks and 0.4.0 gets wrong.
+  bool accounts = false;      // The gateway signs in as an admin, so that workspaces can need approval.
 };
 
 // What all the users of one process share.

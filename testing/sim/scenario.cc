@@ -227,6 +227,7 @@ Verdict play(const Scenario& scenario) {
   Cluster cluster(world, scenario.cluster);
   const TornCommitWatch torn;
   check::WorkloadOptions options = scenario.workload;
+  options.starts_feeds = true;
   const bool upgrades = scenario.cluster.release.format < kFormat;
   // Planned stops fail no request, as long as the other nodes have every majority.
   options.calm = scenario.plan.faults.empty() && scenario.zone_outages == 0 &&

@@ -44,6 +44,7 @@ def test_no_rule_ends_until_its_end_can_be_recorded(old):
     described = live.call("PATCH", f"/collections/{ruled}", 200, json={"title": "new"}).json()
     assert described["noOverlap"] and "proposedRules" not in described
     live.call("PATCH", f"/collections/{plain}", 200, json={"enforce": True})
+    live.collection(enforce=True, notCrossedBy=[plain])
     finish(*old.nodes[1:])
     live.call("PATCH", f"/collections/{ruled}", 200, json=endings[0])
 

@@ -223,14 +223,17 @@ Task<Result<Asked>> change(Call& call, const JsonObject& body, const Collection&
   if (asked.proposal == 0) wanted.set(terms);
   if (wanted.proposal && wanted.proposal->terms == wanted.terms()) wanted.proposal->terms.reset();
 
-  // Its check could not end.
-  if (asked.proposal != 0 && (was.rules || was.needs_approval))
-    CO_TRY(co_await call.database.await_format(kEndingsFormat, deadline));
+  const bool ends =
+      (was.rules && was.rules != wanted.rules) || (was.needs_approval && !wanted.needs_approval);
+  // A check may end them later.
+  if (ends || (asked.proposal != 0 && (was.rules || was.needs_approval))) {
+    if (const Status can = co_await call.database.await_format(kEndingsFormat, deadline); !can)
+      co_return fail(can.error().code, "at format {}, {}", call.catalog.format(), can.error().detail);
+  }
 
   if (call.keyed) call.keyed->proposal = asked.proposal;
   Errand errand = call.errand(deadline, format_hex(was.id));
-  if ((was.rules && was.rules != wanted.rules) || (was.needs_approval && !wanted.needs_approval))
-    wanted.ending = CO_TRY(co_await call.database.begin_ending(deadline));
+  if (ends) wanted.ending = CO_TRY(co_await call.database.begin_ending(deadline));
   CO_TRY(co_await call.catalog.redefine_collection(was, wanted, std::move(errand)));
   co_return asked;
 }
