@@ -9,25 +9,31 @@ std::string labels_of(const Release& release) {
   return fmt::format(R"(version={},format="{}")", JsonText(release.version).text(), release.format);
 }
 
-// For each shard, how many replicas it lacks on nodes that are up.
-std::vector<size_t> missing_replicas(const ClusterStatus& status) {
-  std::map<NodeId, const NodeStatus*> up;
+struct Missing {
+  uint64_t replicas = 0, shards = 0;
+};
+
+// A node says how many of its replicas wait, and not which. So `shards` is the least that the counts allow.
+Missing missing_replicas(const ClusterStatus& status) {
+  Missing missing;
+  std::set<NodeId> up;
   for (const NodeStatus& node : status.nodes) {
-    if (node.up) up[node.info.id] = &node;
+    if (!node.up) continue;
+    up.insert(node.info.id);
+    const uint64_t waiting = std::min<uint64_t>(node.waiting, node.replicas);
+    missing = {missing.replicas + waiting, std::max(missing.shards, waiting)};
   }
-  std::vector<size_t> missing;
-  missing.reserve(status.shards.size());
+  uint64_t incomplete = 0;
   for (const ShardReport& shard : status.shards) {
     std::set<NodeId> holders;
     for (const HostId host : shard.info.replicas) {
-      if (!up.contains(node_of(host))) continue;
-      // A node says how many of its replicas wait, and not which.
-      const NodeStatus& node = *up.at(node_of(host));
-      const bool waits = node.waiting > 0 && (node.waiting >= node.replicas || shard.info.leader == kNoHost);
-      if (!waits) holders.insert(node.info.id);
+      if (up.contains(node_of(host))) holders.insert(node_of(host));
     }
-    missing.push_back(status.replicas_due - std::min<size_t>(holders.size(), status.replicas_due));
+    if (holders.size() >= status.replicas_due) continue;
+    missing.replicas += status.replicas_due - holders.size();
+    ++incomplete;
   }
+  missing.shards = std::max(missing.shards, incomplete);
   return missing;
 }
 
@@ -82,11 +88,10 @@ Reply get_metrics(Call& call) {
     add_info("node_info", releases, "Each member's version, and its newest format.");
     add("shards", status.shards.size(), "Shards.");
     add("shards_leaderless", sum(status.shards, leaderless), "Shards without a leader.");
-    const std::vector<size_t> missing = missing_replicas(status);
-    add("replicas_missing", sum(missing, std::identity()),
+    const Missing missing = missing_replicas(status);
+    add("replicas_missing", missing.replicas,
         "Replicas that are down, wait after a restart, or have yet to be made.");
-    add("shards_underreplicated", missing.size() - std::ranges::count(missing, 0U),
-        "Shards that lack a replica.");
+    add("shards_underreplicated", missing.shards, "Shards that lack a replica, at least.");
     add("replica_moves", status.moves, "Replicas being moved or rebuilt.");
     add("features", sum(status.shards, &ShardReport::features),
         "Features, once for each shard that has them.");
