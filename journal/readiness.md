@@ -16,6 +16,8 @@ The danger is a check that takes every node out at once. Only the last rule was 
 | Every shard answers | One dead shard stops all traffic, and each check costs a message for each shard |
 | Most of its replicas have a leader, or else the catalogue answers within 0.7 s | With one replica for each shard, a cut-off node leads all that it has and stays ready |
 
+With one replica it now [asks other nodes too](bugs/cut-off-node-with-one-replica-stays-ready.md).
+
 The usual answer costs a walk over one thread's replicas, and no message. Behind HAProxy, 0 of 60 requests failed 20 s after a cut.
 
 ## Probes

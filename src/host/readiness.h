@@ -15,6 +15,9 @@ class Readiness {
   Task<bool> is_in_touch();
 
  private:
+  // An only replica has a leader in any case. So with one replica, another node must answer too.
+  Task<bool> has_company(Instant deadline);
+
   Rpc& rpc_;
   catalog::Member& member_;
   uint32_t lanes_;

@@ -5,6 +5,7 @@ import time
 
 import requests
 from cluster import ROOT, wait_until
+from service import Service, point
 
 sys.path.insert(0, str(ROOT / "clients/python"))
 
@@ -21,6 +22,29 @@ def test_a_node_without_a_majority_is_healthy_but_not_ready(make_cluster):
     assert requests.get(f"{first.url}/health").ok
     others[0].start()
     wait_until(lambda: requests.get(f"{first.url}/ready").ok)
+
+
+def test_with_one_replica_a_node_that_reaches_no_other_is_not_ready(make_cluster):
+    cluster = make_cluster(replicas=1, shard_features=20, threads=1)
+    live = Service(cluster.url)
+    live.add(live.collection(), *(point(n / 2, n / 4) for n in range(300)))
+
+    def is_spread():
+        status = cluster.status()
+        counts = [node["leaders"] for node in status["nodes"]]
+        return min(counts) > 0 and 2 * max(counts) < sum(counts) and status["moves"] == 0
+
+    wait_until(is_spread, 60)
+    for lone in cluster.nodes:
+        near, far = (node for node in cluster.nodes if node is not lone)
+        far.pause()
+        try:
+            wait_until(lambda lone=lone: requests.get(f"{lone.url}/ready").ok)
+            near.pause()
+            wait_until(lambda lone=lone: requests.get(f"{lone.url}/ready").status_code == 503)
+        finally:
+            near.resume()
+            far.resume()
 
 
 def test_the_python_client_sends_no_request_to_a_dead_leader_until_it_is_back(make_cluster, monkeypatch):
