@@ -9,8 +9,8 @@ namespace {
 
 // For a barrier or an election. A voter that answers pings may yet be unable to help with either.
 constexpr Duration kPatienceBeforeTheNote = 1s;
-// For every voter to be pinged and to answer. It leaves a barrier the time to come before the note.
-constexpr Duration kTimeToSpeak = 600ms;
+// For every voter to be pinged and to answer, and for one that does not to count as absent.
+constexpr Duration kTimeToSpeak = 600ms, kTimeToBeAbsent = 1500ms;
 
 }  // namespace
 
@@ -45,7 +45,8 @@ void Replica::weigh_doubt() {
   revived_ |= !core_.blank() && !note_covers();
   if (lone()) hub_.lone_voters.ask();
   // A barrier that came before the note holds would leave in doubt every child that this host has missed.
-  const bool early = note_covers() && !note_holds() && hub_.env.now() < doubted_at_ + kTimeToSpeak;
+  const Duration wait = core_.leader() != kNoHost ? kTimeToBeAbsent : kTimeToSpeak;
+  const bool early = note_covers() && !note_holds() && hub_.env.now() < doubted_at_ + wait;
   const bool cleared = lone() ? hub_.lone_voters.cleared() : incarnation_is_known() && !early;
   core_.set_clearance({.may_end = cleared || hub_.overrides.heir_of(id_) != kNoHost,
                        .may_stand = !outdated() && (lone() || !must_listen()),

@@ -338,7 +338,10 @@ TEST(Forks, VouchForAChildOnlyOnce) {
 
 // The others could commit a barrier at once, before node 3 knows whether node 5 speaks against its note.
 TEST(Forks, ThatARestartedProcessMissedAreVouchedForThoughAVoterIsSlowToSpeak) {
-  for (const sim::Crash how : {sim::Crash::process, sim::Crash::power}) {
+  for (const auto& [how, silence] : {std::pair{sim::Crash::process, 200ms},
+                                     {sim::Crash::process, 800ms},
+                                     {sim::Crash::process, 2000ms},
+                                     {sim::Crash::power, 200ms}}) {
     Cluster cluster(5, 5);
     ASSERT_TRUE(cluster.write());
     cluster.world.run_for(1s);
@@ -347,13 +350,13 @@ TEST(Forks, ThatARestartedProcessMissedAreVouchedForThoughAVoterIsSlowToSpeak) {
     cluster.world.cut(3, 5);
     cluster.world.cut(5, 3);
     cluster.start(3);
-    cluster.world.run_for(200ms);
+    cluster.world.run_for(silence);
     cluster.world.heal();
     cluster.world.run_for(3s);
     ASSERT_EQ(cluster.replicas(3).find(kGroup)->trouble(), "");
     cluster.rpc(1).send(host(3), Forks{kGroup, {{raft::Index{15}, kChild}}});
     cluster.world.run_for(100ms);
-    EXPECT_EQ(cluster.replicas(3).find(kChild) != nullptr, how == sim::Crash::process);
+    EXPECT_EQ(cluster.replicas(3).find(kChild) != nullptr, how == sim::Crash::process) << silence.count();
   }
 }
 
