@@ -43,6 +43,7 @@ struct Host::Parts {
   Parts(Env& env, const HostConfig& config)
       : env(env),
         access(config.access),
+        certificate(config.certificate),
         rpc(env, config.id, config.release.format),
         files(env),
         member(rpc, files, member_config(config)),
@@ -96,6 +97,7 @@ struct Host::Parts {
 
   Env& env;
   std::optional<Access> access;
+  CertificateId certificate;
   Rpc rpc;
   FilePool files;
   catalog::Member member;
@@ -156,6 +158,12 @@ void Host::for_each_catalogue(FunctionRef<void(const catalog::Editions&)> visit)
 }
 
 Task<> Host::seal() { return parts_->member.replicas().seal(); }
+
+// What its own catalogue says is no sign of another history.
+void Host::hear_of_expulsion() {
+  if (!parts_->member.catalog().view().barred.covers(node_of(parts_->rpc.self()), parts_->certificate))
+    parts_->member.replicas().hear_of_expulsion();
+}
 
 FollowerStats Host::follower_stats() const { return parts_->shards.follower_stats(); }
 

@@ -51,6 +51,8 @@ class Host {
   Task<> retire();
   // Once all the node's hosts have retired, and just before the exit: as Replicas::seal().
   Task<> seal();
+  // The node stops, since it is out of its cluster. One that has gone on alone marks its folder, and says so.
+  void hear_of_expulsion();
 
   void for_each_group(FunctionRef<void(const Group&)> visit) const;
   void for_each_catalogue(FunctionRef<void(const catalog::Editions&)> visit) const;

@@ -219,6 +219,7 @@ Task<> Node::stop_on_signal() {
 }
 
 Task<> Node::stop_lane(Running& running, bool hand_over) {
+  if (expelled_) running.service.expelled();
   running.http->wind_down();
   if (hand_over) {
     co_await running.service.retire();

@@ -14,6 +14,7 @@ struct Service {
   // The same ones on every lane. /metrics shows their sums.
   std::function<std::vector<Figure>()> figures = [] { return std::vector<Figure>(); };
   std::function<Task<>()> seal = []() -> Task<> { co_return; };  // Once every lane has retired.
+  std::function<void()> expelled = [] {};  // The node stops, since it is out of its cluster.
 };
 
 struct NodeSetup {

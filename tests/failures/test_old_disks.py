@@ -96,6 +96,24 @@ def test_a_session_from_after_the_growth_stops_a_founders_old_machine(machines, 
     wait_until(lambda: "A node has diverged" in requests.get(machines.urls[0] + ITEMS).text)
 
 
+def test_a_removed_founder_that_went_on_alone_says_that_it_has_diverged(machines, state_home):
+    machines.grow_and_restore_the_first_image(reboot=True)
+    for index in (1, 2, 3):
+        machines.start(index, *machines.join)
+    wait_until(
+        lambda: varde("admin", "remove", 1, "--url", machines.urls[1], check=False).returncode == 0, 60
+    )
+    for index in (1, 2, 3):
+        machines.kill(index)
+    shutil.rmtree(state_home)
+    machines.start(0)
+    wait_until(lambda: put(machines.urls[0], "apart") in (201, 409))
+    for index in (1, 2, 3):
+        machines.start(index, *machines.join)
+    machines.running[0].wait(timeout=60)
+    assert "has diverged" in refusal(machines.root / "0", machines.base)
+
+
 def test_a_founders_folder_from_its_days_alone_waits_after_a_reboot(machines):
     machines.grow_and_restore_the_first_image(reboot=True)
     machines.start(0)

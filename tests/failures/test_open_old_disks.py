@@ -109,29 +109,3 @@ def test_nodes_that_an_override_gave_up_return_while_nobody_reaches_them(machine
     for index in (1, 2):
         machines.start(index, *machines.join)
     expect(machines.urls[1], {"first", "second"})
-
-
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="it is turned away before any comparison"
-)
-def test_a_removed_founder_that_went_on_alone_says_that_it_has_diverged(machines, state_home):
-    machines.grow_and_restore_the_first_image(reboot=True)
-    for index in (1, 2, 3):
-        machines.start(index, *machines.join)
-    wait_until(
-        lambda: varde("admin", "remove", 1, "--url", machines.urls[1], check=False).returncode == 0, 60
-    )
-    for index in (1, 2, 3):
-        machines.kill(index)
-    shutil.rmtree(state_home)
-    machines.start(0)
-    wait_until(lambda: put(machines.urls[0], "apart") in (201, 409))
-    for index in (1, 2, 3):
-        machines.start(index, *machines.join)
-
-    def has_diverged():
-        return any(machines.root.glob("0/lane-*/diverged"))
-
-    wait_until(lambda: has_diverged() or machines.running[0].poll() is not None, 60)
-    if not has_diverged():
-        pytest.fail("it has stopped as merely removed")

@@ -116,7 +116,7 @@ Result<Service> open_host(Env& env, HostConfig config) {
   const std::shared_ptr<Host> host = TRY(Host::open(env, std::move(config)));
   return Service{[host](const HttpRequest& request) { return host->handle(request); },
                  [host] { return host->retire(); }, [host] { return figures_of(*host); },
-                 [host] { return host->seal(); }};
+                 [host] { return host->seal(); }, [host] { host->hear_of_expulsion(); }};
 }
 
 Status run(const NodeOptions& options) {
