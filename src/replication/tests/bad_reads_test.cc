@@ -1,5 +1,6 @@
 // An error is neither absence nor damage.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "replication/tests/test_cluster.h"
 
@@ -152,6 +153,19 @@ TEST(FailedReads, OnEveryReplicaAreTriedAgain) {
     ASSERT_TRUE(cluster.write()) << cluster.describe(kGroup);
     for (NodeId node = 1; node <= nodes; ++node) EXPECT_TRUE(cluster.catches_up(node));
   }
+}
+
+// Its entries since its checkpoint are only in the log, and its files may yet be read again.
+TEST(OpenFailedReads, OfAnOnlyReplicaLetTheLogBeTruncated) {
+  constexpr GroupId kChild = 8;
+  Cluster cluster(1, 1);
+  ASSERT_TRUE(cluster.write(kGroup, 0, kChild));
+  for (int i = 0; i < 100; ++i) ASSERT_TRUE(cluster.write(kGroup, 2000));
+  cluster.disk(1).faults.data_unreadable = true;
+  cluster.replicas(1).find(kGroup)->report_damage("read failed");
+  for (int i = 0; i < 500; ++i) ASSERT_TRUE(cluster.write(kChild, 2000));
+  const bool truncated = cluster.replicas(1).stats().log_bytes < 4 * Cluster::small_limits().log_bytes;
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(truncated), "truncated");
 }
 
 TEST(FailedReads, InAChildWithoutACheckpointMakeItsParentForkAgain) {

@@ -1,0 +1,35 @@
+# Waits and losses that were tried once more, and stay
+
+Each was read again beside the code. Unless a row says so, nothing was built for it.
+
+## A majority runs, and a shard waits
+
+| Case | Why |
+| --- | --- |
+| One node is dead, and another loses power | Its disk is the same as one that confirmed commits with the dead node and was then rolled back. [No witness can tell](restart-rule.md#is-there-a-safe-rule-at-all) |
+| A reboot beside a dead node, astride a split or a change of members; a kill during the seal | The entry that follows the seal is also what a later life of that disk would leave. Without a valid seal it is the power cut |
+| The custodian of a seal is lost, and the dead node returns | The sealed disk may have run since and committed with the custodian, which alone would know. For a mere restart, using the note would let the custodian vouch later for an image of the seal |
+| A reboot while it lags behind a split | A blank child is the same as one that promised and was rolled back. The case of a [mere restart](bugs/slow-voter-leaves-a-missed-child-in-doubt.md) is fixed |
+| A power cut while two or four voters gain a replica | Half of them may have promoted it, committed with it and been rolled back. `Promotion.ThatOneVoterMissedAndTheOtherForgotKeepsItsCommits` plays that |
+| A zone is lost during a move, in an upgrade from 0.3.0 | That release has no joint step. Adding first gives the zone two votes of four, and removing first leaves two voters |
+| Stale folders with longer logs boot first | Of two folders with one precedence, a peer cannot tell which is the present one. Believing the shorter is how a rollback would pass |
+| A majority's disks take nothing, and the leader dies | A successor must store a vote and an entry on a majority, or the old leader could return and commit beneath its reads. Varde keeps the last 32 MB for this, so another program must have filled the disk |
+| A copy of a one-node cluster has grown on the same machine | The original is then a folder from before the growth, and only the operator knows which of the two is the cluster. The refusal names the mark to delete |
+
+Two others are not needed for safety.
+
+- **An unreadable sector of the log stops its node.** Taking it for corruption would repair it from the peers. But a read can fail for a while, and on every node at once, and a start would then give up sound commits for good. One node is a minority, and joins again when emptied.
+- **A damaged only replica keeps its host's log from being truncated.** Its entries since its checkpoint are nowhere else. Copying them forward needs them in memory, where they would count against the other shards' writes. `OpenFailedReads.*` shows it.
+
+## Old disks and clones
+
+[The argument](../src/replication/README.md#what-cannot-be-decided) stands: disk, memory and messages are those of a sound case. One simulated run, in which a lone voter's disk went back together with its note, was the clone's case.
+[A removed founder](bugs/removed-founder-tells-nobody.md) that went on alone is now noticed.
+
+**A client's token could show more.** One whose time lies in a span in which every host was down, by its own disk, proves a rollback. It was designed and not built:
+
+- A reply that reads nothing is given the present time, which no log holds. After an idle spell and a plain power cut, such a token lies in that span too. So it needs a second kind of signature, for tokens of reads and commits.
+- Every host must answer, since the others may have served meanwhile.
+- The first reply after the rollback replaces the token, and twins that run at once share their spans.
+
+**The mark of growth** is still written by a founder's first thread only. Letting every thread write it was rejected: the first thread may never meet the other node, and would then wait for company after that node's removal.
