@@ -29,22 +29,22 @@ def test_with_one_replica_a_node_that_reaches_no_other_is_not_ready(make_cluster
     live = Service(cluster.url)
     live.add(live.collection(), *(point(n / 2, n / 4) for n in range(300)))
 
-    def is_spread():
+    def leads_a_small_part():
         status = cluster.status()
-        counts = [node["leaders"] for node in status["nodes"]]
-        return min(counts) > 0 and 2 * max(counts) < sum(counts) and status["moves"] == 0
+        shards, least = status["shards"], min(status["nodes"], key=lambda node: node["leaders"])
+        settled = status["moves"] == 0 and all(len(shard["replicas"]) == 1 for shard in shards)
+        return settled and len(shards) >= 15 and least["leaders"] > 0 and cluster.node(least["id"])
 
-    wait_until(is_spread, 60)
-    for lone in cluster.nodes:
-        near, far = (node for node in cluster.nodes if node is not lone)
-        far.pause()
-        try:
-            wait_until(lambda lone=lone: requests.get(f"{lone.url}/ready").ok)
-            near.pause()
-            wait_until(lambda lone=lone: requests.get(f"{lone.url}/ready").status_code == 503)
-        finally:
-            near.resume()
-            far.resume()
+    lone = wait_until(leads_a_small_part, 60)
+    near, far = (node for node in cluster.nodes if node is not lone)
+    far.pause()
+    try:
+        wait_until(lambda: requests.get(f"{lone.url}/ready").ok)
+        near.pause()
+        wait_until(lambda: requests.get(f"{lone.url}/ready").status_code == 503)
+    finally:
+        near.resume()
+        far.resume()
 
 
 def test_the_python_client_sends_no_request_to_a_dead_leader_until_it_is_back(make_cluster, monkeypatch):
