@@ -5,6 +5,7 @@
 #include <boost/mp11/algorithm.hpp>
 
 #include "base/rules.h"
+#include "shard/reshape/lost_parts.h"
 #include "shard/reshape/sampler.h"
 
 namespace varde {
@@ -77,6 +78,14 @@ bool goes_before_mending(const Request& request, const Catalog& catalog) {
       Request>::value;
 }
 
+Task<Result<PartsRequest::Reply>> parts_in(const std::map<Key, Shard*>& serving, PartsRequest request) {
+  const auto shard = serving.find(request.key);
+  if (shard == serving.end()) co_return Error{Errc::moved};
+  const auto& prepared = shard->second->ledger().prepared;
+  const auto part = prepared.find(request.txn);
+  co_return part == prepared.end() ? PartsRequest::Reply() : part->second->others;
+}
+
 // On a small map the pass ends within a request's time, and the router then asks again.
 template <class Reply>
 Task<Result<Reply>> put_off_until_mended(Env& env, GroupId shard, std::function<bool()> is_closed) {
@@ -117,6 +126,7 @@ Shards::Shards(Rpc& rpc, Router& router, Catalog& catalog, Vitals& vitals, Quoru
   rpc.serve<replica::AskSuccessors>([this](HostId /*from*/, replica::AskSuccessors request) {
     return ask_successors(context_.env, context_.router, request);
   });
+  router.serve<PartsRequest>([this](const PartsRequest& request) { return parts_in(serving_, request); });
   router.serve<SearchRequest>([this](const SearchRequest& request) { return search(request); });
   rpc.on<Granted>([this](HostId /*from*/, Granted granted) {
     if (Shard* shard = replica_of(granted.grant.group)) shard->follower()->receive(std::move(granted.grant));

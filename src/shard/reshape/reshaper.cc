@@ -6,13 +6,14 @@
 
 #include "catalog/placement/grain.h"
 #include "replication/restart/override_plan.h"
+#include "shard/reshape/lost_parts.h"
 
 namespace varde {
 namespace {
 
 constexpr double kColdLoad = 0.005;
 constexpr uint64_t kSmallestHotShard = 1000;  // Features. Below this, most searches would cross shards.
-constexpr Duration kDrainPatience = 50ms, kHotDrainPatience = 300ms;
+constexpr Duration kDrainPatience = 50ms, kHotDrainPatience = 300ms, kLostDrainPatience = 2s;
 constexpr Duration kHandoverPause = 500ms, kNeighbourPause = 2s;
 
 constexpr uint64_t kLargestMerge = 8 << 20;
@@ -151,7 +152,9 @@ Task<> Reshaper::answer_successors() {
 Task<> Reshaper::take_on(ShardInfo shard, command::Reclaim lost) {
   if (awaits_acceptance(lost)) co_return;
   const Status recorded = co_await record_loss(rpc_, catalog_, {shard.keys.end, lost.end});
-  if (recorded && is_still(shard)) std::ignore = co_await reshape({lost}, kHotDrainPatience);
+  if (!recorded || !is_still(shard)) co_return;
+  tenure_.spawn(finish_parts_that_await({shard.keys.end, lost.end}, env_, router_, ledger()));
+  std::ignore = co_await reshape({lost}, kLostDrainPatience);
 }
 
 // The mending needs every shard, so one that was lost whole would keep all the overruled ones closed.

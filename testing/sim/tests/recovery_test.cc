@@ -1261,23 +1261,53 @@ TEST_F(Override, ACommitThatWaitsForALostAreaDoesNotLandInPart) {
 }
 
 // No survivor's shard has any of its keys, and the mending waits for it.
-TEST_F(Override, AShardThatWasLostWholeCanBeGivenUp) {
-  build_in_every_town();
-  const std::vector<ShardState> shards = stage_.cluster.shards(1);
-  const auto is_alone = [&](const ShardState& shard) {
-    return std::ranges::count_if(shards, [&](const ShardState& other) {
-             return std::ranges::is_permutation(other.replicas, shard.replicas);
-           }) == 1;
-  };
-  const auto lost = std::find_if(shards.begin() + 1, shards.begin() + kTowns, is_alone);
-  ASSERT_NE(lost, shards.begin() + kTowns);
-  lose_disks(lost->replicas);
-  for (const NodeId id : lost->replicas) stage_.cluster.introduce(id);
-  start_and_overrule(lost->replicas);
+class ShardLostWhole : public Override {
+ protected:
+  void SetUp() override {
+    build_in_every_town();
+    const std::vector<ShardState> shards = stage_.cluster.shards(1);
+    const auto is_alone = [&](const ShardState& shard) {
+      return std::ranges::count_if(shards, [&](const ShardState& other) {
+               return std::ranges::is_permutation(other.replicas, shard.replicas);
+             }) == 1;
+    };
+    const auto lost = std::find_if(shards.begin() + 1, shards.begin() + kTowns, is_alone);
+    ASSERT_NE(lost, shards.begin() + kTowns);
+    lose_disks(lost->replicas);
+    for (const NodeId id : lost->replicas) stage_.cluster.introduce(id);
+    start_and_overrule(lost->replicas);
+    town_ = static_cast<int32_t>(lost - shards.begin());
+    ASSERT_THAT(lost_areas(), testing::SizeIs(1));
+  }
+
+  int32_t town_ = 0;
+};
+
+TEST_F(ShardLostWhole, CanBeGivenUp) {
   EXPECT_EQ(stage_.search(1, kValley).status, 503);
-  ASSERT_THAT(lost_areas(), testing::SizeIs(1));
   accept_losses();
   expect_houses(kTowns - 1);
+}
+
+// Their parts in the shard before it wait for its vote, and that shard takes on no keys while it has any.
+TEST_F(ShardLostWhole, CanBeGivenUpWhileCommitsWaitForIt) {
+  const auto commit = [&]() -> Task<> {
+    const Bytes body = check::transaction_body({}, {house_in(town(town_ - 1)), house_in(town(town_))});
+    for (;;) {
+      std::ignore = co_await stage_.cluster.send(0, check::post("/transactions", body), 1s);
+      co_await stage_.cluster.sleep(100ms);
+    }
+  };
+  std::optional<Scope> clients(std::in_place);
+  for (int count = 0; count < 4; ++count) clients->spawn(commit());
+  world_.run_for(3s);
+  accept_losses();
+  clients.reset();
+  world_.run_for(15s);
+  const Answered before = stage_.search(1, town(town_ - 1)), emptied = stage_.search(1, town(town_));
+  ASSERT_EQ(emptied.status, 200) << emptied.body;
+  EXPECT_THAT(emptied.document.features, testing::Not(testing::IsEmpty()));
+  EXPECT_EQ(before.document.features.size(), emptied.document.features.size() + 1);
 }
 
 TEST_F(Override, ClosesAWorkspaceThatIsInTheMapAgain) {
@@ -1298,6 +1328,32 @@ TEST_F(Override, ClosesAWorkspaceThatIsInTheMapAgain) {
   ASSERT_THAT(stage_.search(team[0], kValley).document.features, testing::Not(testing::IsEmpty()));
   world_.run_for(30s);
   EXPECT_EQ(stage_.ask(team[0], check::get(workspace)).status, 404);
+}
+
+// The anchor is in the first shard, and the part before the lost keys knows of no other.
+TEST_F(Override, AShardCanBeGivenUpWhileAWideCommitWaitsForIt) {
+  std::vector<check::Write> houses;
+  std::vector<Key> cuts;
+  for (int32_t x = 0; x < 16 * kTowns; x += 2) {
+    houses.push_back(house_in({x, 0, x, 0}));
+    if (x > 0) cuts.push_back(key_at({x, 0}));
+  }
+  ASSERT_EQ(stage_.ask(1, split_request(cuts)).status, 204);
+  world_.run_for(20s);
+  const std::vector<ShardState> shards = stage_.cluster.shards(1);
+  const auto lost = std::find_if(shards.begin() + 2, shards.end(), [&](const ShardState& shard) {
+    return !std::ranges::is_permutation(shard.replicas, shards.front().replicas);
+  });
+  ASSERT_LT(lost, shards.end() - 1);
+  lose_disks(lost->replicas);
+  for (const NodeId id : lost->replicas) stage_.cluster.introduce(id);
+  start_and_overrule(lost->replicas);
+  const HttpRequest commit = check::post("/transactions", check::transaction_body({}, houses));
+  ASSERT_FALSE(stage_.cluster.run(stage_.cluster.send(0, commit, 500ms)).value());
+  upgrade(1);  // Only restarts its coordinator.
+  for (int round = 0; round < 20 && !lost_areas().empty() && !HasFailure(); ++round) accept_losses();
+  world_.run_for(10s);
+  expect_houses(0);
 }
 
 TEST_F(Override, ARebaseDoesNotHideTheLossOfEdits) {
