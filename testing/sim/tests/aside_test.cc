@@ -1,6 +1,7 @@
 // A machine goes back to an image with its memory, beside a node that was down. The third keeps what those
 // two outvote, and says so.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "sim/stage.h"
 
@@ -14,14 +15,14 @@ using testing::SizeIs;
 
 class Outvoted : public testing::TestWithParam<int> {
  protected:
-  Outvoted() {
+  explicit Outvoted(int lost = 3) {
     build(1, 1);
     world_.run_for(2s);
     node(3).crash(Crash::process);
     world_.run_for(2s);
     SimNode::Image image = node(2).image();
     image.notes.emplace_back(machine(2).note().begin(), machine(2).note().end());
-    build(3, 1);
+    build(lost, 1);
     for (const NodeId id : {1, 2}) node(id).crash(Crash::process);
     node(2).restore(image);
     for (const NodeId id : {2, 3}) node(id).start();
@@ -77,6 +78,20 @@ TEST_P(Outvoted, ADamagedCopyIsNamedAndStopsNothing) {
   world_.run_for(20s);
   EXPECT_THAT(status(), HasSubstr(files[0] + ", which is damaged"));
   EXPECT_EQ(stage_.search(1, town(0)).status, 200);
+}
+
+// Known issues.
+class OpenOutvoted : public Outvoted {
+ protected:
+  OpenOutvoted() : Outvoted(/*lost=*/1) {}
+};
+
+INSTANTIATE_TEST_SUITE_P(Commits, OpenOutvoted, testing::Values(1));
+
+// Only a later record of the log would have said that it was committed.
+TEST_P(OpenOutvoted, TheLastCommitBeforeACrashIsKept) {
+  const bool is_kept = !files_aside().empty();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_kept), "is_kept");
 }
 
 }  // namespace

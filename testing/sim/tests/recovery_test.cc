@@ -1604,6 +1604,35 @@ TEST_F(OpenOverride, KeepsAllOfACommitOrNone) {
   EXPECT_NONFATAL_FAILURE(EXPECT_THAT(kept, testing::AnyOf(0U, houses.size())), "");
 }
 
+TEST_F(OpenOverride, MakesAPartlyLostCommitWholeOrRefusesItsKeyedRetry) {
+  node(team_[0]).crash(Crash::process);
+  world_.run_for(5s);
+  std::vector<check::Write> houses;
+  for (int32_t index = 0; index < kTowns; ++index) houses.push_back(house_in(town(index)));
+  const HttpRequest commit =
+      check::with_retry_key(check::post("/transactions", check::transaction_body({}, houses)), 1);
+  ASSERT_EQ(stage_.ask(team_[1], commit).status, 200);
+  world_.run_for(2s);
+  lose_disks({team_[1], team_[2]});
+  start_and_overrule(team_);
+  const int status = stage_.ask(team_[0], commit).status;
+  const Answered found = stage_.search(team_[0], kValley);
+  ASSERT_EQ(found.status, 200) << found.body;
+  const bool is_true = status != 200 || found.document.features.size() == houses.size();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_true), "is_true");
+}
+
+// No shard comes before it, to take on its keys. The mending waits, and the overruled shards with it.
+TEST_F(OpenOverride, LetsTheFirstShardBeGivenUp) {
+  build_in_every_town();
+  lose_disks(team_);
+  for (const NodeId id : team_) stage_.cluster.introduce(id);
+  start_and_overrule(team_);
+  accept_losses();
+  const int status = stage_.search(1, kValley).status;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status, 200), "503");
+}
+
 TEST_F(OpenOverride, KeepsOrRefusesAPinOfAWhollyLostCommit) {
   node(team_[0]).crash(Crash::process);
   world_.run_for(5s);
