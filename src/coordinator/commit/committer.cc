@@ -90,6 +90,8 @@ Error Committer::Standing::give_up() const {
 
 Task<Result<Timestamp>> Committer::keep_trying(Planner planner, Standing standing) {
   standing.first_tried = context_.clock.now();
+  standing.began = context_.env.now();
+  const uint64_t outages = context_.router.outages();
   RequestTrace& trace = trace_of(standing.session);
   Status going = Done{};
   if (standing.known_row && lines_.is_crowded(*standing.known_row)) {
@@ -122,7 +124,27 @@ Task<Result<Timestamp>> Committer::keep_trying(Planner planner, Standing standin
     }
   }
   leave(standing.places);
-  co_return going.error();
+  const Error& error = going.error();
+  if (context_.router.outages() != outages &&
+      (error.code == Errc::unavailable || error.code == Errc::outcome_unknown))
+    note_fault(error.detail);
+  if (standing.ticket) standing.line_moved = std::exchange(standing.ticket, nullptr)->line_moves();
+  const bool lost_to_others =
+      error.code == Errc::overloaded && standing.crowded &&
+      (error.detail == too_many_writers().detail || error.detail == standing.give_up().detail);
+  co_return lost_to_others && !standing.line_moved ? co_await explained(error, standing) : error;
+}
+
+// Those ahead of it are older, so if they wait for a shard, they learn which before its own time is up.
+Task<Error> Committer::explained(Error error, const Standing& standing) {
+  constexpr Duration kLook = 50ms;
+  Env& env = context_.env;
+  const Roll::Entry sidelined(env.sidelined(), env.now());
+  while (!fault_ || fault_->first < standing.began) {
+    if (env.now() >= standing.deadline) co_return error;
+    co_await sleep(env, std::min(kLook, standing.deadline - env.now()));
+  }
+  co_return fail(Errc::unavailable, "it waited behind other commits, while {}", fault_->second);
 }
 
 Task<Result<Vote>> Committer::attempt(const Planner& planner, std::optional<Vote::Kind> refusal,
@@ -169,6 +191,8 @@ Task<Result<Vote>> Committer::attempt(const Planner& planner, std::optional<Vote
   const StageTimer timer(env, trace.voting);
   Ballot ballot(context_, announcements_, parts, terms);
   Result<Vote> outcome = co_await ballot.collect();
+  if (outcome ? outcome->stuck : context_.router.outages() != outages)
+    note_fault(outcome ? outcome->detail : outcome.error().detail);
   if (outcome.is(Errc::outcome_unknown)) outcome = co_await ballot.inquire(outcome.error());
   if (outcome.is(Errc::unavailable)) {
     if (!hurried) standing.excuse = outcome.error();
@@ -231,7 +255,7 @@ Task<Status> Committer::await_turn(Standing& standing, RowKey row) {
   const Roll::Entry sidelined(context_.env.sidelined(), context_.env.now());
   const TurnRequest place{row.id.home, row, standing.first_tried};
   if (const Status passed = co_await wait_in_line(standing, place); !passed) {
-    standing.ticket.reset();
+    standing.line_moved = std::exchange(standing.ticket, nullptr)->line_moves();
     co_await give_way(context_.env);  // Refusals are in no hurry, and each step of those that have a turn is.
     co_return passed;
   }

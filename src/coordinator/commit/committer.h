@@ -32,6 +32,7 @@ class Committer {
   struct Standing {
     Instant deadline;
     Timestamp first_tried{};
+    Instant began;
     std::vector<TurnRequest> places;
     std::optional<Instant> last_turn;  // Set while it loses to other writers only.
     bool crowded = false;              // What last stopped it was other work, and not a fault.
@@ -39,6 +40,7 @@ class Committer {
     const Session* session = nullptr;
     std::optional<RowKey> known_row;
     std::unique_ptr<RowLines::Ticket> ticket;  // For the last of its places.
+    bool line_moved = false;                   // When it gave up its ticket.
     bool insists = false;                      // As its last plan.
     int aborts = 0;
     std::optional<Error> excuse;
@@ -57,11 +59,15 @@ class Committer {
   Task<Status> recover_from(const Vote& refusal, const Parts& parts, Standing& standing);
   Task<Status> await_turn(Standing& standing, RowKey row);
   Task<Status> wait_in_line(Standing& standing, TurnRequest place);
+  void note_fault(const std::string& detail) { fault_ = {context_.env.now(), detail}; }
+  // For a commit that has lost its time in a line that stood still: the fault that held those up, if any.
+  Task<Error> explained(Error error, const Standing& standing);
   void leave(std::span<const TurnRequest> places);
 
   const Context& context_;
   RowLines lines_{context_.env};
-  ClientPatience patience_;  // Of those in the lines.
+  ClientPatience patience_;                               // Of those in the lines.
+  std::optional<std::pair<Instant, std::string>> fault_;  // The last that any commit here has met.
   Scope announcements_, apart_;
 };
 

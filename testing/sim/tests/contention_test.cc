@@ -206,6 +206,27 @@ TEST_F(Contention, AQueueThatWaitsForAMajorityDoesNotPassForOverload) {
   EXPECT_EQ(statuses_[429], 0);
 }
 
+TEST_F(Contention, NorDoesALineWhoseHeadWaitsForAnotherShard) {
+  const ShardState home = stage_.shard_of(0);
+  std::vector<NodeId> lost;
+  int32_t other = 0;
+  while (lost.size() < 2 && ++other < kTowns) {
+    lost = stage_.shard_of(other).replicas;
+    std::erase(lost, home.leader);
+    std::ranges::sort(lost, {}, [&](NodeId node) { return std::ranges::count(home.replicas, node); });
+    lost.resize(std::ranges::count(home.replicas, lost[0]) == 0 ? 2 : 0);
+  }
+  ASSERT_EQ(lost.size(), 2);
+  const std::vector writes{update_of(house_in(town(0))), update_of(house_in(town(other)))};
+  for (int client = 0; client < 60; ++client)
+    start_client(home.leader, check::post("/transactions", check::transaction_body({}, writes)), 10s);
+  stage_.world.run_for(1s);
+  for (const NodeId node : lost) stage_.cluster.node(node).crash(Crash::power);
+  stage_.world.run_for(20s);
+  EXPECT_GT(statuses_[503], 0);
+  EXPECT_EQ(statuses_[429], 0);
+}
+
 TEST_F(Contention, TheQueueMovesOnWhenACoordinatorDies) {
   const HttpRequest request = change_of(river());
   const NodeId victim = stage_.shard_of(0).leader % kNodes + 1, observer = victim % kNodes + 1;

@@ -1,0 +1,8 @@
+# Fixes behind a stopped shard were told of overload
+
+- **Found by** an independent tester (a model).
+- **It showed** as 65 refusals with 429 among 200 failures, for 100 writers of six features after a node with the only replica of some had died.
+- **Cause.** The commits at the head of a feature's line waited for the stopped shard until their deadlines. Those behind gave up after 6 s, when nobody had yet been told why.
+- **Fix.** The committer notes the last fault that any of its commits has met. One that gives up in a line that stands still waits out its time for such a fault, and names it with 503.
+- **Test.** `Contention.NorDoesALineWhoseHeadWaitsForAnotherShard`.
+- **Cost.** If there is no fault, that 429 comes up to 2 s later. If an unrelated shard has stopped meanwhile, the 503 names that one. Either way nothing was written.
