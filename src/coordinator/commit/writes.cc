@@ -238,7 +238,8 @@ Task<Status> Rewriter::run(View view, Steps steps, Take take) {
     const auto needed = [&] { return kCopiesInProgress * bytes_of(found) + kCopiesKept * bytes; };
     while (!session_.try_hold(Session::Need::attempt, needed())) {
       const size_t lacking = needed();
-      found.clear();  // They came unannounced, and those that wait must hold nothing that is not counted.
+      found.clear();  // Modest rows come unannounced, and those that wait must hold nothing that is not
+                      // counted.
       CO_TRY(co_await session_.hold(Session::Need::attempt, lacking, deadline_));
       found = CO_TRY(co_await look_up(view, batch));
     }
@@ -306,7 +307,12 @@ Task<Result<std::vector<Lookup>>> Rewriter::look_up(View view, Steps batch) {
   const std::vector<FeatureKey> named = named_in(batch);
   batch_size_ = kLargestLookUp;
   if (named.empty()) co_return std::vector<Lookup>();
-  Reader::Lookups lookups = CO_TRY(co_await Reader(context_, deadline_).look_up(named, view));
+  const auto make_room = [this](size_t bytes) {
+    return session_.hold(Session::Need::attempt, kCopiesInProgress * bytes, deadline_);
+  };
+  Reader reader(context_, deadline_);
+  reader.announce_large_rows(make_room);
+  Reader::Lookups lookups = CO_TRY(co_await reader.look_up(named, view));
   read_at_ = std::max(read_at_, lookups.at);
   const size_t fitting = kBytesPerLookUp * named.size() / (bytes_of(lookups.found) + 1);
   batch_size_ = std::clamp<size_t>(fitting, 1, kLargestLookUp);

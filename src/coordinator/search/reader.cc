@@ -344,11 +344,15 @@ Task<Result<FetchRequest::Reply>> Reader::fetch(std::vector<FetchRequest::Wanted
   std::iota(missing.begin(), missing.end(), 0);
   std::ranges::sort(missing, {}, [&](size_t index) { return std::pair(home_of(index), index); });
 
+  constexpr Format kWithheldRowsFormat = 5;
+  constexpr uint32_t kUnannouncedBytes = 256 << 10;
+  uint32_t largest = make_room_ && context_.catalog.format() >= kWithheldRowsFormat ? kUnannouncedBytes : 0;
   for (size_t bytes = 0; !missing.empty();) {
     Wave<std::span<const size_t>> batches;
     Wave<Task<Result<FetchRequest::Reply>>> calls;
     for (std::span<const size_t> rest = missing; !rest.empty(); rest = rest.subspan(batches.back().size())) {
-      FetchRequest request{.key = home_of(rest.front()), .time = time, .for_mending = for_mending_};
+      FetchRequest request{
+          .key = home_of(rest.front()), .time = time, .for_mending = for_mending_, .max_row_bytes = largest};
       const KeyRange cell = context_.router.cell_of(request.key);
       for (const size_t index : rest) {
         if (!cell.contains(home_of(index)) || request.wanted.size() == kFetchRows) break;
@@ -364,9 +368,12 @@ Task<Result<FetchRequest::Reply>> Reader::fetch(std::vector<FetchRequest::Wanted
       co_await await_all(context_.env, calls, replies);
     }
     std::vector<size_t> still_missing;
+    size_t withheld = 0;
     for (size_t i = 0; i < replies.size(); ++i) {
       FetchRequest::Reply reply = CO_TRY(harmless(std::move(replies[i])));
       result.at = std::max(result.at, reply.at);
+      withheld += reply.withheld;
+      largest = std::max(largest, reply.withheld);
       for (size_t j = 0; j < batches[i].size(); ++j) {
         if (j < reply.found.size()) {
           FetchRequest::Found& found = result.found[batches[i][j]] = std::move(reply.found[j]);
@@ -382,6 +389,7 @@ Task<Result<FetchRequest::Reply>> Reader::fetch(std::vector<FetchRequest::Wanted
     if (bytes > (in_batch_ && !still_missing.empty() ? kBatchBytes : kMostFetchedBytes))
       co_return names_too_much();
     missing = std::move(still_missing);
+    if (!missing.empty() && make_room_) CO_TRY(co_await (*make_room_)(bytes + withheld));
     if (!missing.empty()) CO_TRY(co_await pause());
   }
   co_return result;

@@ -75,6 +75,9 @@ class Reader {
   [[nodiscard]] Instant deadline() const { return deadline_; }
   // As in FetchRequest.
   [[nodiscard]] Reader for_mending() const;
+  // It fetches a large row only once `make_room` has been told the size of all that it will then have.
+  using MakeRoom = FunctionRef<Soon<Status>(size_t bytes)>;
+  void announce_large_rows(MakeRoom make_room) { make_room_ = make_room; }
   // Moves the deadline, if the read has very many shards. A page still ends as early as before, if it can.
   void allow_time_for(const Predicate& read);
   void allow_time_for(std::span<const GridBox> areas);
@@ -158,6 +161,7 @@ class Reader {
   bool in_batch_ = false;  // Of several items, so that a fetch can be repeated with fewer.
   bool for_mending_ = false;
   size_t fetched_bytes_ = 0;
+  std::optional<MakeRoom> make_room_;
 };
 
 }  // namespace varde

@@ -251,6 +251,10 @@ Task<Result<FetchRequest::Reply>> Leader::serve(const FetchRequest& request) {
       CO_TRY(co_await next_slice(request.key, evaluator));
       continue;
     }
+    if (version && request.max_row_bytes != 0 && version->feature.bytes().size() > request.max_row_bytes) {
+      reply.withheld = version->feature.bytes().size();
+      break;
+    }
     FetchRequest::Found& found = reply.found.emplace_back();
     if (version && version->feature.is_stub()) {
       found.unknown = true;  // A merge has brought it home after the whole version was cleaned away.

@@ -142,13 +142,17 @@ struct FetchRequest {
   struct Reply {
     std::vector<Found> found;
     Timestamp at{};
+    uint32_t withheld = 0;  // The size of the next row, if that is why the reply ends.
+    static constexpr std::tuple kAdded{Added{5, &Reply::withheld}};
   };
   Key key = 0;
   std::vector<Wanted> wanted;
   ReadTime time;
   std::optional<Witness> witness;
-  bool for_mending = false;  // A shard answers no other until its rows have been compared.
-  static constexpr std::tuple kAdded{Added{2, &FetchRequest::witness}, Added{4, &FetchRequest::for_mending}};
+  bool for_mending = false;    // A shard answers no other until its rows have been compared.
+  uint32_t max_row_bytes = 0;  // Unless it is zero, a larger row is withheld. Not before format 5.
+  static constexpr std::tuple kAdded{Added{2, &FetchRequest::witness}, Added{4, &FetchRequest::for_mending},
+                                     Added{5, &FetchRequest::max_row_bytes}};
 
   [[nodiscard]] bool needs_witness() const { return time.mode == ReadTime::Mode::fresh; }
 };
