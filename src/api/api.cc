@@ -230,6 +230,7 @@ Reply dispatch(Call& call, TimeLimit& limit) {
     if (!captures->id.empty()) call.id = CO_TRY(percent_decode(captures->id, false));
     CO_TRY(read_parameters(call, route, query));
     CO_TRY(check_nothing_unread(call, route));
+    CO_TRY(check_size_of_body(call, route));
     CO_TRY(check_preconditions(call, route));
     if (why_closed(call.catalog) != nullptr && concerns_the_map(call, route)) {
       co_await refresh_if_possible(call);

@@ -8,4 +8,7 @@ namespace varde::api {
 // new one cannot lack it.
 size_t memory_for_input(const Call& call, const Route& route);
 
+// A body that lists no features is parsed in one step, on the loop, so it must be modest.
+Status check_size_of_body(const Call& call, const Route& route);
+
 }  // namespace varde::api

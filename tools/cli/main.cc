@@ -9,8 +9,9 @@ const char* malloc_conf =
     "background_thread:true,max_background_threads:1,"
     // What is freed counts against --memory until then. The default is ten seconds.
     "dirty_decay_ms:2000,"
-    // A buffer above 8 MB would be given back at once, and its successor would fault in every page.
-    "oversize_threshold:0,"
+    // A buffer above this is given back at once, or each thread would keep its own. The default is 8 MB, and
+    // the successor of every large page would then fault in all its memory.
+    "oversize_threshold:41943040,"
     // Requests begin and end in bursts, which overflow the default caches of free blocks.
     "tcache_nslots_small_min:128,tcache_nslots_small_max:512,tcache_nslots_large:64,"
     "tcache_gc_incr_bytes:4194304";

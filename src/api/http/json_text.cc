@@ -13,7 +13,11 @@ JsonText JsonText::raw(Bytes text) {
 }
 
 JsonText JsonText::object(const std::vector<Member>& members) {
+  constexpr size_t kPunctuation = 4;
+  size_t size = 2;
+  for (const auto& [name, value] : members) size += name.size() + kPunctuation + value.text_.size();
   Bytes text = "{";
+  text.reserve(size);  // Doubling would take three times the room of a huge one.
   for (const auto& [name, value] : members) {
     if (value.text_.empty()) continue;
     if (text.size() > 1) text += ',';

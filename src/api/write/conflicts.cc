@@ -68,8 +68,10 @@ Task<Result<std::vector<JsonText>>> describe(Call& call, std::span<const Conflic
   // In one job, since each job waits its turn behind those of other requests.
   auto job = [list = std::move(list), large = std::move(large), collections = std::move(collections), crs,
               shown]() mutable -> Result<std::vector<JsonText>> {
-    for (const auto& [place, conflict] : large)
+    for (; !large.empty(); large.pop_back()) {
+      const auto& [place, conflict] = large.back();
       list[place] = TRY(describe(conflict, collections.at(conflict.collection), crs, shown));
+    }
     return std::move(list);
   };
   co_return co_await offload(call.env, Work::costly, std::move(job));
@@ -87,6 +89,23 @@ std::vector<JsonText::Member> surroundings(const Call& call, const Conflicts& co
   return {{"upTo", unless_empty(conflicts.up_to)}, {"links", links}};
 }
 
+// A huge one is sent in pieces, and not copied into the reply.
+HttpResponse respond_with_texts(std::string_view type, JsonText rest, std::string_view name,
+                                std::vector<JsonText> list) {
+  constexpr size_t kLongText = 1 << 20;
+  LongTexts long_texts;
+  std::vector<Bytes> texts;
+  for (JsonText& each : list) {
+    Bytes& text = texts.emplace_back(std::move(each).text());
+    if (text.size() > kLongText) long_texts[texts.size() - 1] = std::exchange(text, {});
+  }
+  auto step = [texts = std::move(texts)](size_t index, Bytes& text) mutable {
+    if (index > 0) text += ',';
+    text += std::exchange(texts[index], {});
+  };
+  return respond_with_list(type, std::move(rest), name, list.size(), std::move(step), std::move(long_texts));
+}
+
 }  // namespace
 
 Result<Crs> crs_of_conflicts(const Call& call) {
@@ -94,27 +113,24 @@ Result<Crs> crs_of_conflicts(const Call& call) {
 }
 
 Reply respond_with_conflicts(Call& call, const Conflicts& conflicts) {
-  co_return respond_with_each(JsonText::object(surroundings(call, conflicts)), "conflicts",
-                              CO_TRY(co_await describe(call, conflicts.list, Features::all)),
-                              [](JsonText text) { return text; });
+  co_return respond_with_texts(kJson, JsonText::object(surroundings(call, conflicts)), "conflicts",
+                               CO_TRY(co_await describe(call, conflicts.list, Features::all)));
 }
 
 Reply respond_with_changes(Call& call, const OwnChanges& changes) {
   std::vector<JsonText> links;
   if (!changes.next.empty()) links.push_back(link("next", kJson, call.page_url(changes.next)));
-  co_return respond_with_each(JsonText::object({{"shown", unless_empty(changes.shown)}, {"links", links}}),
-                              "changes",
-                              CO_TRY(co_await describe(call, changes.list, Features::base_and_mine)),
-                              [](JsonText text) { return text; });
+  co_return respond_with_texts(
+      kJson, JsonText::object({{"shown", unless_empty(changes.shown)}, {"links", links}}), "changes",
+      CO_TRY(co_await describe(call, changes.list, Features::base_and_mine)));
 }
 
 Reply refuse(Call& call, const Conflicts& conflicts, std::string detail) {
   if (!conflicts.violations.empty()) co_return refuse_violations(call, conflicts.violations);
   const size_t count = conflicts.list.size();
   std::vector<JsonText::Member> members = surroundings(call, conflicts);
-  members.emplace_back("conflicts",
-                       CO_TRY(co_await describe(call, conflicts.list,
-                                                conflicts.up_to.empty() ? Features::none : Features::all)));
+  std::vector<JsonText> list = CO_TRY(
+      co_await describe(call, conflicts.list, conflicts.up_to.empty() ? Features::none : Features::all));
   if (count == 0 && !conflicts.up_to.empty() && detail.empty()) {
     detail =
         "nothing was written: someone has changed other fields of features that it changed. Nothing clashes, "
@@ -130,7 +146,12 @@ Reply refuse(Call& call, const Conflicts& conflicts, std::string detail) {
     members.emplace_back("incomplete", true);
     members.emplace_back("suspects", CO_TRY(co_await describe(call, conflicts.suspects, Features::none)));
   }
-  co_return problem(409, "conflict", detail, std::move(members));
+  HttpResponse refusal = problem(409, "conflict", detail, std::move(members));
+  HttpResponse response =
+      respond_with_texts(find_header(refusal.headers, "Content-Type"), JsonText::raw(std::move(refusal.body)),
+                         "conflicts", std::move(list));
+  response.status = refusal.status;
+  co_return std::move(response);
 }
 
 }  // namespace varde::api

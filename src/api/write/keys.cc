@@ -35,9 +35,11 @@ Reply run_as_first_try(Call& call, const Route& route, Instant began) {
 }
 
 Reply run_without_key(Call& call, const Route& route) {
-  if (!call.session.unkeyed)
-    call.session.unkeyed.emplace(call.deadline() - (call.request.age ? call.request.age() : 0s),
+  if (!call.session.unkeyed) {
+    const Duration age = call.request.age ? call.request.age() : 0s;  // It includes what it has spent here.
+    call.session.unkeyed.emplace(call.env.now() + kRequestTime - std::max(age, call.session.spent),
                                  call.session.gone);
+  }
   CO_TRY(call.session.unkeyed->allowance(call.env.now()));
   co_return co_await route.handler(call);
 }
