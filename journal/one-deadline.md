@@ -17,4 +17,4 @@ it could have got its outcome. The repeat with its key tells.
 
 The first version ran the work in a `Scope`. That put a turn of the loop before each reply, and would have made an exception fatal, where it now gives 500.
 
-One account of memory for every request was not built. Work reserves where its size is known: pages, large bodies, tiles and lists of violations.
+Memory has [one account](one-account-of-memory.md) in the same place.

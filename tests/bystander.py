@@ -7,6 +7,7 @@ from contextlib import contextmanager
 from pathlib import Path
 from typing import TypeVar
 
+import pytest
 from cluster import Cluster
 from service import Service, point, update
 
@@ -27,6 +28,11 @@ def forget_peak(cluster: Cluster) -> int:
     """Gives what the first node has now."""
     Path(f"/proc/{cluster.node(1).pid}/clear_refs").write_text("5")
     return megabytes(cluster, "VmRSS")
+
+
+def count_only_what_is_held(monkeypatch: pytest.MonkeyPatch) -> None:
+    """For nodes that start afterwards. What their allocator keeps for some seconds depends on the machine."""
+    monkeypatch.setenv("MALLOC_CONF", "dirty_decay_ms:0")
 
 
 def at_once(clients: int, send: Callable[[int], T]) -> list[T]:

@@ -6,4 +6,3 @@
 - **Fix.** Past half a million bends, a figure's edges are bent less finely. A path that passes over a million cells marks only some. Marks are also merged between a feature's parts.
 - **Test.** `test_a_wide_tile_of_very_many_long_edges_is_drawn`.
 - **Cost.** Such a scribble is drawn roughly, and may look dotted.
-- **Left.** Marking runs on the loop, and its time has no bound for a feature of very many long parts.

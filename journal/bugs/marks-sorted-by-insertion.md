@@ -8,5 +8,5 @@
   of characters, and read no further than 1 MiB of the result, which no filter reaches. Shorter keys are the same as before, so stored features and older nodes need nothing.
   A filter's size now counts its texts, so the keys of a long one are made once.
 - **Tests.** `tests/api/test_long_marks.py` and `LongMarks.*`, which also compares with ICU over whole texts.
-- **Cost.** The table takes up to 7 MB, as scripts are met. A key is still made on the loop, in one pass over its value.
+- **Cost.** The table takes up to 7 MB, as scripts are met. A key is still made on the loop, in one pass over a value of [up to 64 KB](costly-values-on-the-loop.md).
 - **Rejected.** Refusing such texts: clusters hold them already. Keys from only a value's first bytes: they would differ between releases during an upgrade.

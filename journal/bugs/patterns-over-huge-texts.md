@@ -5,4 +5,4 @@
 - **Cause.** RE2 may take one step for each byte and instruction, and cannot be interrupted.
 - **Fix.** A text that could take over 500 million steps breaks the rule, and the refusal names the limit.
 - **Test.** `test_a_large_pattern_limits_the_length_of_its_text`.
-- **Cost.** Such a text is refused even where the match would have been quick.
+- **Cost.** Such a text is refused even where the match would have been quick, unless it is [stored already](pattern-limit-blocks-updates.md).

@@ -10,4 +10,3 @@
 - **Tests.** `tests/api/test_costly_requests.py`, and `Shape.*`.
 - **Cost.** Each check builds that tree, which was not measured. Polygons past the limit are refused under `enforce`, although a check of new rules could once pass them in minutes.
 - **Rejected.** GEOS's interrupts alone: they are too sparse to bound memory, and a limit by the clock would differ between nodes and runs.
-- **Left.** A commit or a workspace that holds a costly filter against a change has no limit of steps. That work is off the loop, and ends with its request.
