@@ -118,9 +118,10 @@ Task<> Shard::prepare_handover() {
 // It may never be dismissed, since those who held its tombstone may all have lost it.
 Task<> Shard::go_if_replaced() {
   const bool dismissed = group_.is_dismissed();
-  if (!co_await is_replaced(context_.rpc, context_.router, info(), dismissed)) co_return;
-  if (!dismissed) group_.dissolve();
-  group_.leave();
+  const Replaced replaced = co_await how_replaced(context_.rpc, context_.router, info(), dismissed);
+  // Even if it must stay, since the new owner may be its parent, which waits for it until then.
+  if (replaced != Replaced::no && !dismissed) group_.dissolve();
+  if (replaced == Replaced::wholly) group_.leave();
 }
 
 void Shard::tick(Timestamp long_ago) {

@@ -60,8 +60,10 @@ void Replica::inherit(Replica& parent, const std::function<std::unique_ptr<Machi
   replay_forks();
 }
 
+// A child that is dismissed has committed elsewhere. If it was merged back, it stays until the parent here
+// has caught up, so the parent must not wait for it to go.
 void Replica::release_parent() {
-  if (!parent_token_ || !base_.checkpoint || !has_committed()) return;
+  if (!parent_token_ || !base_.checkpoint || !(has_committed() || is_dismissed())) return;
   parent_token_.reset();
   if (core_.leading()) core_.announce();  // The followers' parents wait for the same news.
   replay_due_ = std::max(replay_due_, raft::kGenesis.index + 1);

@@ -99,19 +99,25 @@ Task<> find_successors(Rpc& rpc, Router& router, Catalog& catalog, ShardInfo sha
   }
 }
 
-Task<bool> is_replaced(Rpc& rpc, Router& router, ShardInfo shard, bool dismissed) {
+Task<Replaced> how_replaced(Rpc& rpc, Router& router, ShardInfo shard, bool dismissed) {
+  Replaced replaced = Replaced::wholly;
   for (Key key = shard.keys.begin; key < shard.keys.end;) {
     const Result<ShardInfo> owner = co_await router.call(OwnerRequest{key}, rpc.env().now() + kAnswerTime);
-    if (!owner) co_return false;
+    if (!owner) co_return Replaced::no;
     // An override may have revived a dissolved group from this very replica.
     const bool is_out = dismissed && std::ranges::count(owner->replicas, rpc.self()) == 0;
     const bool is_later =
         owner->id == shard.id ? is_out && owner->epoch >= shard.epoch : owner->epoch > shard.epoch;
-    if (!is_later) co_return false;
-    if (owner->id != shard.id && co_await lags_here(rpc, *owner, shard, key)) co_return false;
+    if (!is_later) co_return Replaced::no;
+    if (owner->id != shard.id && co_await lags_here(rpc, *owner, shard, key))
+      replaced = Replaced::but_not_here;
     key = owner->keys.end;
   }
-  co_return true;
+  co_return replaced;
+}
+
+Task<bool> is_replaced(Rpc& rpc, Router& router, ShardInfo shard, bool dismissed) {
+  co_return co_await how_replaced(rpc, router, std::move(shard), dismissed) == Replaced::wholly;
 }
 
 Task<Result<replica::AskSuccessors::Reply>> ask_successors(Env& env, Router& router,

@@ -48,7 +48,13 @@ Task<> find_successors(Rpc& rpc, Router& router, Catalog& catalog, ShardInfo sha
 
 // The proof that lets a replica be deleted: confirmed leaders have all its keys, as of a later time. Its own
 // group counts only if that has `dismissed` it.
-Task<bool> is_replaced(Rpc& rpc, Router& router, ShardInfo shard, bool dismissed);
+enum class Replaced : uint8_t {
+  no,
+  but_not_here,  // This node's replica of a new owner has yet to get its keys.
+  wholly
+};
+Task<Replaced> how_replaced(Rpc& rpc, Router& router, ShardInfo shard, bool dismissed);
+Task<bool> is_replaced(Rpc& rpc, Router& router, ShardInfo shard, bool dismissed);  // Wholly.
 
 // See replica::AskSuccessors.
 Task<Result<replica::AskSuccessors::Reply>> ask_successors(Env& env, Router& router,
