@@ -29,7 +29,7 @@ def old_line(text, marks=""):
 @pytest.mark.parametrize(
     ("features", "cause"),
     [
-        ([line("1 2 3 4") + line("5 6 7 8", name="label")], "several geometries"),
+        ([line("1 2 3 4") + line("5 6 7 8")], "several geometries"),
         ([line("1 2 3 4"), '<a:g x:href="#g"/>'], 'only links to the geometry "#g"'),
         ([line("1,5 2,5 3,5 4,5")], "have commas"),
         ([old_line("1, 2, 3 4, 5, 6")], "a comma at an end"),
@@ -41,6 +41,17 @@ def old_line(text, marks=""):
 )
 def test_gml_that_gdal_would_misread_is_refused(refused, tmp_path, features, cause):
     assert cause in refused(gml(tmp_path, *features))
+
+
+@pytest.mark.parametrize(("code", "order"), [(25833, 1), (4326, -1)])
+def test_gml_with_several_geometries_in_a_feature_is_read_without_a_schema(read, tmp_path, code, order):
+    road, label = line("1 2 3 4", code), line("5 6 7 8", code, "label")
+    found = read(gml(tmp_path, f"{road}<a:n>01</a:n>{label}", f"<a:n>02</a:n>{label}"))
+    both, lone = sorted(found, key=lambda one: one["properties"]["n"])
+    assert both["geometry"]["coordinates"] == [[1, 2][::order], [3, 4][::order]] and lone["geometry"] is None
+    for one, n in ((both, "01"), (lone, "02")):
+        assert one["properties"]["label"]["coordinates"] == [[5, 6][::order], [7, 8][::order]]
+        assert one["properties"]["n"] == n
 
 
 @pytest.mark.parametrize("text", ["\n 1,2\n 3,4\n", "1 2,3 4", "1 2, 3 4"])

@@ -9,9 +9,8 @@ from gis_clients.test_open_qgis import known
 from osgeo import ogr
 
 from bulk import test_bulk_edited_exports, test_bulk_repeats
-from bulk.test_bulk import load, point
+from bulk.test_bulk import point
 from bulk.test_bulk_export_doubts import await_forgetting, forgetful_district, undo
-from bulk.test_bulk_markup import gml, line
 
 crowded = test_bulk_repeats.crowded
 district = test_bulk_edited_exports.district
@@ -49,15 +48,6 @@ def test_a_record_without_geometry_takes_no_scan_of_the_collection(crowded):
     assert crowded(searches.append, [point(0, 0, geometry=None)]).returncode == 0
     if any("filter=" in target and "bbox=" not in target for target in searches):
         pytest.fail("it filtered every feature")
-
-
-@known("without a schema, GDAL keeps only one of them")
-def test_gml_with_several_geometries_in_a_feature_is_read_without_a_schema(cluster, tmp_path):
-    path = gml(tmp_path, line("1 2 3 4") + line("5 6 7 8", name="label"))
-    done = load(cluster, tmp_path.name, path, check=False)
-    if "several geometries" in done.stderr and done.returncode != 0:
-        pytest.fail("it is refused")
-    assert done.returncode == 0, done.stderr
 
 
 @known("a colleague's deletion of it leaves the same map")

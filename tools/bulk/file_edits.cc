@@ -78,7 +78,9 @@ void FileEdits::survey(uint64_t number, Feature in_file, BytesView text) {
   has_geometry_ |= in_file.has_geometry();
   if (id == FeatureId{}) {
     without_ids_.emplace(number, std::move(named));
-  } else if (const ExportBase::Entry* entry = base_->find(id); entry != nullptr && !entry->stored.empty()) {
+    return;
+  }
+  if (const ExportBase::Entry* entry = base_->find(id); entry != nullptr && !entry->stored.empty()) {
     add_keys(given_columns_, Feature(entry->as_in_file));
     was_given_geometry_ |= Feature(entry->as_in_file).has_geometry();
     if (entry->as_in_file != entry->exported) {
@@ -86,7 +88,7 @@ void FileEdits::survey(uint64_t number, Feature in_file, BytesView text) {
                                  options_.is_table ? SavedAs::table : form_of_geojson(text));
     }
   }
-  if (has_etags_ || id == FeatureId{}) return;
+  if (has_etags_) return;
   const auto etag = etag_in(text);
   has_etags_ = etag && *etag;
   renumbering_.survey(Feature(named), base_->find(id));

@@ -2,7 +2,9 @@
 
 import os
 import shutil
+import tempfile
 from collections.abc import Iterator
+from xml.etree import ElementTree
 
 from osgeo import gdal, ogr, osr
 
@@ -80,6 +82,33 @@ def _keep_dimensions(dataset: gdal.Dataset, found: gdal.Dataset) -> gdal.Dataset
     return dataset
 
 
+def _with_all_geometries(alone: str, found: gdal.Dataset, survey: Survey) -> gdal.Dataset:
+    """By itself GDAL finds one geometry in a feature. This adds the others to its description of the file."""
+    names = [found.GetLayer(index).GetName() for index in range(found.GetLayerCount())]
+    several = {
+        name: contents.holders
+        for name in names
+        if (contents := survey.by_name[name]).most_shapes > 1 and not contents.has_other_shapes
+    }
+    if not several:
+        return found
+    with tempfile.TemporaryDirectory() as folder:
+        os.symlink(alone, link := f"{folder}/file.gml")
+        gdal.OpenEx(link, gdal.OF_VECTOR, open_options=["WRITE_GFS=YES", "DOWNLOAD_SCHEMA=NO"])
+        description = ElementTree.parse(f"{folder}/file.gfs")
+        for kind in description.iter("GMLFeatureClass"):
+            if not (holders := several.get(kind.findtext("Name", ""))):
+                continue
+            for own in [one for one in kind if one.tag.startswith("Geom")]:
+                kind.remove(own)
+            for holder in holders:
+                added = ElementTree.SubElement(kind, "GeomPropertyDefn")
+                for tag in ("Name", "ElementPath"):
+                    ElementTree.SubElement(added, tag).text = holder
+        description.write(f"{folder}/file.gfs", "utf-8")
+        return open_dataset(link, "FORCE_SRS_DETECTION=YES")
+
+
 def open_gml(path: str) -> gdal.Dataset:
     survey = survey_of(path)
     # This also overrules the dimension that a list inherits.
@@ -90,12 +119,12 @@ def open_gml(path: str) -> gdal.Dataset:
     alone = _alone(path)
     found = open_dataset(alone, "FORCE_SRS_DETECTION=YES")
     if not (schema := beside(path, ".xsd")):
-        return _keep_dimensions(found, found)
+        return _keep_dimensions(_with_all_geometries(alone, found, survey), found)
     typed = open_dataset(alone, f"XSD={schema}", "FORCE_SRS_DETECTION=YES")
     if _fields(found) <= _fields(typed):
         return _keep_dimensions(typed, found)
     note(f"{os.path.basename(schema)} lacks fields that the file has, so all are read as text")
-    return _keep_dimensions(found, found)
+    return _keep_dimensions(_with_all_geometries(alone, found, survey), found)
 
 
 def _fields(dataset: gdal.Dataset) -> set[tuple[str, str]]:
@@ -109,8 +138,8 @@ def open_layer(dataset: gdal.Dataset, path: str, name: str) -> Opened:
     contents = survey.by_name[name]
     if contents.most_shapes > max(layer.GetLayerDefn().GetGeomFieldCount(), 1):
         raise Refusal(
-            "a feature has several geometries, of which GDAL would keep one; put an .xsd file that has them "
-            "all beside the file, or remove the others"
+            "a feature has several geometries, of which GDAL would keep one; give each a property of its "
+            "own, also in any .xsd file, or remove the others"
         )
     if shared := contents.local_links & survey.shape_ids:
         raise Refusal(f"a feature only links to the geometry {excerpt(min(shared))}; give each its own")

@@ -27,6 +27,8 @@ class Contents:
 
     crs_names: set[str] = field(default_factory=set)  # Of their geometries.
     most_shapes: int = 0  # In one of them.
+    holders: dict[str, None] = field(default_factory=dict)  # The children that are a geometry, in order.
+    has_other_shapes: bool = False  # Deeper down, or in a second child of one name.
     local_links: set[str] = field(default_factory=set)
 
 
@@ -37,6 +39,7 @@ class _Open:
     is_in_shape: bool
     is_heeded: bool  # It is a part of what GDAL reads as a geometry.
     shapes: int = 0
+    holders: set[str] = field(default_factory=set)
     envelope: str = ""  # The dimension of the nearest one that tells it.
 
 
@@ -65,6 +68,10 @@ class Survey:
         is_in_shape = bool(self._open) and self._open[-1].is_in_shape
         if is_shape:
             self.shape_ids.update(f"#{id}" for key, id in element.items() if key.endswith("}id"))
+        if is_shape and not is_in_shape and len(self._open) > 1:
+            owner, holder = self._open[-2], self._open[-1].element.tag.rpartition("}")[2]
+            owner.holders.add(holder)
+            owner.contents.holders[holder] = None
         name, link = element.get("srsName"), "" if is_in_shape else element.get(_LINK, "")
         self.has_links |= bool(link)
         if name:
@@ -104,6 +111,7 @@ class Survey:
             self._take_envelope(dimension)
         ended = self._open.pop()
         ended.contents.most_shapes = max(ended.contents.most_shapes, ended.shapes)
+        ended.contents.has_other_shapes |= ended.shapes > len(ended.holders)
         if self._open:
             self._open[-1].element.remove(element)
             if self._mix and not self._open[-1].is_in_shape:
