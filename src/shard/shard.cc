@@ -78,7 +78,7 @@ bool Shard::has_unreported_override() const {
 }
 
 void Shard::lead() {
-  if (has_unreported_override()) {
+  if (awaits_mending()) {
     Timestamp last = kNever;
     for (const auto& [layer, info] : state_.store().layers()) last = std::max(last, info.newest);
     const Duration date(raw(context_.catalog.view().history.date_of(last)));

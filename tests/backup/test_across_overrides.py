@@ -79,4 +79,4 @@ def test_status_names_an_undeletion_that_an_override_may_have_torn(make_cluster)
         return f"'{name}' was undeleted shortly before an override" in said
 
     wait_until(overrule, 60)
-    assert "may lack what was committed there after" in cluster.node(1).log.read_text()
+    wait_until(lambda: "may lack what was committed there after" in cluster.node(1).log.read_text())
