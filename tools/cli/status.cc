@@ -411,7 +411,9 @@ Status report(const Options& options) {
     }
     if (is_archived) print_archive(cluster["archive"]);
     std::vector<std::string> lines = warnings_in(cluster);
-    if (catalogue_trouble(cluster).empty()) warn_of_undeletions(options.remote, lines);
+    if (bool overridden = false; cluster["overridden"].get(overridden) == simdjson::SUCCESS && overridden &&
+                                 catalogue_trouble(cluster).empty())
+      warn_of_undeletions(options.remote, lines);
     std::set<std::string> urls{options.remote.url};
     for (const Element node : cluster["nodes"]) {
       if (bool(node["up"])) urls.emplace(std::string_view(node["url"]));

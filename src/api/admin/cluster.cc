@@ -187,6 +187,7 @@ Reply get_cluster(Call& call) {
        {"replicasDue", status.replicas_due},
        {"moves", status.moves},
        {"mending", status.mending},
+       {"overridden", !view.history.overrides.empty()},
        {"lostAreas", JsonText::array_of(lost, area)},
        {"closedCollections", describe_closed(view)},
        {"settings", describe(view.settings)},
