@@ -18,6 +18,7 @@ namespace {
 constexpr size_t kBytesPerChange = 256;  // Its marks here and at the leaders, before any feature is read.
 constexpr size_t kMarksAhead = 64 << 10, kMarksAheadInAShard = 16 << 10;
 constexpr Duration kTimeToLookAhead = 300ms;
+constexpr Format kWholeCommitsFormat = 5;
 
 using Reads = std::map<CollectionId, std::shared_ptr<const Predicate>>;
 using Marks = std::span<const ChangeMarks::value_type>;
@@ -31,7 +32,8 @@ struct FeedCursor {
   std::optional<Timestamp> pinned;    // When its times were last pinned.
   std::optional<GridBox> with_homes;  // The feed's area and the homes of all later changes, once known.
   Duration lifetime{};                // Of the last pins.
-  static constexpr std::tuple kAdded{Added{3, &FeedCursor::pinned}};
+  bool between_commits = false;       // The last page cut none. From kWholeCommitsFormat.
+  static constexpr std::tuple kAdded{Added{3, &FeedCursor::pinned}, Added{5, &FeedCursor::between_commits}};
 };
 
 Task<Result<FeedCursor>> starting_point(const Context& context, Reader& reader, const Feed& feed,
@@ -202,6 +204,44 @@ Task<Result<std::vector<FeedEntry>>> fetch_changes(Reader& reader, const Reads& 
   co_return std::move(changes);
 }
 
+// A shard that has only a stub marks a feature that may never have matched. Its home knows, if it still has
+// that history. Gives the places of such changes.
+Task<Result<std::set<size_t>>> find_passers_by(Reader& reader, const Reads& reads, const Feed& feed,
+                                               std::span<const FeedEntry> changes) {
+  std::vector<size_t> gone;
+  for (size_t i = 0; i < changes.size(); ++i) {
+    const Predicate& read = *reads.at(changes[i].collection);
+    if (changes[i].kind != FeedEntry::Kind::put &&
+        (read.area() != kEverywhere || !read.query().filter.empty()))
+      gone.push_back(i);
+  }
+  std::set<size_t> passers;
+  const auto check = [&](size_t first, size_t count) -> Task<Result<bool>> {
+    const auto batch = std::span(gone).subspan(first, count);
+    std::vector<FetchRequest::Wanted> wanted;
+    for (const size_t i : batch)
+      wanted.push_back({{live_layer(changes[i].collection), changes[i].id},
+                        feed.net ? feed.since : changes[i].commit - 1ns});
+    const FetchRequest::Reply reply =
+        CO_TRY(co_await reader.fetch(std::move(wanted), ReadTime::exactly(changes.back().commit)));
+    Evaluator evaluator(reader.env());
+    for (size_t i = 0; i < count; ++i) {
+      const FetchRequest::Found& was = reply.found[i];
+      bool may_have_matched = was.unknown;
+      if (was.row) {
+        CO_TRY(co_await reader.settle(evaluator, [&] {
+          may_have_matched = evaluator.matches(*reads.at(changes[batch[i]].collection), was.row->feature());
+        }));
+      }
+      if (!may_have_matched) passers.insert(batch[i]);
+    }
+    co_return true;
+  };
+  const Status checked = co_await reader.in_batches(gone.size(), check);
+  if (!checked.is(Errc::history_gone)) CO_TRY(checked);
+  co_return passers;
+}
+
 }  // namespace
 
 Task<Result<FeedPage>> read_feed(const Context& context, Session& session, Feed feed) {
@@ -250,10 +290,22 @@ Task<Result<FeedPage>> read_feed(const Context& context, Session& session, Feed 
   }
   if (!feed.net) CO_TRY(co_await add_authors(context, page, areas, !session.user.empty(), deadline));
   advance(session, cursor.until);
-  if (page.changes.size() == marks.size()) co_return std::move(page);
+  std::set<size_t> passers = CO_TRY(co_await find_passers_by(reader, reads, feed, page.changes));
+  // A commit that the last page cut needs a change, to be told as complete.
+  if (!feed.cursor.empty() && !cursor.between_commits) passers.erase(0);
+  const auto without_passers = [&] {
+    std::vector<FeedEntry> all = std::exchange(page.changes, {});
+    for (size_t i = 0; i < all.size(); ++i) {
+      if (!passers.contains(i)) page.changes.push_back(std::move(all[i]));
+    }
+    return std::move(page);
+  };
+  if (page.changes.size() == marks.size()) co_return without_passers();
 
   // Only a commit that fills a page by itself is cut.
   const Timestamp unfinished = marks[page.changes.size()].first.at;
+  cursor.between_commits =
+      page.changes.front().commit != unfinished && context.catalog.format() >= kWholeCommitsFormat;
   if (page.changes.front().commit != unfinished) {
     std::erase_if(page.changes, [&](const FeedEntry& change) { return change.commit == unfinished; });
   }
@@ -261,7 +313,7 @@ Task<Result<FeedPage>> read_feed(const Context& context, Session& session, Feed 
   page.up_to = feed.net ? feed.since : unfinished - 1ns;
   co_await renew_pins(context, session, feed, reads, areas, cursor);
   page.next = sign(context, cursor);
-  co_return std::move(page);
+  co_return without_passers();
 }
 
 }  // namespace varde
