@@ -73,3 +73,11 @@ def test_violations_are_those_that_the_commit_would_list(live):
     assert broken() == [] and edit.get("/dependencies")["dependencies"] == []
     edit.post("/commit")
     edit.get("/violations", 404)
+
+
+def test_a_write_outside_a_workspaces_box_is_found(own_map):
+    edit = own_map.workspace(name="strayed", bbox=[14, 59, 16, 61])
+    edit.add("roads", point(-70.5, -30.5))
+    assert [one["name"] for one in own_map.get("/workspaces", bbox="-71,-31,-70,-30")["workspaces"]] == [
+        "strayed"
+    ]

@@ -118,3 +118,14 @@ def test_a_read_by_id_just_outside_a_tracked_area_is_no_dependency(live):
         edit.item(roads, id)
         live.commit(update(roads, id, lanes=2))
     assert clashes(edit) == ids[:1]
+
+
+def test_a_tracked_area_is_exact_in_a_second_projection(own_map):
+    live, area = own_map, [-50_000, 6_700_000, 0, 6_800_000]
+    roads = live.collection(storageCrs=UTM.replace("25833", "25832"))
+    tracked = {"name": "edit", "track": {"area": area}}
+    opened = live.post("/workspaces", tracked, 201, params={"bbox-crs": UTM})
+    edit = Service(f"{live.url}/workspaces/{opened['id']}")
+    assert edit.ids(roads, bbox="4,59,7,62") == []
+    inside, _outside = live.add(roads, point(5.4, 60.5), point(4.9, 60.2))
+    assert clashes(edit) == [inside]

@@ -25,8 +25,9 @@ class AreaSurvey {
  public:
   AreaSurvey(Call& call, Box degrees) : call_(call), degrees_(degrees) {}
 
-  Task<Result<JsonText>> list(WorkspaceId except, size_t most, Instant deadline) {
-    std::vector<Whereabouts> near = CO_TRY(co_await call_.database.workspaces_near(degrees_, deadline));
+  // It looks at the workspaces whose own bbox meets `among`, and at those without one.
+  Task<Result<JsonText>> list(Box among, WorkspaceId except, size_t most, Instant deadline) {
+    std::vector<Whereabouts> near = CO_TRY(co_await call_.database.workspaces_near(among, deadline));
     std::multimap<Timestamp, const Whereabouts*, std::greater<>> by_activity;
     Meter meter(call_.env);
     for (const Whereabouts& one : near) {
@@ -102,7 +103,8 @@ Reply list_workspaces_in_box(Call& call) {
   if (call.session.role == Account::Role::reader)
     co_return Error{Errc::forbidden, "only editors may see where others are working"};
   AreaSurvey survey(call, degrees);
-  JsonText listed = CO_TRY(co_await survey.list(kLiveMap, kMostListed, deadline));
+  // A workspace may write outside its bbox.
+  JsonText listed = CO_TRY(co_await survey.list({-180, -90, 180, 90}, kLiveMap, kMostListed, deadline));
   co_return respond(200, JsonText::object({{"workspaces", std::move(listed)}}));
 }
 
@@ -111,7 +113,7 @@ Task<JsonText> overlaps_of(Call& call, const Workspace& workspace) {
   if (!area) co_return JsonText();
   AreaSurvey survey(call, *area);
   Result<JsonText> listed =
-      co_await survey.list(workspace.id, kMostOverlaps, call.env.now() + kTimeForOverlaps);
+      co_await survey.list(*area, workspace.id, kMostOverlaps, call.env.now() + kTimeForOverlaps);
   co_return listed ? *std::move(listed) : JsonText();
 }
 

@@ -3,6 +3,8 @@
 namespace varde {
 namespace {
 
+constexpr Format kTwoProjectionsFormat = 5;  // Earlier nodes take such a feature for one in degrees.
+
 // Either may cross the antimeridian.
 bool encloses(const Box& outer, const Box& inner) {
   return std::ranges::all_of(boxes_of(inner), [&](const Box& part) {
@@ -53,7 +55,8 @@ std::optional<Query> tracked_part(const Catalog& catalog, const Workspace& works
   if (!exact->is_in_storage()) within = degrees;
   if (const auto& given = workspace.projected_area; given && given->second == storage) {
     area = given->first;
-  } else if (given && (storage == kWgs84 || storage == kWebMercator)) {
+  } else if (given &&
+             (storage == kWgs84 || storage == kWebMercator || catalog.format() >= kTwoProjectionsFormat)) {
     within = FramedBox{given->first, {.epsg = given->second, .storage = storage}};
   }
   const std::optional<Box> around = within && within->frame.epsg != kWgs84 ? tracking.area : std::nullopt;

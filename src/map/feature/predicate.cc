@@ -18,6 +18,18 @@ namespace {
 constexpr size_t kOrdinaryBytes = 1000;
 constexpr Duration kUntestedRow = 40ns;
 
+bool is_between_projections(const Frame& frame) {
+  return frame.epsg != kWgs84 && frame.storage != kWgs84 && frame.storage != kWebMercator;
+}
+
+// An area's edges must be straight in degrees, so a projected feature counts as a box of those around it.
+Result<Area> area_around(Feature feature, const Frame& frame) {
+  const std::optional<Box> stored = envelope(feature.geometry());
+  const std::optional<Box> degrees = stored ? TRY(Chart::of(frame.storage)).around(*stored) : std::nullopt;
+  if (!degrees || !is_converted_alike(frame.storage)) return Error{Errc::invalid};
+  return Area::of(*degrees, {.storage = frame.epsg});
+}
+
 }  // namespace
 
 Result<Predicate> Predicate::compile(Query query) {
@@ -119,7 +131,9 @@ GridBox Predicate::area_of(const Query& query) {
 
 Duration Predicate::cost() const {
   return 100ns + (filter_ ? 500ns + filter_->cost() : 0ns) + (query_.fields ? 500ns : 0ns) +
-         (foreign_bbox_ ? 2us : 0ns) + (query_.tracked_area ? 20us : 0ns) + (ruler_ ? 500ns : 0ns);
+         (foreign_bbox_ ? 2us : 0ns) + (query_.tracked_area ? 20us : 0ns) +
+         (query_.tracked_area && is_between_projections(query_.tracked_area->frame) ? 500us : 0ns) +
+         (ruler_ ? 500ns : 0ns);
 }
 
 Duration Predicate::cost(Feature feature) const {
@@ -167,7 +181,10 @@ bool Predicate::is_in_tracked_area(Feature feature) const {
   // The query also has a box around the area, which one node worked out for all.
   if (!knows_tracked_edges_ || !is_converted_alike(frame.epsg)) return true;
   // The two change roles: the feature is an area, and the box is stored in its own projection.
-  const Result<Area> shape = Area::of(feature.geometry(), {.epsg = frame.storage, .storage = frame.epsg});
+  const Result<Area> shape =
+      is_between_projections(frame)
+          ? area_around(feature, frame)
+          : Area::of(feature.geometry(), {.epsg = frame.storage, .storage = frame.epsg});
   return !shape || shape->touches(Geometry::rectangle(box));
 }
 
