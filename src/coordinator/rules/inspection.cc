@@ -33,6 +33,15 @@ void Inspection::restart() {
   keys_.reset();
   kept_bytes_ = memory_ = 0;
   edits_added_ = kNever;
+  rulings_.clear();
+}
+
+bool Inspection::has_old_rules() const {
+  const CatalogView& view = context_.catalog.view();
+  if (context_.rule_book.edition(view) == edition_) return false;
+  return edits_added_ == kNever || std::ranges::any_of(rulings_, [&](const auto& known) {
+           return context_.rule_book.of(view, known.first) != known.second;
+         });
 }
 
 Task<Status> Inspection::add(std::span<const Item> items, Instant deadline) {
@@ -88,6 +97,7 @@ Task<Status> Inspection::add_edits_of(const Draft& draft, std::span<const Item> 
     std::vector<FeatureKey> keys;
     for (const EditMark& mark : marks) {
       const FeatureKey key{mark.collection, mark.position.id};
+      rulings_.try_emplace(key.collection, context_.rule_book.of(context_.catalog.view(), key.collection));
       if (concerns(key.collection) && !std::ranges::binary_search(merged, key, {}, &Item::key))
         keys.push_back(key);
     }

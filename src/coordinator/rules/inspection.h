@@ -32,10 +32,8 @@ class Inspection {
 
   void restart();
   [[nodiscard]] uint64_t revision() const { return revision_; }  // The catalogue's, at the restart.
-  // Whether any collection's rules have changed since the restart.
-  [[nodiscard]] bool has_old_rules() const {
-    return context_.rule_book.edition(context_.catalog.view()) != edition_;
-  }
+  // Whether any collection's rules have changed since the restart. For a workspace, only its own count.
+  [[nodiscard]] bool has_old_rules() const;
   // An item replaces an earlier one for the same feature. What breaks a rule is no error yet.
   Task<Status> add(std::span<const Item> items, Instant deadline);
   // Restarts, and adds everything that a workspace has written, unless it has just that already. The items
@@ -78,6 +76,7 @@ class Inspection {
   size_t kept_bytes_ = 0, memory_ = 0;
   std::optional<Cleared> cleared_;  // The last check that found nothing.
   Timestamp edits_added_{};         // The revision of the workspace whose edits it has, all of them.
+  std::map<CollectionId, std::shared_ptr<const Ruling>> rulings_;  // Of those edits, as it first found them.
   int attempts_ = 0;
   ZoneHoldRequest hold_;
 };

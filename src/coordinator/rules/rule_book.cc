@@ -1,5 +1,7 @@
 #include "coordinator/rules/rule_book.h"
 
+#include <ranges>
+
 #include "base/effort.h"
 
 namespace varde {
@@ -37,8 +39,17 @@ void RuleBook::follow(const CatalogView& view) {
       binding.push_back({collection.id, *rules, collection.rules && rules == &*collection.rules});
   }
   if (binding == binding_) return;
+  std::map<CollectionId, std::array<std::vector<Binding>, 2>> then_and_now;
+  for (Binding& one : binding_) then_and_now[one.collection][0].push_back(std::move(one));
+  for (const Binding& one : binding) then_and_now[one.collection][1].push_back(one);
+  for (const auto& [collection, both] : then_and_now) {
+    if (both[0] == both[1]) continue;
+    rulings_.erase(collection);
+    for (const Binding& one : both | std::views::join) {
+      for (const CollectionId crosser : one.rules.not_crossed_by) rulings_.erase(crosser);
+    }
+  }
   binding_ = std::move(binding);
-  rulings_.clear();
   ++edition_;
 }
 

@@ -25,7 +25,7 @@ rules::Schema schema_of(const Rules& rules);
 
 class RuleBook {
  public:
-  // Null if nothing binds them.
+  // Null if nothing binds them. It is the same object until a rule that binds them changes.
   std::shared_ptr<const Ruling> of(const CatalogView& view, CollectionId collection);
   // Rises when the rules that bind anybody have changed, and not with a title. It means nothing to other
   // hosts.
