@@ -165,20 +165,24 @@ export class Workspaces {
     const { root, ownEdits } = this.layers;
     await this.clashes.finishRebase();
     const edits = await OwnEdits.of(root).catch(() => []); // They are only to be drawn.
-    if (await this.changes.check().catch(unlessAbsent)) {
-      await this.changes.open();
-      throw new Error("Not committed: the workspace has changed since. Look over the changes again.");
-    }
+    const { shown } = this.changes;
+    if (await this.changes.check().catch(unlessAbsent)) await this.#refuseUnlisted(id);
     try {
-      await this.refusals.of(request("POST", `${root}/commit`), this, "Not committed");
+      await this.refusals.of(request("POST", `${root}/commit`, { body: { shown } }), this, "Not committed");
       ownEdits.note(edits);
     } catch (error) {
       this.list(); // An approval may have ended.
+      if (error.status === 412) await this.#refuseUnlisted(id);
       const needsRebase = error.status === 409 || error.problem?.code === "collection-deleted";
       if (needsRebase && id === this.#id) return this.clashes.offerRebase(error.message);
       throw error;
     }
     this.#ended(id, "Committed.");
+  }
+
+  async #refuseUnlisted(id) {
+    if (id === this.#id) await this.changes.open();
+    throw new Error("Not committed: the workspace has changed since. Look over the changes again.");
   }
 
   async #discard() {

@@ -8,6 +8,4 @@
   Each refusal now stands once a catalogue that is newer than the request has confirmed it.
 - **Test.** `Rules.NewTitlesDoNotPutOffALongEdit`. Only its two cases with a workspace were seen to fail without the fix.
 - **Cost.** Each host keeps a copy of the rules, and compares it once a revision.
-- **Left.** A landing's last review and votes must still fit between two `PATCH`es, since a shard cannot tell which collections it has. So must the start of a backup, and the record of a keyed write to a missing collection.
-  A change to the rules of any collection still restarts a landing's check. With a new schema for another collection about every 14 ms, a workspace of 6,400 plots gets 429, and lands once that stops
-  (`OpenRules.OfAnotherCollectionDoNotPutOffALongEdit`). Switching `enforce` on and off instead did not show it. The other cases have no expected failure.
+- **Left.** The start of a backup must still fit between two `PATCH`es, and so must the record of a keyed write to a missing collection. Landings were [mended later](others-rules-put-off-a-landing.md).

@@ -171,9 +171,8 @@ Task<Status> Database::release_hold(Session& session, WorkspaceId id) {
   return parts_->with_lander(session, id, &Lander::release_hold);
 }
 
-Task<Result<Outcome>> Database::land(Session& session, WorkspaceId id, std::string retry_key,
-                                     std::string message) {
-  return parts_->with_lander(session, id, &Lander::land, std::move(retry_key), std::move(message));
+Task<Result<Outcome>> Database::land(Session& session, WorkspaceId id, LandingRequest request) {
+  return parts_->with_lander(session, id, &Lander::land, std::move(request));
 }
 
 }  // namespace varde

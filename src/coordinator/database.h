@@ -36,6 +36,7 @@ struct Session {
   std::shared_ptr<const Rights> rights;       // Null if it has that role on everything.
   std::shared_ptr<Duration> more_time;        // If set: what the request has earned. See api/time_limit.h.
   std::shared_ptr<MemoryAccount> memory;      // Null for the node's own work.
+  bool is_barred = false;  // A keyed request has been forbidden, and its key does not record that.
 
   using Need = MemoryAccount::Need;
   [[nodiscard]] bool try_hold(Need need, size_t bytes) const {
@@ -173,6 +174,12 @@ struct Sharing {
 struct Dependency {
   FeatureId id;
   Query query;
+};
+
+// The commit of a workspace.
+struct LandingRequest {
+  std::string retry_key, message;
+  std::string shown;  // Unless empty, it lands only the changes that this listing showed.
 };
 
 struct Rebase {
@@ -339,8 +346,8 @@ class Database {
   Task<Result<Outcome>> rebase(Session& session, WorkspaceId id, Rebase rebase);
   Task<Result<Duration>> hold(Session& session, WorkspaceId id);
   Task<Status> release_hold(Session& session, WorkspaceId id);
-  // Once a try with `retry_key` has been refused, so is every other, even after a rebase.
-  Task<Result<Outcome>> land(Session& session, WorkspaceId id, std::string retry_key, std::string message);
+  // Once a try of a keyed request has been refused, so is every other, even after a rebase.
+  Task<Result<Outcome>> land(Session& session, WorkspaceId id, LandingRequest request);
 
   [[nodiscard]] Backups& backups();
   [[nodiscard]] Keys& keys();

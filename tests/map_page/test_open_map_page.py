@@ -1,28 +1,13 @@
 """Known issues of the map page, which need more of the server than it offers."""
 
 import pytest
-from cluster import wait_until
-from service import delete, point
+from service import delete
 
 from map_page.test_map_grounds import ABOVE, land, reshape, road, split, workspace  # noqa: F401
 from map_page.test_map_slips import proxy  # noqa: F401
 
 pytest.importorskip("selenium.webdriver")
-from browser import THERE, Fault  # noqa: E402
-
-
-@pytest.mark.xfail(strict=True, reason="a commit cannot name the listing that it is meant for")
-def test_a_save_just_before_the_commit_does_not_land_unlisted(own_map, workspace, proxy, page):  # noqa: F811
-    page.save('{"n": 1}')
-    page.click("#show-changes")
-    page.wait_for("#change-count", "1 changed")
-    proxy.fault = Fault("POST", "/commit", "delay")
-    page.click("#commit")
-    wait_until(lambda: proxy.hits)
-    workspace.add("paths", point(*THERE))
-    proxy.release.set()
-    page.wait_for("#message", "ommitted")
-    assert own_map.ids("paths") == []
+from browser import THERE  # noqa: E402
 
 
 @pytest.mark.xfail(strict=True, reason="the server does not record which writes belong together")

@@ -1,35 +1,10 @@
 """Known issues of work that spans an upgrade from 0.3.0."""
 
-from access.test_open_credits import credited
 from api.test_fixed_conversions import add_mark, install, shown  # noqa: F401
-from cluster import varde, wait_until
 from known import fails_from_here
-from service import Service, point, update
-from staff import Staff
+from service import Service
 
 from upgrade.releases import V030
-from upgrade.test_upgrade import PATIENCE
-from upgrade.test_versions import FORMAT
-
-
-def upgrade(cluster, admin):
-    varde("cluster", "restart", "--dir", cluster.dir)
-    wait_until(lambda: admin.get("/cluster", None).get("format") == FORMAT, PATIENCE)
-
-
-def test_an_old_workspace_that_is_handed_over_credits_its_writer(make_cluster, request):
-    with V030.installed():
-        staff = Staff(make_cluster(nodes=1, tls=True))
-    roads = staff.root.collection(historySeconds=3600)
-    [road] = staff.root.add(roads, point(10, 60, width=1))
-    edit = staff.ola.workspace()
-    edit.commit(update(roads, road, width=2))
-    upgrade(staff.cluster, staff.root)
-    wait_until(lambda: edit.call("PATCH", "", None, json={"owner": "kari", "editors": ["ola"]}).ok)
-    staff.kari.visit(edit).post("/commit")
-    names = credited(staff, roads, road)
-    fails_from_here(request, "an edit without writers goes to the present owner")
-    assert "ola" in names
 
 
 def test_nodes_with_other_grids_agree_during_an_upgrade(make_cluster, install, request):  # noqa: F811

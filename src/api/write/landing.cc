@@ -13,14 +13,19 @@ namespace {
 constexpr size_t kLongestMessage = 500;  // Each feature of the commit keeps a copy.
 constexpr uint32_t kDefaultConflictLimit = 1000;
 
-Result<std::string> parse_message(const Call& call) {
-  if (call.request.body.empty() || call.request.body == "null") return std::string();
+Result<LandingRequest> parse_landing(const Call& call) {
+  LandingRequest request{.retry_key = TRY(call.retry_key())};
+  if (call.request.body.empty() || call.request.body == "null") return request;
   JsonParser parser;
-  const JsonObject body = TRY(JsonObject::parse(parser, call.request.body, {"message"}));
-  const std::string_view message = TRY(body.find<std::string_view>("message")).value_or("");
-  if (message.size() > kLongestMessage)
+  const JsonObject body = TRY(JsonObject::parse(parser, call.request.body, {"message", "shown"}));
+  request.message = TRY(body.find<std::string_view>("message")).value_or("");
+  if (request.message.size() > kLongestMessage)
     return fail(Errc::too_large, "a message may take {} bytes at most", kLongestMessage);
-  return std::string(message);
+  const std::optional<std::string_view> shown = TRY(body.find<std::string_view>("shown"));
+  if (shown == "")
+    return Error{Errc::invalid, R"("shown" is empty: take it from the last page of the changes)"};
+  request.shown = shown.value_or("");
+  return request;
 }
 
 Result<Rebase::Keep> parse_keep(std::string_view text) {
@@ -67,8 +72,9 @@ Task<Status> check_changes_none_closed(Call& call) {
   if (closed.empty()) co_return Done{};
   const Result<Workspace> workspace =
       co_await as_a_first_step(call, call.database.workspace(call.session, call.workspace));
-  // The commit itself answers for a workspace that has ended.
-  if (workspace.is(Errc::not_found) || (workspace && workspace->commit)) co_return Done{};
+  // The commit itself answers for a workspace that has ended, or is another's.
+  if (workspace.is(Errc::not_found) || workspace.is(Errc::forbidden) || (workspace && workspace->commit))
+    co_return Done{};
   if (!workspace) co_return workspace.error();
   for (std::string cursor;;) {
     const Result<OwnChanges> page =
@@ -142,11 +148,11 @@ Reply release_hold(Call& call) {
 
 Reply commit_workspace(Call& call) {
   CO_TRY(crs_of_conflicts(call));
-  const std::string key = CO_TRY(call.retry_key());
-  std::string message = CO_TRY(parse_message(call));
+  LandingRequest request = CO_TRY(parse_landing(call));
   CO_TRY(co_await check_changes_none_closed(call));
-  const Outcome outcome =
-      CO_TRY(co_await call.database.land(call.session, call.workspace, key, std::move(message)));
+  Result<Outcome> landed = co_await call.database.land(call.session, call.workspace, std::move(request));
+  call.is_barred = call.session.is_barred;
+  const Outcome outcome = CO_TRY(std::move(landed));
   if (outcome.refused) co_return co_await refuse(call, *outcome.refused);
   co_return respond(200, JsonText::object({{"commit", outcome.at}}));
 }

@@ -81,6 +81,7 @@ std::shared_ptr<const Signature> signature_of(const Context& context, const Plan
     changed.insert(changed.end(), change.row.layer.collection);
   signature.collections.assign(changed.begin(), changed.end());
   signature.credits = plan.credits;
+  signature.unnamed_writer = plan.unnamed_writer;
   if ((!plan.author.empty() || !plan.credits.message.empty()) && plan.landing) {
     std::ranges::copy(std::views::keys(histories), std::back_inserter(signature.lasting));
   } else if (!plan.author.empty()) {

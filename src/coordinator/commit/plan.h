@@ -35,6 +35,7 @@ struct Plan {
   CollectionId first_collection = 0;  // Of those that its overlays write, if that is known.
   Credits credits;
   bool may_canvass = false;  // For its wide premises, instead of giving all their shards a part.
+  std::optional<std::string> unnamed_writer;  // As in Signature. It needs format 5.
 };
 
 inline constexpr size_t kMostWrittenBytes = 256 << 20;

@@ -46,10 +46,17 @@ class ShortTransaction {
       co_return conclude();
     }
     const auto edit_draft = [this](Draft& draft) { return edit(draft); };
-    const auto commit = [&] {
+    const auto commit_in_time = [&] {
       return transaction_.workspace == kLiveMap
                  ? commit_to_the_map(workspaces.guard())
                  : workspaces.amend(session_, transaction_.workspace, deadline_, edit_draft, retry_records_);
+    };
+    const auto commit = [&]() -> Task<Result<Timestamp>> {
+      Result<Timestamp> at = co_await commit_in_time();
+      if (!std::exchange(starts_again_, false)) co_return at;
+      staged_.reset();
+      staged_draft_.reset();
+      co_return co_await commit_in_time();
     };
     Inspection& inspection = rewriter_.inspection();
     Result<Timestamp> at = co_await commit();
@@ -207,7 +214,19 @@ class ShortTransaction {
   }
 
   Task<Status> renew_receipts(View now) {
-    outcome_.refused = CO_TRY(co_await renew(reader_, receipts_, now));
+    Reader renewing(context_, deadline_, &session_);
+    outcome_.refused = CO_TRY(co_await renew(renewing, receipts_, now));
+    // A large count earns time as it goes. If it has taken most of the commit's, that begins again, once.
+    if (renewing.deadline() > deadline_ && context_.env.now() + kRequestTime / 2 > deadline_ &&
+        !std::exchange(has_earned_time_, true)) {
+      reader_.allow_more_time();
+      if (session_.unkeyed) session_.unkeyed->extend(reader_.deadline() - deadline_);
+      rewriter_.set_deadline(deadline_ = reader_.deadline());
+      if (!outcome_.refused) {
+        starts_again_ = true;
+        co_return Error{Errc::unavailable};
+      }
+    }
     if (!outcome_.refused) co_return Done{};
     advance(session_, context_.clock.now());
     co_return Error{Errc::conflict};
@@ -369,7 +388,7 @@ class ShortTransaction {
     staged_edition_ = draft.record.edition;
     const auto write = [&](std::vector<Rewrite> rewrites) -> Task<Status> {
       for (Rewrite& feature : rewrites) {
-        const Authorship authorship(context_, draft.record.about, session_.user, feature.was, feature.image);
+        const Authorship authorship(context_, draft.record, session_.user, feature.was, feature.image);
         if (const Status spares = authorship.check_spares_colleagues();
             !spares && !feature.deliberate && !CO_TRY(co_await has_receipt_for(feature)))
           co_return fail(Errc::stale, "write {}: {}", feature.write, spares.error().detail);
@@ -401,6 +420,7 @@ class ShortTransaction {
   std::optional<Error> error_;
   bool done_before_ = false, awaits_first_turn_ = false;
   bool drafted_ = false;
+  bool has_earned_time_ = false, starts_again_ = false;
 };
 
 }  // namespace

@@ -7,6 +7,7 @@
 #include "coordinator/search/canvass.h"
 #include "coordinator/search/cells.h"
 #include "coordinator/search/searches.h"
+#include "coordinator/workspace/authorship.h"
 #include "shard/protocol/overlay.h"
 
 namespace varde {
@@ -204,6 +205,8 @@ class Reverter {
     };
     CO_TRY(co_await ask_homes(context_, homes_, {.at = until_, .only = commit_, .batch = batch_},
                               kPagesAtOnce, deadline_, take));
+    draft.record.older_edits_may_lapse =
+        draft.record.older_edits && !interrupted_ && context_.catalog.format() >= kCreditsFormat;
     for (const auto& [collection, homes] : revived_) {
       for (const GridBox& area : homes) draft.revive(collection, area);
     }
@@ -257,7 +260,10 @@ class Reverter {
     if (!present.base) extend(revived_[key.collection], box_of(key.id.home));
     std::optional<Edit::Older> older;
     if (change.interrupted || !holds(change.after)) older = Edit::Older{std::move(change.after)};
-    draft.write_back(key, present, std::move(change.before), std::move(older));
+    interrupted_ |= change.interrupted;
+    const Authorship authorship(context_, draft.record, session_.user, present, change.before);
+    if (!authorship.writers().empty()) draft.record.about.authors.insert(session_.user);
+    draft.write_back(key, present, std::move(change.before), std::move(older), authorship.writers());
   }
 
   const Context& context_;
@@ -267,6 +273,7 @@ class Reverter {
   uint64_t batch_;
   Instant deadline_;
   uint64_t commit_ = 0;
+  bool interrupted_ = false;  // Someone changed a feature between two of the batch's commits.
   CommitTrace trace_;
   std::vector<KeyRange> homes_;
   std::map<CollectionId, std::vector<GridBox>>

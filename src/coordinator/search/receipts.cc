@@ -348,6 +348,7 @@ Task<Result<std::optional<Conflicts>>> renew(Reader& reader, std::span<Receipt> 
       left.pop_back();
       Status done = &receipt == receipts.data() ? Done{} : co_await own.pause();
       if (done) done = co_await renew_one(own, receipt, now, differences);
+      if (own.deadline() > reader.deadline()) reader.allow_more_time();  // A count has earned it.
       failed |= !done;
       CO_TRY(done);
     }

@@ -6,14 +6,28 @@
 namespace varde {
 
 void note_unknown_authors(WorkspaceRecord& record, const CatalogView& view) {
-  if (view.format >= 2 && record.content() > 0 && !record.written_is_whole &&
-      (record.newest_collection == 0 || record.about.base <= view.history.stamped_from))
+  if (record.content() == 0) return;
+  // Format 2 may since have written in it and moved its base, so it is enough that the cluster is so old.
+  if (view.format >= 2 && !record.written_is_whole &&
+      (record.newest_collection == 0 || view.history.stamped_from != kNever))
     record.co_authors.insert(kEveryAccount);
+  if (view.format >= kEditorsFormat && record.about.authors.empty() && !record.unnamed_writer().empty())
+    record.about.authors.insert(record.unnamed_writer());
 }
 
 bool is_second_person(const WorkspaceRecord& record, const Session& session) {
   return !session.user.empty() && session.user != record.about.owner &&
          !record.co_authors.contains(session.user);
+}
+
+Status check_shown(const WorkspaceRecord& record, const Session& session, const Shown& shown) {
+  if (shown.workspace != record.about.id || shown.user != session.user)
+    return Error{Errc::invalid, R"("shown" is from another workspace's listing, or another account's)"};
+  if (shown.content != record.content())
+    return Error{Errc::stale, "the workspace has changed since that listing: list its changes again"};
+  if (shown.partial)
+    return Error{Errc::stale, "that listing left out changes that you could not read: list them again"};
+  return Done{};
 }
 
 Status approve(WorkspaceRecord& record, const Session& session, const Shown& shown) {
@@ -27,12 +41,7 @@ Status approve(WorkspaceRecord& record, const Session& session, const Shown& sho
                  "the workspace is from before Varde recorded which admins write in one, so it takes a "
                  "reviewer who is not an admin"};
   }
-  if (shown.workspace != record.about.id || shown.user != session.user)
-    return Error{Errc::invalid, R"("shown" is from another workspace's listing, or another account's)"};
-  if (shown.content != record.content())
-    return Error{Errc::stale, "the workspace has changed since that listing: list its changes again"};
-  if (shown.partial)
-    return Error{Errc::stale, "that listing left out changes that you could not read: list them again"};
+  TRY(check_shown(record, session, shown));
   record.about.approver = session.user;
   return Done{};
 }

@@ -21,11 +21,14 @@ struct Shown {
   static constexpr std::tuple kAdded{Added{5, &Shown::partial}};
 };
 
-// Format 1 did not record which admins wrote in a workspace, so any may have. For before each change.
+// Format 1 did not record which admins wrote in a workspace, so any may have. Nor did format 3 list its
+// authors. For before each change, and before the landing.
 void note_unknown_authors(WorkspaceRecord& record, const CatalogView& view);
 
 // An account that neither owns the workspace nor has written in it.
 bool is_second_person(const WorkspaceRecord& record, const Session& session);
+// Errc::stale unless the session's listing showed all the changes, as they are now.
+Status check_shown(const WorkspaceRecord& record, const Session& session, const Shown& shown);
 Status approve(WorkspaceRecord& record, const Session& session, const Shown& shown);
 Status withdraw_approval(WorkspaceRecord& record, const Session& session);
 

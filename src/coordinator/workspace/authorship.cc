@@ -18,26 +18,30 @@ void remove(FieldSet& fields, const FieldSet& taken) {
 
 }  // namespace
 
-Authorship::Authorship(const Context& context, const Workspace& workspace, const std::string& account,
+Authorship::Authorship(const Context& context, const WorkspaceRecord& workspace, const std::string& account,
                        const Lookup& was, const std::optional<Bytes>& image) {
   if (was.edit) writers_ = decode_trusted<Edit>(was.edit->feature().payload()).writers;
   if (account.empty() || context.catalog.format() < kEditorsFormat) return;
-  // It is a revert's, or older than these records.
-  if (was.edit && writers_.empty() && !workspace.owner.empty()) {
+  if (was.edit && writers_.empty() && !workspace.unnamed_writer().empty()) {
     const auto own = was.image ? std::optional<BytesView>(was.image->bytes) : std::nullopt;
     if (FieldSet fields = difference(was.base, own); !fields.empty())
-      writers_.push_back({workspace.owner, std::move(fields)});
+      writers_.push_back({workspace.unnamed_writer(), std::move(fields)});
   }
 
   const FieldSet changed = difference(was.visible(), image);
-  if (changed.empty()) return;
+  // A save that changes nothing still lands as a version. It is the saver's, until someone makes a change.
+  if (changed.empty()) {
+    if (writers_.empty()) writers_.push_back({account});
+    return;
+  }
+  if (writers_.size() == 1 && writers_.front().fields.empty()) writers_.clear();
   FieldSet unnamed = changed, own = changed;
   for (const Edit::Writer& writer : writers_)
     remove(unnamed, {false, writer.fields.geometry, writer.fields.properties});
   for (auto& [writer, fields] : writers_) {
     const bool loses =
         changed.overlaps({false, fields.geometry, fields.properties}) || (fields.all && !unnamed.empty());
-    if (loses && writer != account && !workspace.editors.empty()) overwritten_ = writer;
+    if (loses && writer != account && !workspace.about.editors.empty()) overwritten_ = writer;
     remove(fields, changed);
     if (writer != account) continue;
     own.all |= fields.all;

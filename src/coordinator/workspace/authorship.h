@@ -1,15 +1,14 @@
 // Who has changed which fields of a feature in a workspace, and what one more write does to that.
 #pragma once
 
-#include "coordinator/search/reader.h"
-#include "shard/protocol/overlay.h"
+#include "coordinator/workspace/draft.h"
 
 namespace varde {
 
 class Authorship {
  public:
   // `image` is absent for a deletion.
-  Authorship(const Context& context, const Workspace& workspace, const std::string& account,
+  Authorship(const Context& context, const WorkspaceRecord& workspace, const std::string& account,
              const Lookup& was, const std::optional<Bytes>& image);
 
   // Errc::stale if the workspace has editors, and the write replaces what another of them wrote.

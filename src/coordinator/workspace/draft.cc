@@ -61,6 +61,15 @@ void widen(Query& query, const Query& other) {
   }
 }
 
+// Before format 5 an approval outlived the deletion of a collection with some of the changes, and a rebase
+// then left no trace of that.
+bool may_have_lost_changes(const WorkspaceRecord& record, const Definitions& definitions) {
+  const bool lost_an_older_one =
+      !definitions.deleted.empty() &&
+      (record.newest_collection == 0 || definitions.deleted.begin()->first <= record.newest_collection);
+  return !record.lost.empty() || (record.last_rebase != 0 && lost_an_older_one);
+}
+
 }  // namespace
 
 RowKey record_row(WorkspaceId id) { return {{kLiveMap, Layer::Kind::workspaces}, {off_map_key(id), id}}; }
@@ -75,6 +84,16 @@ Pin base_pin(const WorkspaceRecord& record) {
   return {Pin::Kind::workspace, record.about.id, record.about.base, record.pinned};
 }
 
+WorkspaceRecord read_record(Feature note, const CatalogView& view) {
+  auto record = decode_trusted<WorkspaceRecord>(note.payload());
+  // Earlier releases took any list. To track every field instead is safe.
+  if (Tracking& tracking = record.about.tracking; tracking.has_too_many_fields()) tracking.fields.reset();
+  if (view.format >= kCreditsFormat && !record.approval_is_vetted &&
+      may_have_lost_changes(record, view.definitions))
+    record.about.approver.clear();
+  return record;
+}
+
 Task<Result<Draft>> Draft::read(Reader reader, const Session& session, WorkspaceId id, ReadTime time) {
   std::vector<FetchRequest::Wanted> wanted{{record_row(id)}, {committed_row(id)}};
   FetchRequest::Reply reply = CO_TRY(co_await reader.fetch(std::move(wanted), time));
@@ -85,11 +104,8 @@ Task<Result<Draft>> Draft::read(Reader reader, const Session& session, Workspace
   Draft draft;
   draft.at_ = reply.at;
   draft.home_ = std::move(open ? *open : *committed);
-  draft.record = decode_trusted<WorkspaceRecord>(draft.home_.feature().payload());
+  draft.record = read_record(draft.home_.feature(), reader.context().catalog.view());
   if (!open) draft.record.about.commit = draft.revision();
-  // Earlier releases took any list. To track every field instead is safe.
-  if (Tracking& tracking = draft.record.about.tracking; tracking.has_too_many_fields())
-    tracking.fields.reset();
   if (!is_reviewer(draft.record.about, session)) CO_TRY(check_may_edit(draft.record.about, session));
   co_return draft;
 }
@@ -162,10 +178,15 @@ void Draft::write(const FeatureKey& key, const Lookup& was, const std::optional<
 }
 
 void Draft::write_back(const FeatureKey& key, const Lookup& was, std::optional<Bytes> image,
-                       std::optional<Edit::Older> older) {
+                       std::optional<Edit::Older> older, std::vector<Edit::Writer> writers) {
   record.older_edits |= older.has_value();
   put(key, was, was.base, std::move(image),
-      {.fields = {.all = true}, .mergeable = false, .older = std::move(older), .restores = true}, false);
+      {.fields = {.all = true},
+       .mergeable = false,
+       .older = std::move(older),
+       .restores = true,
+       .writers = std::move(writers)},
+      false);
 }
 
 void Draft::put(const FeatureKey& key, const Lookup& was, const std::optional<Row>& base,
@@ -337,6 +358,10 @@ Task<Result<Plan>> Draft::finish(const Context& context, Committer& committer, I
     CO_TRY(harmless(pinned));
   }
   if (record.content() != old.content()) record.about.approver.clear();
+  if (context.catalog.format() >= kCreditsFormat) {
+    record.approval_is_vetted = !record.about.approver.empty();
+    if (record.about.owner != old.about.owner) record.first_owner = old.unnamed_writer();
+  }
   if (context.catalog.format() < kPlacesFormat) {
     record.places.clear();
   } else if (record.content() != old.content()) {

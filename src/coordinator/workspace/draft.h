@@ -13,6 +13,9 @@
 
 namespace varde {
 
+// Of the last fields of a record, of a landing's Plan::unnamed_writer, and of refusals by key and body.
+inline constexpr Format kCreditsFormat = 5;
+
 struct WorkspaceRecord {
   uint32_t format = 1;
   Workspace about;
@@ -36,12 +39,19 @@ struct WorkspaceRecord {
   Timestamp last_write{};
   // Searches that have no notes, since those would lie in very many shards. See shard/README.md.
   std::map<RowKey, Query> wide_reads;
-  static constexpr std::tuple kAdded{Added{2, &WorkspaceRecord::idle_editions},
-                                     Added{3, &WorkspaceRecord::last_rebase},
-                                     Added{4, &WorkspaceRecord::places}};
+  std::string first_owner;             // Once it has been handed over, since format 5.
+  bool approval_is_vetted = false;     // It has been written since format 5, in which a loss ends it.
+  bool older_edits_may_lapse = false;  // None is a clash once the map has what it rests on.
+  static constexpr std::tuple kAdded{
+      Added{2, &WorkspaceRecord::idle_editions}, Added{3, &WorkspaceRecord::last_rebase},
+      Added{4, &WorkspaceRecord::places}, Added{5, &WorkspaceRecord::first_owner}};
 
   // While this stays the same, so does the listing of its changes.
   [[nodiscard]] uint64_t content() const { return edition - idle_editions; }
+  // Whose an edit is that names no writer, as before format 4 and in a revert before format 5.
+  [[nodiscard]] const std::string& unnamed_writer() const {
+    return first_owner.empty() ? about.owner : first_owner;
+  }
 };
 
 RowKey record_row(WorkspaceId id);
@@ -49,6 +59,8 @@ RowKey record_row(WorkspaceId id);
 RowKey committed_row(WorkspaceId id);
 Bytes record_note(const RowKey& row, const WorkspaceRecord& record);
 Pin base_pin(const WorkspaceRecord& record);
+// A stored record, without what earlier releases let it keep wrongly.
+WorkspaceRecord read_record(Feature note, const CatalogView& view);
 
 class Draft {
  public:
@@ -79,7 +91,7 @@ class Draft {
              std::optional<std::vector<Edit::Writer>> writers = {});
   // A revert's write, which is the feature's first. It may be made from another version than its base.
   void write_back(const FeatureKey& key, const Lookup& was, std::optional<Bytes> image,
-                  std::optional<Edit::Older> older);
+                  std::optional<Edit::Older> older, std::vector<Edit::Writer> writers);
   void unwrite(const FeatureKey& key, const Lookup& was);
   // The workspace keeps features with these homes that its base no longer has.
   void revive(CollectionId collection, const GridBox& homes);

@@ -1,5 +1,7 @@
 #include "coordinator/workspace/landing.h"
 
+#include <ranges>
+
 #include "base/rules.h"
 #include "coordinator/commit/retries.h"
 #include "coordinator/search/cells.h"
@@ -9,6 +11,7 @@
 namespace varde {
 namespace {
 
+constexpr Format kNamedLandingsFormat = 5;
 constexpr int kMostReviews = 4;
 constexpr int kMergesWithoutHold = 2;  // Each leaves less for the next, so the hold is short.
 
@@ -50,8 +53,8 @@ Task<Result<bool>> Lander::catch_up(const Draft& draft) {
 Task<Result<std::vector<Lander::Merge>>> Lander::work_out_merges(const Draft& draft) {
   std::vector<Merge> merges;
   const auto add = [&](const Finding& finding, const Lookup& mine, const Lookup& theirs) -> Result<bool> {
-    if (!mine.base || !mine.image || !theirs.base) return Error{Errc::history_gone};
-    merges.push_back({key_of(finding), mine, *theirs.base, TRY(merged_image(mine, theirs)).value()});
+    if (!mine.base || !mine.edit || !theirs.base) return Error{Errc::history_gone};
+    merges.push_back({key_of(finding), mine, *theirs.base, TRY(merged_image(mine, theirs))});
     return true;
   };
   CO_TRY(co_await compare(draft, reviewed_, to_merge_, add));
@@ -66,7 +69,7 @@ Task<Status> Lander::check_rights(const Draft& draft, std::span<const Merge> mer
   for (const Merge& merge : merges) {
     co_await meter.pace();
     CO_TRY(co_await check_write(context_.env, context_.catalog, session_, merge.key.collection,
-                                merge.theirs.feature(), Feature(merge.image)));
+                                merge.theirs.feature(), std::optional<Feature>(merge.image)));
   }
   co_return Done{};
 }
@@ -75,7 +78,7 @@ Task<Status> Lander::inspect(const Draft& draft, std::span<const Merge> merges, 
   std::vector<Inspection::Item> merged;
   merged.reserve(merges.size());
   for (const Merge& merge : merges)
-    merged.push_back({merge.key, merge.theirs.feature(), Feature(merge.image)});
+    merged.push_back({merge.key, merge.theirs.feature(), std::optional<Feature>(merge.image)});
   CO_TRY(co_await inspection_.add_edits_of(draft, merged, deadline_));
   co_return co_await inspection_.check_neighbours(plan, deadline_);
 }
@@ -95,7 +98,7 @@ Task<Status> Lander::stage(std::vector<Merge> merges, Plan& plan) {
     charge(500ns);
     if (std::exchange(staged_[merge.key], merge.theirs.version) == merge.theirs.version) continue;
     // The note over their version hides the workspace's too, unless that lies elsewhere.
-    if (!merge.theirs.feature().box().contains(merge.mine.image->feature().box()))
+    if (merge.mine.image && !merge.theirs.feature().box().contains(merge.mine.image->feature().box()))
       changes.push_back(
           {{image_layer(id_, merge.key.collection), merge.key.id}, std::move(merge.mine.image)});
     changes.push_back(
@@ -105,6 +108,20 @@ Task<Status> Lander::stage(std::vector<Merge> merges, Plan& plan) {
   if (stored) stored = co_await staging_->complete(plan);
   if (!stored) staging_.reset();
   co_return stored;
+}
+
+// The commit names all who wrote, and whoever committed. Shards credit each feature to its own writers.
+void Lander::credit(WorkspaceRecord record, Plan& plan) const {
+  note_unknown_authors(record, context_.catalog.view());
+  plan.approver = record.about.approver;
+  // An admin may both approve and commit, and the record must still name two people.
+  plan.author = plan.approver.empty() || record.about.owner.empty() ? session_.user : record.about.owner;
+  plan.credits = {record.about.authors, request_.message};
+  if (!session_.user.empty() && session_.user != plan.approver && context_.catalog.format() >= kEditorsFormat)
+    plan.credits.co_authors.insert(session_.user);
+  plan.credits.co_authors.erase(plan.author);
+  if (!plan.credits.co_authors.empty() && context_.catalog.format() >= kCreditsFormat)
+    plan.unnamed_writer = record.unnamed_writer();
 }
 
 // Its owner's clients still show the old base, so a refusal must leave that. The commit therefore takes each
@@ -148,6 +165,9 @@ Task<Result<Plan>> Lander::plan_landing() {
     CO_TRY(allowed);
   }
 
+  if (const Status listed = shown_ ? check_shown(draft.record, session_, *shown_) : Done{}; !listed)
+    co_return plan_denial(std::move(draft), listed.error());
+
   Plan ruled{.landing = Landing{id_}};
   if (inspection_.is_needed()) {
     const Status obeys = co_await inspect(draft, merges, ruled);
@@ -157,7 +177,8 @@ Task<Result<Plan>> Lander::plan_landing() {
     CO_TRY(obeys);
   }
   const auto alters_the_changes = [](const Merge& merge) {
-    return merge.mine.base->bytes != merge.mine.image->bytes && merge.mine.base->bytes != merge.theirs.bytes;
+    return merge.mine.base->bytes != bytes_of(merge.mine.image) &&
+           merge.mine.base->bytes != merge.theirs.bytes;
   };
   if (std::ranges::any_of(merges, alters_the_changes)) {
     draft.record.about.approver.clear();
@@ -169,7 +190,8 @@ Task<Result<Plan>> Lander::plan_landing() {
   if (!approved) co_return plan_denial(std::move(draft), approved.error());
 
   size_t bytes = 0;
-  for (const Merge& merge : merges) bytes += merge.theirs.bytes.size() + merge.image.size();
+  for (const Merge& merge : merges)
+    bytes += merge.theirs.bytes.size() + (merge.image ? merge.image->size() : 0);
   Plan staged;
   if (Staging::is_needed(context_, merges.size(), bytes)) {
     const Status stored = co_await stage(std::exchange(merges, {}), staged);
@@ -187,6 +209,8 @@ Task<Result<Plan>> Lander::plan_landing() {
         {{live_layer(merge.key.collection), merge.key.id}, std::move(merge.theirs), std::move(merge.image)});
   }
   plan.landing = Landing{id_, reviewed_};
+  if (record.written_is_whole && context_.catalog.format() >= kNamedLandingsFormat)
+    std::ranges::copy(std::views::keys(record.written), std::back_inserter(plan.landing->written.emplace()));
   plan.premises = std::move(ruled.premises);
   for (const auto& [row, search] : record.wide_reads) {
     if (!context_.catalog.view().definitions.is_deleted(search.collection) &&
@@ -201,20 +225,27 @@ Task<Result<Plan>> Lander::plan_landing() {
   if (!record.written.empty()) plan.first_collection = record.written.begin()->first;
   for (const GridBox& area : staged.extent) extend(plan.extent, area);
   CO_TRY(co_await spread_hold(record, plan));
-  plan.approver = record.about.approver;
-  // An admin may both approve and commit, and the record must still name two people.
-  plan.author = plan.approver.empty() || record.about.owner.empty() ? session_.user : record.about.owner;
-  plan.credits = {record.about.authors, message_};
-  plan.credits.co_authors.erase(plan.author);
+  credit(record, plan);
   co_return plan;
 }
 
-Task<Result<Outcome>> Lander::land(std::string retry_key, std::string message) {
-  if (!message.empty()) CO_TRY(co_await await_format(context_, kEditorsFormat, deadline_));
-  message_ = std::move(message);
-  retry_key_ = std::move(retry_key);
-  const WorkspaceRecord record =
-      CO_TRY(co_await Draft::read({context_, deadline_}, session_, id_, present_for(session_))).record;
+Task<Result<Outcome>> Lander::land(LandingRequest request) {
+  if (!request.message.empty()) CO_TRY(co_await await_format(context_, kEditorsFormat, deadline_));
+  if (!request.shown.empty()) shown_ = CO_TRY(verify<Shown>(context_, request.shown));
+  request_ = std::move(request);
+  Result<Outcome> outcome = co_await try_to_land();
+  if (outcome.is(Errc::not_found)) co_return co_await answer_for_a_discarded_one(outcome.error());
+  // Whoever may not edit it leaves no record there, and is not told whether an earlier try has landed.
+  session_.is_barred = outcome.is(Errc::forbidden) && !request_.retry_key.empty() && !denied_ && !was_denied_;
+  co_return std::move(outcome);
+}
+
+Task<Result<Outcome>> Lander::try_to_land() {
+  // The listing may be newer than the session.
+  const ReadTime time = shown_ ? ReadTime{ReadTime::Mode::fresh} : present_for(session_);
+  const Draft found = CO_TRY(co_await Draft::read({context_, deadline_}, session_, id_, time));
+  if (shown_) advance(session_, found.at());
+  const WorkspaceRecord& record = found.record;
   CO_TRY(check_may_edit(record.about, session_));
   allow_time_for(record);
   const Committer::Planner planner = [this](auto refusal) {
@@ -233,7 +264,7 @@ Task<Result<Outcome>> Lander::land(std::string retry_key, std::string message) {
   };
   Result<Timestamp> at = co_await commit();
   // A limit may show only when the plan is divided among the shards.
-  if (!retry_key_.empty() && !denied_ && (at.is(Errc::too_large) || at.is(Errc::unprocessable))) {
+  if (!request_.retry_key.empty() && !denied_ && (at.is(Errc::too_large) || at.is(Errc::unprocessable))) {
     past_limit_ = at.error();
     at = co_await commit();
   }

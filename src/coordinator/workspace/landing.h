@@ -29,7 +29,7 @@ class Lander {
   Task<Result<Outcome>> rebase(Rebase rebase);
   Task<Result<Duration>> hold();
   Task<Status> release_hold();
-  Task<Result<Outcome>> land(std::string retry_key, std::string message);
+  Task<Result<Outcome>> land(LandingRequest request);
 
  private:
   static constexpr uint32_t kConflictsInRefusal = 1000;
@@ -39,7 +39,7 @@ class Lander {
     FeatureKey key;
     Lookup mine;
     Row theirs;
-    Bytes image;
+    std::optional<Bytes> image;  // Absent where a revert deletes it.
   };
 
   // conflicts.cc
@@ -74,7 +74,10 @@ class Lander {
   Task<Status> spread_hold(const WorkspaceRecord& record, const Plan& plan);
 
   // refusals.cc
+  [[nodiscard]] Change refusal_record(BytesView result, bool by_key_alone) const;
   [[nodiscard]] Change refusal_record(BytesView result) const;
+  Task<Result<std::optional<Row>>> find_refusal();
+  Task<Result<Outcome>> answer_for_a_discarded_one(Error missing);
   Task<Status> heed_refusal();
   Task<Result<Plan>> plan_refusal(Timestamp base, bool for_approval = false);
   Task<Result<Plan>> plan_refusal_for_rules(Draft draft);
@@ -87,7 +90,9 @@ class Lander {
   Task<Status> check_rights(const Draft& draft, std::span<const Merge> merges);
   Task<Status> inspect(const Draft& draft, std::span<const Merge> merges, Plan& plan);
   Task<Status> stage(std::vector<Merge> merges, Plan& plan);
+  void credit(WorkspaceRecord record, Plan& plan) const;
   Task<Result<Plan>> plan_landing();
+  Task<Result<Outcome>> try_to_land();
 
   const Context& context_;
   Committer& committer_;
@@ -99,7 +104,8 @@ class Lander {
   bool has_more_time_ = false;
 
   // The progress of land().
-  std::string retry_key_, message_;
+  LandingRequest request_;
+  std::optional<Shown> shown_;
   Timestamp revision_{}, reviewed_{};         // That revision has no clashes up to that time,
   Findings to_merge_;                         // and these other findings.
   std::optional<std::vector<GridBox>> held_;  // Where writes that would need merging are held back.
@@ -111,6 +117,7 @@ class Lander {
   Inspection inspection_{context_, session_, Inspection::Reach::neighbours};
   std::optional<Conflicts> refused_;  // The last planning ended in this, or in a plan to record it.
   std::optional<Error> denied_;       // Or in a plan to record this.
+  bool was_denied_ = false;           // Or it found another try's record of such a reason.
   std::optional<Error> past_limit_;   // A refusal that no plan has recorded yet.
 };
 

@@ -10,21 +10,46 @@
 namespace varde {
 
 // It lies beside the workspace's record, and so costs no further shard.
-Change Lander::refusal_record(BytesView result) const {
-  Change record =
-      make_retry_record(encode(std::pair(id_, retry_key_)) + session_.user, record_row(id_).id.home, result);
+Change Lander::refusal_record(BytesView result, bool by_key_alone) const {
+  Bytes name = encode(std::pair(id_, request_.retry_key)) + session_.user;
+  if (!by_key_alone) name = encode(std::vector{name, request_.message, request_.shown});
+  Change record = make_retry_record(name, record_row(id_).id.home, result);
   record.row.layer = kRefusedLandingsLayer;
   return record;
 }
 
+// Nodes of earlier releases look for it by the key alone.
+Change Lander::refusal_record(BytesView result) const {
+  return refusal_record(result, /*by_key_alone=*/context_.catalog.format() < kCreditsFormat);
+}
+
+Task<Result<std::optional<Row>>> Lander::find_refusal() {
+  if (request_.retry_key.empty()) co_return std::nullopt;
+  std::vector<FetchRequest::Wanted> wanted{{refusal_record({}, true).row}, {refusal_record({}, false).row}};
+  FetchRequest::Reply reply = CO_TRY(
+      harmless(co_await Reader(context_, deadline_).fetch(std::move(wanted), {ReadTime::Mode::fresh})));
+  co_return std::move(reply.found[reply.found[0].row ? 0 : 1].row);
+}
+
+// A refusal outlasts its workspace, though its clashes can no longer be listed.
+Task<Result<Outcome>> Lander::answer_for_a_discarded_one(Error missing) {
+  const std::optional<Row> record = CO_TRY(co_await find_refusal());
+  if (!record) co_return missing;
+  Result<Refusal> refusal = decode<Refusal>(record->feature().payload());
+  if (!refusal)
+    co_return Error{Errc::conflict,
+                    "nothing was written: the workspace had clashes, and has since been discarded"};
+  if (refusal->conflicts) co_return Outcome{.refused = std::move(refusal->conflicts)};
+  co_return std::move(refusal->error);
+}
+
 // Fails, to stop the planning, if another try of this request has been refused.
 Task<Status> Lander::heed_refusal() {
-  if (retry_key_.empty()) co_return Done{};
-  const std::optional<Row> record =
-      CO_TRY(harmless(co_await find_retry_record(context_, refusal_record({}).row, deadline_)));
+  const std::optional<Row> record = CO_TRY(co_await find_refusal());
   if (!record) co_return Done{};
   if (Result<Refusal> refusal = decode<Refusal>(record->feature().payload())) {
     refused_ = std::move(refusal->conflicts);
+    was_denied_ = true;
     co_return std::move(refusal->error);
   }
   const Listing listing{id_, decode_trusted<Timestamp>(record->feature().payload())};
@@ -44,7 +69,7 @@ Task<Result<Plan>> Lander::plan_refusal(Timestamp base, bool for_approval) {
     CO_TRY(co_await Reader(context_, deadline_).pause());
     co_return co_await plan_landing();
   }
-  if (retry_key_.empty() || !enforced("final-landing-refusals")) {
+  if (request_.retry_key.empty() || !enforced("final-landing-refusals")) {
     refused_ = std::move(listed);
     co_return Error{Errc::conflict};
   }
@@ -62,7 +87,7 @@ Task<Result<Plan>> Lander::plan_refusal_for_rules(Draft draft) {
   if (CO_TRY(co_await inspection_.is_outdated(deadline_))) co_return co_await plan_landing();
   const Refusal refusal{0, {Errc::conflict}, Conflicts{.violations = inspection_.violations()}};
   refused_ = refusal.conflicts;
-  if (retry_key_.empty()) co_return refusal.error;
+  if (request_.retry_key.empty()) co_return refusal.error;
   Plan plan = std::move(draft).touch();
   plan.changes.push_back(refusal_record(encode(refusal)));
   co_return plan;
@@ -70,7 +95,7 @@ Task<Result<Plan>> Lander::plan_refusal_for_rules(Draft draft) {
 
 // This too is recorded, since its cause may end while another try is on its way.
 Result<Plan> Lander::plan_denial(Draft draft, Error reason) {
-  if (retry_key_.empty()) return reason;
+  if (request_.retry_key.empty()) return reason;
   Plan plan = std::move(draft).touch();
   plan.changes.push_back(refusal_record(encode(Refusal{.error = reason})));
   denied_ = std::move(reason);
@@ -93,7 +118,7 @@ Plan Lander::plan_refusal_for_losses(Draft draft) {
                             "over its changes, and rebase if the rest should land",
                             fmt::join(causes, " and "));
   Plan plan = std::move(draft).touch();
-  if (!retry_key_.empty()) plan.changes.push_back(refusal_record(encode(Refusal{.error = reason})));
+  if (!request_.retry_key.empty()) plan.changes.push_back(refusal_record(encode(Refusal{.error = reason})));
   denied_ = reason;
   return plan;
 }

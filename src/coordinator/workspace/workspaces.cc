@@ -130,7 +130,7 @@ Task<Result<Workspace>> Workspaces::describe(Session& session, WorkspaceId id) {
 Task<Result<std::vector<Workspace>>> Workspaces::list(Session& session) {
   std::vector<Workspace> open;
   const auto collect = [&](Feature note, Timestamp /*version*/) {
-    Workspace about = decode_trusted<WorkspaceRecord>(note.payload()).about;
+    Workspace about = read_record(note, context_.catalog.view()).about;
     if (is_reviewer(about, session) || check_may_edit(about, session)) open.push_back(std::move(about));
   };
   const Predicate everything = *Predicate::compile({});
@@ -145,7 +145,8 @@ Task<Result<Workspace>> Workspaces::share(Session& session, WorkspaceId id, Shar
     CO_TRY(co_await await_format(context_, kEditorsFormat, context_.deadline()));
   co_return co_await revise_record(session, id, [&](WorkspaceRecord& record) {
     // Whoever hands it over may have written, and so must not approve.
-    if (sharing.owner && record.content() > 0) record.co_authors.insert(record.about.owner);
+    if (sharing.owner && *sharing.owner != record.about.owner && record.content() > 0)
+      record.co_authors.insert({record.about.owner, session.user});
     return varde::share(record.about, session, sharing);
   });
 }

@@ -70,10 +70,12 @@ void Leader::drop_deleted_collections() {
 bool Leader::is_outdated(const Part& part) const {
   const Definitions& fence = fence_.definitions();
   if (part.revision >= fence.revision || !enforced("fence")) return false;
-  if (part.landing || part.staged) return true;
   const auto changed = [&](CollectionId collection) {
     return fence.changed_since(collection, part.revision);
   };
+  if (part.landing && part.landing->written ? std::ranges::any_of(*part.landing->written, changed)
+                                            : part.landing || part.staged)
+    return true;
   return std::ranges::any_of(part.premises,
                              [&](const Premise& read) { return changed(read.query.collection); }) ||
          std::ranges::any_of(part.writes, [&](const RowWrite& write) {

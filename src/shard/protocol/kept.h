@@ -47,6 +47,8 @@ struct Premise {
 struct Landing {
   WorkspaceId space = kLiveMap;
   Timestamp reviewed{};
+  std::optional<std::vector<CollectionId>> written;  // All that it changes, in any shard, if that is known.
+  static constexpr std::tuple kAdded{Added{5, &Landing::written}};
 };
 
 // Rows that a huge commit has stored beforehand, in a space of their own (coordinator/commit/staging.h). For
@@ -70,7 +72,10 @@ struct Signature {
   std::vector<CollectionId> collections;  // All that it changes, in order. Of a landing, those it merges.
   std::vector<CollectionId> lasting;      // Those whose versions keep their author, in order.
   Credits credits;
-  static constexpr std::tuple kAdded{Added{4, &Signature::credits}};
+  // Of a workspace with several people. Each feature is credited to the writers that its edit names, or else
+  // to this one.
+  std::optional<std::string> unnamed_writer;
+  static constexpr std::tuple kAdded{Added{4, &Signature::credits}, Added{5, &Signature::unnamed_writer}};
 };
 
 // Nothing is left of a commit that has expired, so a revert would take it for any other with its timestamp.

@@ -32,7 +32,8 @@ void stamp_writes(Store& store, const Part& part, std::span<const RowWrite> writ
   const CollectionId collection = writes.front().row.layer.collection;
   const Signature* signature = part.signature.get();
   if (has_lasting_stamps(store, collection) ||
-      (signature != nullptr && (is_lasting(*signature, collection) || !signature->approver.empty()))) {
+      (signature != nullptr &&
+       (is_lasting(*signature, collection) || !signature->approver.empty() || signature->unnamed_writer))) {
     for (const RowWrite& write : writes)
       stamp_feature(store, signature, write.row, write.image.has_value(), at);
     return;
@@ -81,7 +82,8 @@ bool changed_nothing(const Store& store, const RowKey& row, Timestamp at) {
 void credit_writers(const Store& store, const RowKey& row, Timestamp at, Signature& signature) {
   const auto edit = store.find(edit_layer(signature.commit, row.layer.collection), row.id, at - 1ns);
   if (!edit) return;
-  const std::vector<Edit::Writer> writers = decode_trusted<Edit>(edit->feature.payload()).writers;
+  std::vector<Edit::Writer> writers = decode_trusted<Edit>(edit->feature.payload()).writers;
+  if (writers.empty() && signature.unnamed_writer) writers.push_back({*signature.unnamed_writer});
   if (writers.empty()) return;
   signature.author = writers.back().account;
   signature.credits.co_authors.clear();

@@ -1,7 +1,6 @@
 // Rules and deletions when nodes die, hosts are behind, and edits never pause. varde-sim --rules has the
 // races.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "sim/rolling_upgrade.h"
 #include "sim/stage.h"
@@ -248,8 +247,7 @@ TEST(Rules, NewTitlesDoNotPutOffALongEdit) {
   }
 }
 
-// Each change restarts the landing's check, although the workspace has nothing in that collection.
-TEST(OpenRules, OfAnotherCollectionDoNotPutOffALongEdit) {
+TEST(Rules, OfAnotherCollectionDoNotPutOffALongEdit) {
   Stage stage({.largest_commit = 1000});
   ASSERT_EQ(stage.ask(1, patch(kNoOverlap)).status, 200);
   ASSERT_EQ(stage.ask(1, check::post("/collections", R"({"id":"wells"})")).status, 201);
@@ -267,14 +265,52 @@ TEST(OpenRules, OfAnotherCollectionDoNotPutOffALongEdit) {
       co_await stage.cluster.sleep(5ms);
     }
   };
-  {
-    Scope changing;
-    changing.spawn(keep_changing());
-    const int status = stage.ask(1, check::post(root + "/commit")).status;
-    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status, 200), "429");
-  }
-  stage.world.run_for(5s);
+  Scope changing;
+  changing.spawn(keep_changing());
   EXPECT_EQ(stage.ask(1, check::post(root + "/commit")).status, 200);
+}
+
+// Its last review and its votes take longer than the time between two changes.
+TEST(Rules, NewTitlesOfAnotherCollectionDoNotPutOffADistantLanding) {
+  Stage stage({.nodes = 5});
+  ASSERT_EQ(stage.ask(1, check::post("/collections", R"({"id":"wells"})")).status, 201);
+  const std::string root = stage.open_workspace();
+  std::vector<Write> houses;
+  for (int32_t index = 0; index < kTowns; ++index) houses.push_back(house_in(town(index)));
+  ASSERT_EQ(stage.ask(1, check::post(root + "/transactions", check::transaction_body({}, houses))).status,
+            200);
+  stage.for_each_env([](SimEnv& env) { env.send_delay = 30ms; });
+  int title = 0;
+  const auto keep_retitling = [&]() -> Task<> {
+    while (true) {
+      const std::string body = fmt::format(R"({{"title":"{}"}})", ++title);
+      std::ignore = co_await stage.cluster.send(2, {"PATCH", "/collections/wells", {}, body}, 11s);
+    }
+  };
+  Scope retitling;
+  for (int client = 0; client < 8; ++client) {
+    retitling.spawn(keep_retitling());
+    stage.world.run_for(45ms);
+  }
+  EXPECT_EQ(stage.ask(1, check::post(root + "/commit")).status, 200);
+}
+
+// The rule comes while the landing's check is under way, or just before its votes.
+TEST(Rules, OfItsOwnCollectionBindALandingThatHasBegun) {
+  for (Duration delay{}; delay < 400ms; delay += 40ms) {
+    Stage stage;
+    const std::string root = stage.open_workspace();
+    const std::string overlapping = check::transaction_body({}, {plot(0, 0), plot(0, 0)});
+    ASSERT_EQ(stage.ask(1, check::post(root + "/transactions", overlapping)).status, 200);
+    stage.for_each_env([](SimEnv& env) { env.send_delay = 20ms; });
+    Scope scope;
+    const auto ruled = start(stage.cluster.clients(), scope, stage.cluster.send(2, patch(kNoOverlap), 1min));
+    stage.world.run_for(delay);
+    const int landed = stage.ask(1, check::post(root + "/commit")).status;
+    const int status = (*stage.world.run(ruled))->status;
+    EXPECT_TRUE(landed == 200 || status == 200) << delay / 1ms;
+    EXPECT_FALSE(landed == 200 && status == 200) << delay / 1ms;
+  }
 }
 
 }  // namespace

@@ -48,5 +48,22 @@ TEST_F(SlowCount, TakesTheTimeThatItsDiskNeeds) {
   expect_slow_count(1s, 5000);
 }
 
+// Its receipt is too old for the votes, so the commit counts again.
+TEST_F(SlowCount, HasThatTimeAlsoInACommit) {
+  add_points(100, 50, 6000);
+  const std::string receipt = stage_.ask(1, check::get("/collections/marks/count")).document.receipt;
+  stage_.world.run_for(10min);
+  stage_.for_each_env([&](SimEnv& env) { env.job_time = 1s; });
+  const Duration began = stage_.world.now();
+  const HttpRequest commit =
+      check::post("/transactions", check::transaction_body({receipt}, {house_in(town(0))}));
+  Scope scope;
+  const Result<HttpResponse> reply =
+      *stage_.world.run(start(stage_.cluster.clients(), scope, stage_.cluster.send(0, commit, 50s)));
+  ASSERT_TRUE(reply);
+  EXPECT_EQ(reply->status, 200) << reply->body;
+  EXPECT_GT((stage_.world.now() - began) / 1s, kAnswerWithin / 1s);
+}
+
 }  // namespace
 }  // namespace varde::sim

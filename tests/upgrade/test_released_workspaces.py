@@ -1,0 +1,69 @@
+"""Workspaces that an earlier release has left open."""
+
+from access.test_credits import credited
+from cluster import varde, wait_until
+from service import delete, insert, point, update
+from staff import Staff
+
+from upgrade.releases import V030, from_each_release
+from upgrade.test_upgrade import PATIENCE
+from upgrade.test_versions import FORMAT
+
+
+def upgrade(cluster, admin):
+    varde("cluster", "restart", "--dir", cluster.dir)
+    wait_until(lambda: admin.get("/cluster", None).get("format") == FORMAT, PATIENCE)
+
+
+def test_an_old_workspace_that_is_handed_over_credits_its_writer(make_cluster):
+    with V030.installed():
+        staff = Staff(make_cluster(nodes=1, tls=True))
+    roads = staff.root.collection(historySeconds=3600)
+    [road] = staff.root.add(roads, point(10, 60, width=1))
+    edit = staff.ola.workspace()
+    edit.commit(update(roads, road, width=2))
+    upgrade(staff.cluster, staff.root)
+    wait_until(lambda: edit.call("PATCH", "", None, json={"owner": "kari", "editors": ["ola"]}).ok)
+    taken = staff.kari.visit(edit)
+    assert "ola" in taken.commit(update(roads, road, width=3), status=412)["detail"]
+    commit = taken.post("/commit")["commit"]
+    assert credited(staff, roads, road) == ["ola"]
+    assert staff.root.get(f"/commits/{commit}")["authors"] == ["kari", "ola"]
+
+
+@from_each_release
+def test_old_approvals_stand_only_for_whole_changes_and_old_refusals_stay(make_cluster, release):
+    with release.installed():
+        staff = Staff(make_cluster(nodes=1, tls=True))
+    roads, paths = staff.root.collection(), staff.root.collection()
+    made = staff.root.add(roads, *(point(n, 60) for n in range(3)))
+    staff.root.call("PATCH", f"/collections/{roads}", 200, json={"requireApproval": True})
+    whole, told, rebased = edits = [staff.kari.workspace(reviewers=["ola"]) for _ in made]
+
+    def approve(edit):
+        review = staff.ola.visit(edit)
+        review.post("/approval", {"shown": review.get("/changes")["shown"]})
+
+    def rebase(edit):
+        edit.post("/rebase", {"upTo": edit.get("/conflicts")["upTo"]})
+
+    for edit, road in zip(edits, made, strict=True):
+        edit.commit(delete(roads, road), *([] if edit is whole else [insert(paths, point(10, 60))]))
+        approve(edit)
+    staff.root.call("DELETE", f"/collections/{paths}", 204)
+    keyed = {"Idempotency-Key": "k"}
+    for edit in (told, rebased):
+        edit.post("/commit", {}, 410, headers=keyed)
+    rebase(rebased)
+
+    upgrade(staff.cluster, staff.root)
+    whole.post("/commit")
+    rebase(told)
+    for edit in (told, rebased):
+        assert "approvedBy" not in edit.get("")
+        edit.post("/commit", status=403)
+        approve(edit)
+        rebase(edit)
+        edit.post("/commit", {}, 410, headers=keyed)
+        edit.post("/commit")
+    assert staff.root.ids(roads) == []
