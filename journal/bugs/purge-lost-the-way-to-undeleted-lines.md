@@ -6,7 +6,7 @@
 
 **Cause.** Only the original knew the new number of the lines.
 
-**Fix.** Before an original goes, the rules of shelved collections take the number of its heir. Lines that came back by a restore are still not found: `test_an_undeleted_rule_finds_restored_lines`.
+**Fix.** Before an original goes, the rules of shelved collections take the number of its heir. That missed restored lines, so [names have replaced it](returning-rule-bound-the-wrong-lines.md).
 
 **Test.** `test_the_rule_finds_undeleted_lines_whose_original_was_purged`.
 

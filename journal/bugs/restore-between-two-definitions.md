@@ -5,4 +5,4 @@ An archive has the catalogue once for each link, so a moment inside a link may h
 - `restore --collection` dropped the proposal that stands for rules which may just have ended. Found by an independent tester (a model). It now keeps a pending one, under a new id.
 - What the later definition added was left out: history, approval, rules and unique keys. Simulator seed 955 found the history. A restore now takes the longer history, approval if either had it, and proposes the later rules.
 
-Dating each change of a definition would be exact, but the catalogue's commands have no commit timestamp. Tests: the two with `just_before` and `just_after` in `tests/backup/test_archive.py`.
+Links of format 5 [date each change](restore-inside-a-link-guessed-the-catalogue.md), and are exact. Those of 0.4.0 never recorded the moment, so this is the best that they allow. Tests: the two with `just_before` and `just_after` in `tests/backup/test_archive.py`.

@@ -193,9 +193,10 @@ class Revival final : public SideShow {
 
     // So long ago that clean-up would drop what has ended.
     const Timestamp at = page.header.snapshot - 1h;
-    Saved saved{{.at = at,
-                 .collections = {
-                     {.id = 1, .name = std::string(kName), .description = api::Description{}.encoded()}}}};
+    Saved saved{
+        {.at = at,
+         .collections = {{.id = 1, .name = std::string(kName), .description = api::Description{}.encoded()}},
+         .format = kFormat}};
     const Bytes rows = *page.plain_rows();
     std::array<std::vector<LayerVersion>, 3> base;
     JoinedPages link;

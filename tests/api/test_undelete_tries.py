@@ -65,6 +65,23 @@ def test_the_original_is_kept_until_it_is_purged(live):
     assert live.ids(roads) == made
 
 
+def test_a_purge_takes_only_one_of_a_name(live):
+    roads = live.collection()
+    remove(live, roads)
+    live.collection(id=roads)
+    made = set(live.add(roads, HOUSE))
+    remove(live, roads)
+    first, second = (
+        one["number"] for one in live.get("/cluster/deleted-collections")["collections"] if one["id"] == roads
+    )
+    varde("collection", "undelete", "--url", live.url, roads, "--number", first, "--as", roads)
+    purge = ["collection", "purge", "--url", live.url, roads, "--confirm", roads]
+    assert f"{first} (undeleted)" in refusal(*purge)
+    varde(*purge, "--number", first)
+    varde("collection", "undelete", "--url", live.url, roads, "--number", second, "--as", f"other-{roads}")
+    assert set(live.ids(f"other-{roads}")) == made
+
+
 def test_lines_keep_out_of_undeleted_polygons_even_if_they_were_deleted_too(live):
     roads = live.collection()
     houses = live.collection(enforce=True, notCrossedBy=[roads])

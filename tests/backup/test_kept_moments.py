@@ -8,7 +8,7 @@ from cluster import varde, wait_until
 from history_helpers import start_with_a_wrong_clock
 from service import Service, insert, point
 
-from backup.mock_bucket import PLACE
+from backup.mock_bucket import PLACE, error
 from backup.test_archive import archived, refusal, spans, start
 
 MOUNTED = "/proc/self/cwd/mount/archive"
@@ -49,6 +49,18 @@ def test_a_start_after_a_stop_has_the_earlier_terms(own_map, tmp_path):
     assert (now["stepSeconds"], now["retentionSeconds"], now["holdSeconds"]) == (2, 90 * 86_400, 77)
 
 
+def test_a_start_after_a_forced_stop_has_the_terms_that_the_destination_missed(own_map, bucket):
+    start(own_map, PLACE, retentionSeconds=86_400, **bucket.keys)
+    wait_until(lambda: "varde/standing" in bucket.objects)
+    bucket.before = lambda request: error(403, "QuotaExceeded") if request.method == "PUT" else None
+    wait_until(lambda: trouble(own_map))
+    start(own_map, PLACE, retentionSeconds=90 * 86_400, **bucket.keys)
+    own_map.call("DELETE", f"/cluster/archive?until={0:016x}", 200)
+    bucket.before = lambda _: None
+    start(own_map, PLACE, **bucket.keys)
+    assert own_map.get("/cluster/archive")["retentionSeconds"] == 90 * 86_400
+
+
 def test_a_repeated_stop_leaves_a_later_archive_alone(own_map, tmp_path):
     replies = []
     for name in ("first", "second"):
@@ -87,6 +99,20 @@ def test_a_folder_that_only_one_node_has_is_refused(make_cluster, tmp_path):
     _, live = with_own_mounts(make_cluster, tmp_path)
     (tmp_path / "home-1/mount").unlink()
     assert "mounted" in refusal("archive", "start", "--url", live.url, MOUNTED)
+
+
+def test_others_write_for_a_leader_without_the_folder(make_cluster, tmp_path):
+    cluster, live = with_own_mounts(make_cluster, tmp_path)
+    live.collection(id="roads")
+    start(live, MOUNTED)
+    (tmp_path / f"home-{cluster.status()['catalogue']['leader']}/mount").unlink()
+    archived(live, add_road(live))
+    live.collection(id="paths")
+    archived(live, live.commit(insert("paths", point(1, 1)))["commit"])
+    assert len(spans(live)) == 1
+    varde("archive", "stop", "--url", live.url)
+    restorable = varde("backup", "verify", tmp_path / "share/archive").stdout
+    assert "roads: 1 " in restorable and "paths: 1 " in restorable
 
 
 def test_a_node_from_an_old_image_leaves_its_archive_alone(make_cluster, tmp_path):
@@ -142,6 +168,19 @@ def test_moments_behind_a_lost_part_are_no_longer_listed(own_map, bucket):
     )
     wait_until(lambda: add_road(own_map) and len(spans(own_map)) > 1, 60)
     assert "missing" in trouble(own_map)
+
+
+def test_a_second_lost_part_is_noticed_too(own_map, bucket):
+    start(own_map, PLACE, **bucket.keys)
+    for gaps in (1, 2):
+        bucket.before = lambda request: (
+            (200, b"") if request.method == "PUT" and "/parts/1" in request.key else None
+        )
+        for _ in range(3):  # A link that is alone in its window is not read.
+            lost = archived(own_map, add_road(own_map))
+        bucket.before = lambda _: None
+        wait_until(lambda gaps=gaps: len(spans(own_map)) > gaps, 60)
+        assert not any(span["from"] <= lost <= span["to"] for span in spans(own_map))
 
 
 def test_a_backup_goes_to_a_new_file_system(own_map, tmp_path):

@@ -96,31 +96,38 @@ Status list_deleted(const Options& options) {
   return Done{};
 }
 
-// The paths of those with the name and the number. Copies that are arriving count only for a purge.
-Result<std::vector<std::string>> find_deleted(const Options& options, bool with_copies) {
-  std::vector<std::string> paths;
+struct Kept {
+  uint64_t number = 0;
+  std::string state;
+  [[nodiscard]] std::string path() const { return fmt::format("{}/{}", kDeleted, number); }
+};
+
+// The only one with the name and the number. Originals and copies that are arriving count only for a purge.
+Result<Kept> find_deleted(const Options& options, bool with_copies) {
+  std::vector<Kept> found;
+  std::vector<std::string> choices;
   const Json all = TRY(options.remote.call("GET", kDeleted));
   for (const simdjson::dom::element one : kept_in(all)) {
-    const uint64_t number = one["number"];
-    if (text_or_empty(one["id"]) == options.name && options.number.value_or(number) == number &&
-        (with_copies || text_or_empty(one["state"]) == "deleted"))
-      paths.push_back(fmt::format("{}/{}", kDeleted, number));
+    const Kept kept{one["number"], std::string(text_or_empty(one["state"]))};
+    if (text_or_empty(one["id"]) != options.name || options.number.value_or(kept.number) != kept.number ||
+        (!with_copies && kept.state != "deleted"))
+      continue;
+    found.push_back(kept);
+    choices.push_back(fmt::format("{} ({})", kept.number, kept.state));
   }
-  if (paths.empty())
+  if (found.empty())
     return fail(Errc::not_found, "no deleted collection '{}' is kept; see `varde collection deleted`",
                 options.name);
-  return paths;
+  if (found.size() == 1) return found.front();
+  return fail(Errc::invalid,
+              "{} that are kept are called '{}': pass a --number from `varde collection deleted`, one of {}",
+              found.size(), options.name, fmt::join(choices, ", "));
 }
 
 Status undelete(const Options& options) {
-  const std::vector<std::string> paths = TRY(find_deleted(options, false));
-  if (paths.size() > 1) {
-    return fail(Errc::invalid,
-                "{} deleted collections were called '{}': pass a --number from `varde collection deleted`",
-                paths.size(), options.name);
-  }
+  const Kept kept = TRY(find_deleted(options, false));
   for (bool first = true;; first = false) {
-    HttpRequest request = json_request("POST", paths.front() + "/undelete",
+    HttpRequest request = json_request("POST", kept.path() + "/undelete",
                                        fmt::format(R"({{"as":{}}})", json::quote(options.new_name)));
     const HttpResponse reply = TRY(options.remote.send(request));
     if (reply.status >= 400) return error_of(reply);
@@ -134,11 +141,12 @@ Status undelete(const Options& options) {
 }
 
 Status purge(const Options& options) {
-  const std::vector<std::string> paths = TRY(find_deleted(options, true));
+  const Kept kept = TRY(find_deleted(options, true));
   TRY(confirm(options, [&] {
-    return fmt::format("This removes the deleted '{}' at {} for good.", options.name, options.remote.url);
+    return fmt::format("This removes '{}' number {} ({}) at {} for good.", options.name, kept.number,
+                       kept.state, options.remote.url);
   }));
-  for (const std::string& path : paths) TRY(options.remote.call("DELETE", path));
+  TRY(options.remote.call("DELETE", kept.path()));
   fmt::print(stderr, "Purged '{}'.\n", options.name);
   return Done{};
 }

@@ -24,23 +24,44 @@ Result<CollectionId> named_number(const Call& call) {
   return *id;
 }
 
-// The backup's numbers may be another cluster's, so its lines are known by their names.
-Status find_lines(const CatalogView& view, std::span<const Collection> backed_up, Crs storage, Rules& rules) {
-  const std::set<CollectionId> named = std::exchange(rules.not_crossed_by, {});
-  for (const Collection& lines : backed_up) {
-    const auto ours = view.collections.find(lines.name);
-    if (!named.contains(lines.id) || ours == view.collections.end()) continue;
+using NameOf = FunctionRef<std::string(CollectionId)>;
+
+Status find_lines(const CatalogView& view, NameOf name_of, Crs storage, Rules& rules) {
+  constexpr std::string_view kOtherwise = "Under another name it comes without that rule";
+  for (const CollectionId former : std::exchange(rules.not_crossed_by, {})) {
+    const std::string name = name_of(former);
+    if (name.empty())
+      return fail(Errc::unprocessable, "its rule notCrossedBy names a purged collection. {}", kOtherwise);
+    const auto ours = view.collections.find(name);
+    if (ours == view.collections.end()) {
+      return fail(Errc::unprocessable,
+                  "its rule notCrossedBy needs a collection '{}': first bring that back, or create it. {}",
+                  name, kOtherwise);
+    }
     const Crs theirs = Description::of(ours->second).storage;
     TRY(check_undamaged(ours->second, theirs));
-    if (theirs.epsg != storage.epsg) {
-      return fail(Errc::unprocessable,
-                  "its rule notCrossedBy needs '{}' to have the same storageCrs. Under another name it is "
-                  "restored without that rule",
-                  lines.name);
-    }
+    if (theirs.epsg != storage.epsg)
+      return fail(Errc::unprocessable, "its rule notCrossedBy needs '{}' to have the same storageCrs. {}",
+                  name, kOtherwise);
     rules.not_crossed_by.insert(ours->second.id);
   }
   return Done{};
+}
+
+// The rule notCrossedBy of a copy binds the collections that now have the names of its former lines.
+Status bind_lines(const CatalogView& view, NameOf name_of, Collection& copy) {
+  // A rule that stood must not fail together with somebody's proposal.
+  if ((copy.rules && !copy.rules->not_crossed_by.empty()) || (copy.proposal && !copy.proposal->pending()))
+    copy.proposal.reset();
+  const Crs storage = Description::of(copy).storage;
+  if (copy.rules) TRY(find_lines(view, name_of, storage, *copy.rules));
+  if (copy.proposal) TRY(find_lines(view, name_of, storage, copy.proposal->rules));
+  return Done{};
+}
+
+Error too_old() {
+  return {Errc::unprocessable,
+          "this `varde` is older than the node: upgrade every node, and run the command of their release"};
 }
 
 // Only an override makes an original count as deleted again while its heir is there.
@@ -72,6 +93,7 @@ Reply begin_arrival(Call& call) {
   const Instant deadline = call.deadline();
   const uint64_t run = CO_TRY(named_restore(call));
   Manifest manifest = CO_TRY(binary::read<Manifest>(call.request.body));
+  if (manifest.format < catalog::kArrivalsFormat) co_return too_old();
   if (manifest.collections.empty()) co_return Error{Errc::invalid, "the manifest must have a collection"};
   const std::vector lines(manifest.collections.begin() + 1, manifest.collections.end());
   manifest.collections.resize(1);
@@ -80,12 +102,13 @@ Reply begin_arrival(Call& call) {
   CO_TRY(check_collection(collection));
   CO_TRY(co_await fix_conversions(call.env, call.catalog, manifest.collections));
   CO_TRY(harmless(co_await call.catalog.refresh(deadline)));
-  const Crs storage = Description::of(collection).storage;
-  if (collection.rules) CO_TRY(find_lines(call.catalog.view(), lines, storage, *collection.rules));
-  if (collection.proposal)
-    CO_TRY(find_lines(call.catalog.view(), lines, storage, collection.proposal->rules));
-  const Timestamp whole_from =
-      manifest.history.horizons.try_emplace(collection.id, manifest.at).first->second;
+  const auto name_of = [&](CollectionId id) {
+    const auto found = std::ranges::find(lines, id, &Collection::id);
+    return found == lines.end() ? "" : found->name;
+  };
+  CO_TRY(bind_lines(call.catalog.view(), name_of, collection));
+  const Timestamp horizon = manifest.history.horizons.try_emplace(collection.id, manifest.at).first->second;
+  const Timestamp whole_from = std::min(manifest.history.whole_since(collection.id, horizon), manifest.at);
   const uint64_t number = CO_TRY(co_await arrivals_of(call).begin_restore(
       {.collection = collection, .at = manifest.at, .restore = run}, whole_from, deadline));
   co_return respond(200, binary::kMediaType, binary::write(number));
@@ -93,6 +116,16 @@ Reply begin_arrival(Call& call) {
 
 Reply finish_arrival(Call& call) {
   const uint64_t number = CO_TRY(named_restore(call));
+  // The command of 0.4.0 has begun it at a node that was not upgraded yet. Its copy cannot be counted.
+  if (call.request.body.empty()) {
+    CO_TRY(harmless(co_await call.catalog.refresh(call.deadline())));
+    if (const Shelved* copy = call.catalog.view().arrival_by(number);
+        copy != nullptr && copy->original == 0) {
+      const catalog::command::Purge purge{copy->collection.id};
+      CO_TRY(co_await call.catalog.safekeep({purge}, call.deadline()));
+    }
+    co_return too_old();
+  }
   const auto features = CO_TRY(binary::read<uint64_t>(call.request.body));
   CO_TRY(co_await arrivals_of(call).finish(number, features));
   co_return no_content();
@@ -118,10 +151,14 @@ Reply undelete_collection(Call& call) {
   const Instant deadline = call.deadline(), until = std::min(deadline, call.env.now() + kUndeletionPatience);
   Errand errand = call.errand(deadline);
   if (errand.request) errand.request->proposal = Arrivals::undeletion(id, name);
+  const Arrivals::Adapt bind = [&view = call.catalog.view()](const Shelved& original, Collection& copy) {
+    return bind_lines(
+        view, [&](CollectionId lines) { return catalog::name_of_lines(view, original, lines); }, copy);
+  };
   bool is_back = true;
   if (call.earlier) {
     is_back = CO_TRY(co_await arrivals_of(call).await_undeletion(id, name, call.earlier, until));
-  } else if (CO_TRY(co_await arrivals_of(call).begin_undeleting(id, name, errand))) {
+  } else if (CO_TRY(co_await arrivals_of(call).begin_undeleting(id, name, bind, errand))) {
     is_back = CO_TRY(co_await arrivals_of(call).await_undeletion(id, name, errand.request, until));
   }
   // So that the hosts list it without the catalogue. The finish may not have got so far.

@@ -6,6 +6,7 @@
 #include "api/collection/fixed_conversions.h"
 #include "api/read/binary.h"
 #include "api/routes.h"
+#include "catalog/state/restore_commands.h"
 
 namespace varde::api {
 namespace {
@@ -51,6 +52,10 @@ Reply read_backup_page(Call& call) {
 Reply begin_restore(Call& call) {
   Manifest manifest = CO_TRY(read_manifest(call));
   CO_TRY(check_manifest(manifest));
+  // The finish would refuse it too, but only after hours.
+  CO_TRY(co_await call.catalog.refresh(call.deadline()));
+  for (const NodeInfo& node : call.admin.known_nodes())
+    CO_TRY(catalog::check_not_revoked(node, manifest.revoked));
   CO_TRY(co_await call.database.backups().begin_restore(std::move(manifest)));
   co_return no_content();
 }

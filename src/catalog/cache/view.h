@@ -94,6 +94,8 @@ struct Shelved {
   uint64_t revision = 0;      // Of the definitions that deleted it.
   uint64_t restore = 0;       // Of a copy: names the work that fills it,
   CollectionId original = 0;  // and the deleted collection that it comes from, if any.
+  std::map<CollectionId, std::string> lines;  // The names of those that its rules name, once they have gone.
+  static constexpr std::tuple kAdded{Added{5, &Shelved::lines}};
 
   [[nodiscard]] bool is_arriving() const { return restore != 0; }
 };
@@ -203,8 +205,10 @@ struct CatalogView {
   std::optional<RestoreMark> restored_to;
   AccessPolicy access;
   uint64_t rights_edition = 0;  // From kRightsFormat on: the last that may have changed what a token allows.
+  std::vector<StoppedArchive> stopped_archives;  // The last few, one for each place, oldest first.
   static constexpr std::tuple kAdded{Added{2, &CatalogView::forming}, Added{3, &CatalogView::requests},
-                                     Added{4, &CatalogView::archive}};
+                                     Added{4, &CatalogView::archive},
+                                     Added{kDatedArchiveFormat, &CatalogView::stopped_archives}};
 
   [[nodiscard]] bool restoring() const { return restore && !restore->finished; }
   // How far ahead of the wall clock the restore put cluster time. A stop must not use that up.
@@ -241,6 +245,10 @@ struct CatalogView {
   [[nodiscard]] Timestamp horizon_of(CollectionId collection) const {
     const auto longer = history.horizons.find(collection);
     return longer == history.horizons.end() ? horizon : longer->second;
+  }
+  // Its history is complete from this on. That can be later than its horizon if it is a copy.
+  [[nodiscard]] Timestamp history_since(CollectionId collection) const {
+    return history.whole_since(collection, horizon_of(collection));
   }
 };
 

@@ -24,6 +24,7 @@ void shelve(CatalogState& state, Shelved copy, Timestamp whole_from) {
   if (numbers_tries(view)) {
     if (enforced("numbered-tries")) copy.restore = id;
     copy.revision = progress_of_overrides(view);
+    if (whole_from > view.horizon) view.history.whole_from[id] = whole_from;
   }
   view.history.horizons[id] = std::min(whole_from, view.horizon);
   view.shelved[id] = std::move(copy);
@@ -45,9 +46,20 @@ void end_try(CatalogView& view, CollectionId id, const Error& why) {
   tell_requests(view, drop_copy(view, id).collection.request, why);
 }
 
+std::set<CollectionId> lines_in(const Collection& collection) {
+  std::set<CollectionId> lines;
+  for (const Rules* rules : collection.binding_rules())
+    lines.insert(rules->not_crossed_by.begin(), rules->not_crossed_by.end());
+  return lines;
+}
+
 Status check_can_finish(const CatalogView& view, const Shelved& copy) {
   if (copy.original != 0) TRY(find_deleted(view, copy.original));
   if (copy.left <= 0s) return Error{Errc::conflict, "the copy was purged, or took more than a day"};
+  for (const CollectionId lines : lines_in(copy.collection)) {
+    if (view.definitions.is_deleted(lines))
+      return Error{Errc::conflict, "a collection that its rule notCrossedBy names was deleted meanwhile"};
+  }
   return enforced("refused-try-ends") ? check_name_is_free(view, copy.collection.name) : Done{};
 }
 
@@ -59,7 +71,7 @@ void settle_copy(CatalogState& state, CollectionId id) {
   if (copy.revision == progress_of_overrides(view) && (copy.restore == id || !enforced("numbered-tries")))
     return;
   if (copy.original == 0) return end_try(view, id, try_has_ended());
-  const Timestamp whole_from = view.horizon_of(id);
+  const Timestamp whole_from = view.history_since(id);
   shelve(state, drop_copy(view, id), whole_from);
 }
 
@@ -72,29 +84,17 @@ void settle_original(const CatalogView& view, Shelved& original) {
     std::tie(original.original, original.left) = std::pair(0, std::max(original.left, kArrivalTime));
 }
 
-// Lines that have been undeleted go by their new number, and those that are gone cross nothing.
-void follow_lines(const CatalogView& view, Rules& rules) {
-  for (CollectionId id : std::exchange(rules.not_crossed_by, {})) {
-    while (view.shelved.contains(id)) id = heir_of(view.shelved.at(id));
-    if (view.collection_with(id) != nullptr) rules.not_crossed_by.insert(id);
-  }
-}
-
-// Only an original tells what it has come back as, so rules that name it must learn that before it goes.
-void outlive_originals(const CatalogView& view, Rules& rules) {
-  const auto is_going = [](const Shelved& lines) { return lines.left <= 0s && heir_of(lines) != 0; };
-  for (CollectionId id : std::exchange(rules.not_crossed_by, {})) {
-    while (view.shelved.contains(id) && is_going(view.shelved.at(id))) id = heir_of(view.shelved.at(id));
-    rules.not_crossed_by.insert(id);
+void remember_lines(const CatalogView& view, Shelved& deleted) {
+  for (const CollectionId id : lines_in(deleted.collection)) {
+    if (const auto lines = view.shelved.find(id); lines != view.shelved.end() && lines->second.left <= 0s)
+      deleted.lines.try_emplace(id, lines->second.collection.name);
   }
 }
 
 // Lines were free to cross it while it was away. So that rule binds at once, and stands after a check.
-void propose_rules_again(const CatalogView& view, Collection& collection) {
-  if (collection.proposal) follow_lines(view, collection.proposal->rules);
-  if (collection.rules) follow_lines(view, *collection.rules);
+void propose_rules_again(Collection& collection) {
   if (collection.rules && !collection.rules->not_crossed_by.empty()) {
-    if (!collection.proposal) collection.proposal = Proposal{.rules = *collection.rules};
+    collection.proposal = Proposal{.rules = *collection.rules};
     collection.rules->not_crossed_by.clear();
   }
   // The original's check may be running still.
@@ -122,8 +122,17 @@ const Shelved* arrival_for(const CatalogView& view, uint64_t request) {
 Error try_has_ended() {
   return {
       Errc::conflict,
-      "this copy has been ended by another run, a collection of its name, a purge or an override, or took "
-      "more than a day"};
+      "this copy has been ended by another run, a collection of its name, the deletion of one that its rules "
+      "name, a purge or an override, or took more than a day"};
+}
+
+std::string name_of_lines(const CatalogView& view, const Shelved& deleted, CollectionId lines) {
+  if (const auto gone = deleted.lines.find(lines); gone != deleted.lines.end()) return gone->second;
+  if (const auto kept = view.shelved.find(lines); kept != view.shelved.end())
+    return kept->second.collection.name;
+  if (const Collection* in_use = view.collection_with(lines)) return in_use->name;
+  const auto first = std::ranges::find(view.tombstones, lines, &Tombstone::lineage);
+  return first == view.tombstones.end() ? "" : first->name;
 }
 
 Status begin_arrival(CatalogState& state, const command::BeginArrival& begin) {
@@ -172,7 +181,7 @@ Status finish_arrival(CatalogState& state, const command::FinishArrival& finish)
         (copy.restore != collection.id && enforced("numbered-tries")))
       return try_has_ended();
     if (copy.original != 0) TRY(find_deleted(view, copy.original));
-    propose_rules_again(view, collection);
+    propose_rules_again(collection);
   }
   collection.succession = {collection.id, finish.now};  // No earlier snapshot has it.
   TRY(enter(state, collection));
@@ -214,10 +223,7 @@ void settle_arrivals(CatalogState& state) {
     if (shelved.is_arriving()) copies.push_back(id);
     if (heir_of(shelved) != 0) settle_original(view, shelved);
   }
-  for (auto& [id, shelved] : view.shelved) {
-    if (shelved.collection.rules) outlive_originals(view, *shelved.collection.rules);
-    if (shelved.collection.proposal) outlive_originals(view, shelved.collection.proposal->rules);
-  }
+  for (auto& [id, shelved] : view.shelved) remember_lines(view, shelved);
   for (const CollectionId id : copies) settle_copy(state, id);
 }
 

@@ -6,6 +6,7 @@
 // - Its Collection::request tells who asked, and its Shelved::revision after which overrides it began.
 // - A try that could not finish now has ended, and the keyed requests for it have that as their refusal.
 // - An original outlives its copy's arrival. Its Shelved::original is then that heir, until an override.
+// - The rules of a copy name only collections that are in use.
 #pragma once
 
 #include "catalog/state/safekeeping_commands.h"
@@ -20,6 +21,8 @@ inline CollectionId heir_of(const Shelved& shelved) { return shelved.is_arriving
 Result<const Shelved*> find_deleted(const CatalogView& view, CollectionId id);
 const Shelved* arrival_for(const CatalogView& view, uint64_t request);
 Error try_has_ended();
+// The name that a collection in the rules of a deleted one had. Empty if it was purged before format 5.
+std::string name_of_lines(const CatalogView& view, const Shelved& deleted, CollectionId lines);
 
 Status begin_arrival(CatalogState& state, const command::BeginArrival& begin);
 Status finish_arrival(CatalogState& state, const command::FinishArrival& finish);

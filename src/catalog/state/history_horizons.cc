@@ -80,6 +80,8 @@ void restore_history(CatalogState& state, const LongHistory& backed_up) {
     const auto known = backed_up.horizons.find(collection.id);
     follow_history_of(state, collection,
                       known == backed_up.horizons.end() ? view.restore->at : known->second);
+    if (const Timestamp whole = backed_up.whole_since(collection.id, kNever); whole != kNever)
+      view.history.whole_from[collection.id] = std::min(whole, view.restore->at);
   }
 }
 

@@ -51,7 +51,16 @@ struct LongHistory {
   std::vector<Tear> tears;
   // Spans of dates, first to last, in which some nodes went by wrong clocks apart from the others.
   std::map<Timestamp, Timestamp> misdated;
-  static constexpr std::tuple kAdded{Added{3, &LongHistory::overrides}, Added{4, &LongHistory::origin}};
+  // Of copies that arrived without the versions which had ended by then, until their horizons pass that.
+  std::map<CollectionId, Timestamp> whole_from;
+  static constexpr std::tuple kAdded{Added{3, &LongHistory::overrides}, Added{4, &LongHistory::origin},
+                                     Added{5, &LongHistory::whole_from}};
+
+  // The collection has every version that ended after this, if none after `horizon` has been dropped.
+  [[nodiscard]] Timestamp whole_since(CollectionId collection, Timestamp horizon) const {
+    const auto found = whole_from.find(collection);
+    return found == whole_from.end() ? horizon : std::max(horizon, found->second);
+  }
 
   [[nodiscard]] std::set<uint64_t> unmended() const {
     std::set<uint64_t> names;

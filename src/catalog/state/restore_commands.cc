@@ -9,6 +9,14 @@
 
 namespace varde::catalog {
 
+Status check_not_revoked(const NodeInfo& node, const std::set<CertificateId>& revoked) {
+  if (node.certificate == 0 || !revoked.contains(node.certificate)) return Done{};
+  return fail(Errc::unprocessable,
+              "node {} at {} has a certificate that the backup's cluster had revoked. Give it a new one with "
+              "`varde certs` and restart it, or remove it. Then run the restore again",
+              node.id, node.url);
+}
+
 Result<uint64_t> run(CatalogState& state, const command::BeginRestore& begin) {
   CatalogView& view = state.view;
   if (view.restoring() && view.restore->backup == begin.backup) {
@@ -42,6 +50,10 @@ Result<uint64_t> run(CatalogState& state, const command::FinishRestore& finish) 
     return Error{Errc::conflict, "that backup is not being restored"};
   }
   if (view.restore->finished) return 0;
+  for (const auto& [id, node] : state.nodes) TRY(check_not_revoked(node, finish.revoked));
+  std::ranges::copy_if(finish.revoked,
+                       std::inserter(view.barred.certificates, view.barred.certificates.end()),
+                       [](CertificateId certificate) { return certificate != 0; });
   for (const Collection& collection : finish.collections) {
     share_recipe(view, view.collections[collection.name] = collection);
     state.last_collection = std::max(state.last_collection, collection.id);

@@ -5,6 +5,9 @@
 
 namespace varde::catalog {
 
+// For a member of the cluster that is restored to. The error names it, and the remedy.
+Status check_not_revoked(const NodeInfo& node, const std::set<CertificateId>& revoked);
+
 Result<uint64_t> run(CatalogState& state, const command::BeginRestore& begin);
 Result<uint64_t> run(CatalogState& state, const command::FinishRestore& finish);
 

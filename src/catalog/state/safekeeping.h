@@ -77,6 +77,13 @@ struct ArchiveState {
   }
 };
 
+// The destination is told of new terms only after a link, so it may not have these.
+struct StoppedArchive {
+  std::string location;
+  Timestamp reached{};  // As in ArchiveState.
+  Duration step{}, retention{}, hold{};
+};
+
 // The parts of a restore that come before these, in the order of its plan, have been loaded.
 struct RestoreMark {
   TimeSpan link;

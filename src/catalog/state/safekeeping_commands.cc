@@ -9,6 +9,8 @@ namespace {
 
 using namespace command;
 
+constexpr size_t kMostStoppedArchives = 64;
+
 // Every later pin is above the present horizon, or repeats one of the present pins.
 void pin_for(CatalogState& state, ArchiveProgress::Base base) {
   std::vector<Pin> pins{{.at = state.view.horizon, .until = kLatest}};
@@ -67,7 +69,16 @@ Status take(CatalogState& state, const HurryArchive& /*hurry*/) {
 }
 
 Status take(CatalogState& state, const StopArchive& /*stop*/) {
-  if (state.view.archive) set_progress(state, {});
+  if (!state.view.archive) return Done{};
+  set_progress(state, {});
+  if (state.view.format >= kDatedArchiveFormat) {
+    const ArchiveTerms& terms = state.view.archive->terms;
+    std::vector<StoppedArchive>& stopped = state.view.stopped_archives;
+    std::erase_if(stopped, [&](const auto& one) { return one.location == terms.destination.location; });
+    if (stopped.size() == kMostStoppedArchives) stopped.erase(stopped.begin());
+    stopped.push_back(
+        {terms.destination.location, state.view.archive->reached, terms.step, terms.retention, terms.hold});
+  }
   state.view.archive.reset();
   return Done{};
 }
@@ -147,6 +158,8 @@ Timestamp advance_safekeeping(CatalogState& state, Duration elapsed) {
     return true;
   });
   for (auto& [id, shelved] : view.shelved) shelved.left -= std::min(shelved.left, elapsed);
+  std::erase_if(view.history.whole_from,
+                [&](const auto& copy) { return copy.second <= view.horizon_of(copy.first); });
 
   Timestamp held = archived;
   for (auto lease = state.leases.lower_bound({Pin::Kind::backup, 0});

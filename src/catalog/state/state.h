@@ -97,8 +97,10 @@ struct FinishRestore {
   KeyedRequests requests;
   bool more = false;  // It only adds the collections, and another command follows.
   AccessPolicy access;
+  std::set<CertificateId> revoked;
   static constexpr std::tuple kAdded{Added{2, &FinishRestore::definitions},
-                                     Added{3, &FinishRestore::tombstones}, Added{4, &FinishRestore::access}};
+                                     Added{3, &FinishRestore::tombstones}, Added{4, &FinishRestore::access},
+                                     Added{5, &FinishRestore::revoked}};
 };
 struct RedefineCollection {
   Collection was, wanted;  // With the same id and name.

@@ -5,6 +5,7 @@
 #include "base/rules.h"
 #include "catalog/state/safekeeping_commands.h"
 #include "coordinator/archive/chain.h"
+#include "coordinator/archive/deputy.h"
 #include "coordinator/archive/destination.h"
 #include "coordinator/archive/upkeep.h"
 #include "coordinator/backup/backups.h"
@@ -249,6 +250,11 @@ class Archiver {
                            [&](const DatedChange& change) { return change.edition > edition_; });
     }
     const uint64_t edition = view().edition;
+    // A deputy's view is older than the link's end, by the way from the leader at least.
+    if (const auto outline = outline_of(view()); !context_.catalog.leading()) {
+      CO_TRY(co_await confirm());
+      if (outline != outline_of(view())) co_return Error{Errc::unavailable, "the collections keep changing"};
+    }
 
     using Saved = std::pair<uint64_t, std::vector<Edition>>;
     auto save = [span, base = std::move(base), copy = std::move(copy), changes = std::move(changes),
@@ -308,6 +314,7 @@ class Archiver {
   }
 
   Task<> keep_up() {
+    Upkeep::Damage damage;
     for (auto upkeep = std::make_shared<Upkeep>();;) {
       for (int steps = 0; steps < kStepsBetweenUpkeep; ++steps) co_await sleep(context_.env, terms().step);
       if (has_ended() || progress().until == kNever) continue;
@@ -324,15 +331,18 @@ class Archiver {
       while (busy && *busy)
         busy = co_await outside(
             [upkeep, orders](ObjectStore& objects) { return upkeep->step(objects, orders); }, kUpkeepTime);
-      // Once may be because another archiver was merging the same links.
-      const std::string earlier = std::exchange(upkeep_trouble_, busy ? "" : busy.error().detail);
       if (!busy) {
-        if ((busy.is(Errc::invalid) || busy.is(Errc::not_found)) && earlier == upkeep_trouble_)
-          damaged_.insert(upkeep->last_read());
+        upkeep_trouble_ = busy.error().detail;
         upkeep = std::make_shared<Upkeep>();  // Its job may still be running.
         continue;
       }
+      // Once may be because another archiver was merging the same links.
+      const Upkeep::Damage earlier = std::exchange(damage, upkeep->take_damage());
+      upkeep_trouble_ = damage.empty() ? "" : damage.rbegin()->second;
       damaged_.clear();
+      for (const auto& [span, why] : damage) {
+        if (earlier.contains(span)) damaged_.insert(span);
+      }
       std::set<TimeSpan> links = upkeep->links();
       std::ranges::copy_if(*links_, std::inserter(links, links.end()), [&](TimeSpan link) {
         return link.until > orders.head || link == TimeSpan{kNever, orders.base};
@@ -396,11 +406,12 @@ class DiskWatch {
 Task<> keep_archive(const Context& context, Scribe& scribe, Outside& outside) {
   const Catalog& catalog = context.catalog;
   std::optional<Archiver> archiver;
+  Deputy deputy(context, outside);
   for (DiskWatch disk;;) {
-    co_await sleep(context.env, catalog.leading() ? kPause / 4 : 2 * kPause);
-    if (archiver && (archiver->has_ended() || !catalog.leading())) archiver.reset();
+    co_await sleep(context.env, deputy.keeps_the_archive() ? kPause / 4 : 2 * kPause);
+    if (archiver && (archiver->has_ended() || !deputy.keeps_the_archive())) archiver.reset();
     if (!catalog.view().archive) continue;
-    if (!archiver && catalog.leading()) archiver.emplace(context, scribe, outside);
+    if (!archiver && deputy.keeps_the_archive()) archiver.emplace(context, scribe, outside);
     co_await disk.look(context);
   }
 }

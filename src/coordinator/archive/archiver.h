@@ -4,7 +4,7 @@
 
 namespace varde::archive {
 
-// Runs on every host. That which leads the catalogue keeps the archive, and the others watch their disks.
+// Runs on every host. The catalogue's leader or its deputy keeps the archive, and all watch their disks.
 Task<> keep_archive(const Context& context, Scribe& scribe, Outside& outside);
 
 }  // namespace varde::archive

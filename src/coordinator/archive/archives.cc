@@ -15,11 +15,21 @@ namespace command = catalog::command;
 
 constexpr Duration kDestinationTime = 5s, kTimeToStop = 2s, kTimeToLook = 2s, kPoll = 50ms;
 
-// Gives the terms that an earlier archive there had.
+std::optional<Standing> as_stopped(const CatalogView& view, const Destination& destination) {
+  const auto last = std::ranges::find(view.stopped_archives, destination.location, &StoppedArchive::location);
+  if (last == view.stopped_archives.end()) return std::nullopt;
+  return Standing{
+      .until = last->reached, .step = last->step, .retention = last->retention, .hold = last->hold};
+}
+
+// Gives the terms that an earlier archive there had. The catalogue has the last word on them, unless it has
+// come back from an older image.
 Result<ArchiveTerms> claim(ObjectStore& objects, const Identity& identity, ArchiveTerms terms,
-                           bool names_retention) {
+                           const std::optional<Standing>& stopped, bool names_retention) {
   TRY(identity.check_free(objects));
-  if (const std::optional<Standing> standing = TRY(read_standing(objects))) {
+  std::optional<Standing> standing = TRY(read_standing(objects));
+  if (stopped && (!standing || standing->until <= stopped->until)) standing = stopped;
+  if (standing) {
     std::tie(terms.step, terms.retention, terms.hold) =
         std::tuple(standing->step, standing->retention, standing->hold);
   } else if (!names_retention && !TRY(list_links(objects)).empty()) {
@@ -71,8 +81,9 @@ Task<Status> Archives::start(Wishes wishes, Errand errand) {
   if (!goes_on) CO_TRY(check_is_plain(wishes.destination));
 
   auto look = [goes_on, terms, identity = Identity(view, terms.mark),
+               stopped = as_stopped(view, wishes.destination),
                names_retention = wishes.retention.has_value()](ObjectStore& objects) -> Result<ArchiveTerms> {
-    if (!goes_on) return claim(objects, identity, terms, names_retention);
+    if (!goes_on) return claim(objects, identity, terms, stopped, names_retention);
     TRY(identity.check(objects));
     return terms;
   };

@@ -54,7 +54,6 @@ Task<Status> Arrivals::prepare(Instant deadline) {
 
 Task<Status> Arrivals::begin(Shelved copy, Timestamp whole_from, Errand errand) {
   Collection& collection = copy.collection;
-  if (collection.proposal && !collection.proposal->pending()) collection.proposal.reset();
   collection.ending = {};
   return context_.catalog.safekeep({command::BeginArrival{std::move(copy), whole_from}}, std::move(errand));
 }
@@ -107,7 +106,7 @@ Task<Status> Arrivals::finish(uint64_t number, uint64_t features) {
   co_return co_await fence_shards(context_, deadline);
 }
 
-Task<Result<bool>> Arrivals::begin_undeleting(CollectionId id, std::string name, Errand errand) {
+Task<Result<bool>> Arrivals::begin_undeleting(CollectionId id, std::string name, Adapt adapt, Errand errand) {
   const Catalog& catalog = context_.catalog;
   CO_TRY(co_await prepare(errand.deadline));
   if (const auto found = catalog::find_deleted(catalog.view(), id); found && (*found)->at == kNever)
@@ -128,7 +127,8 @@ Task<Result<bool>> Arrivals::begin_undeleting(CollectionId id, std::string name,
   if (auto& proposal = copy.collection.proposal;
       proposal && proposal->id != hash64(encode(id), copy.collection.request))
     proposal.reset();
-  const Status begun = co_await begin(std::move(copy), catalog.view().horizon_of(id), std::move(errand));
+  CO_TRY(adapt(*original, copy.collection));
+  const Status begun = co_await begin(std::move(copy), catalog.view().history_since(id), std::move(errand));
   if (begun.is(Errc::exists) && is_back(catalog.view(), id, name)) co_return false;
   CO_TRY(begun);
   co_return true;

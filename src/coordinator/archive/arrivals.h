@@ -20,7 +20,9 @@ class Arrivals {
   // What a keyed request to undelete has as its KeyedRequest::proposal, until it has its outcome.
   static uint64_t undeletion(CollectionId id, std::string_view name);
   // Has the hosts copy a deleted collection. False if that has come back under this name already.
-  Task<Result<bool>> begin_undeleting(CollectionId id, std::string name, Errand errand);
+  // `adapt` is given the original, and the copy to change or refuse.
+  using Adapt = std::function<Status(const Shelved& original, Collection& copy)>;
+  Task<Result<bool>> begin_undeleting(CollectionId id, std::string name, Adapt adapt, Errand errand);
   // False if they are still at it by then.
   Task<Result<bool>> await_undeletion(CollectionId id, std::string name, std::optional<KeyedRequest> record,
                                       Instant until);

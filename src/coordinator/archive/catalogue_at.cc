@@ -144,9 +144,11 @@ Manifest between(Manifest earlier, CatalogueCopy later, const std::optional<Chan
     earlier.definitions.revised[id] = earlier.definitions.revision;
     if (later.manifest.history.horizons.contains(id))
       earlier.history.horizons.try_emplace(id, std::min(at, later.manifest.history.horizons.at(id)));
+    earlier.history.whole_from.insert(later.manifest.history.whole_from.extract(id));
   }
   earlier.format = later.manifest.format;
   earlier.tombstones = std::move(tombstones);
+  earlier.revoked = std::move(later.manifest.revoked);
   earlier.history.eras = std::move(later.manifest.history.eras);
   std::erase_if(earlier.history.eras, [&](const Era& era) { return era.from > at; });
   return earlier;

@@ -94,7 +94,7 @@ void RestorePlan::skip_to(const RestoreMark& mark) {
   std::erase_if(batches, [](const Batch& batch) { return batch.parts.empty(); });
 }
 
-LongHistory newest_history(ObjectStore& objects, const std::set<TimeSpan>& links) {
+Manifest newest_catalogue(ObjectStore& objects, const std::set<TimeSpan>& links) {
   const auto read = [&](TimeSpan span) -> Result<CatalogueCopy> {
     const Link link = TRY(read_link(objects, span));
     if (link.editions.empty()) return Error{Errc::not_found};
@@ -102,7 +102,7 @@ LongHistory newest_history(ObjectStore& objects, const std::set<TimeSpan>& links
   };
   for (const TimeSpan span : std::views::reverse(links)) {
     if (Result<CatalogueCopy> copy = read(span); copy && check_times(copy->manifest))
-      return std::move(copy->manifest.history);
+      return std::move(copy->manifest);
   }
   return {};
 }

@@ -63,8 +63,8 @@ struct RestorePlan {
   void skip_to(const RestoreMark& mark);
 };
 
-// For its dates: that of the newest copy of the catalogue that can be read.
-LongHistory newest_history(ObjectStore& objects, const std::set<TimeSpan>& links);
+// The newest copy of the catalogue that can be read. Its dates and revocations hold for every moment.
+Manifest newest_catalogue(ObjectStore& objects, const std::set<TimeSpan>& links);
 
 // Errc::history_gone if the archive does not reach that time, and Errc::not_found if it lacks an object. With
 // `resumes`, it takes the base that gives the plan that id, if any does.

@@ -1,6 +1,7 @@
 #include "coordinator/archive/scribe.h"
 
 #include "base/env/fan_out.h"
+#include "base/finally.h"
 #include "catalog/admin.h"
 #include "catalog/state/arrivals.h"
 #include "coordinator/archive/destination.h"
@@ -10,7 +11,7 @@ namespace varde::archive {
 namespace {
 
 constexpr Duration kReadingTime = 2s, kPageTime = 3s, kPartTime = 15s, kRoundTime = 10s, kShunnedFor = 30s;
-constexpr Duration kLongestPartTime = 16min;
+constexpr Duration kLongestPartTime = 16min, kAskEvery = 5s;
 constexpr size_t kCopiedAtOnce = 1 << 20;
 
 Task<Result<Gathered>> gather_some(const Context& context, ArchiveRequest request,
@@ -30,10 +31,18 @@ Task<Result<Gathered>> gather_some(const Context& context, ArchiveRequest reques
 
 Scribe::Scribe(const Context& context, Outside& outside)
     : context_(context), outside_(outside), part_time_(kPartTime) {
-  context.router.serve<WritePart>([this](const WritePart& request) {
-    const uint64_t* restore = std::get_if<uint64_t>(&request.sink);
-    return restore != nullptr ? copy(*restore, request.cursors) : write(request);
+  context.router.serve<WritePart>([this](const WritePart& request) { return serve(request); });
+  context.router.serve<StillWriting>([serving = serving_](const StillWriting& which) -> Task<Result<bool>> {
+    co_return serving->contains(which.digest);
   });
+}
+
+Task<Result<Haul>> Scribe::serve(WritePart request) {
+  const Finally done(
+      [serving = serving_, entry = serving_->insert(hash64(encode(request)))] { serving->erase(entry); });
+  if (const uint64_t* restore = std::get_if<uint64_t>(&request.sink))
+    co_return co_await copy(*restore, std::move(request.cursors));
+  co_return co_await write(std::move(request));
 }
 
 Task<Result<Haul>> Scribe::write(WritePart request) {
@@ -103,14 +112,31 @@ Task<std::map<HostId, std::vector<Cursor>>> Scribe::deal(std::vector<Cursor> cur
   co_return hands;
 }
 
+// A part may take minutes on a slow line. A request or a reply that is lost must not pass for that.
+Task<> Scribe::watch(HostId host, uint64_t digest, Future<Result<Haul>> reply) {
+  for (Result<bool> goes_on = true; goes_on && *goes_on;) {
+    co_await sleep(context_.env, kAskEvery);
+    goes_on = co_await context_.router.call_at(host, StillWriting{digest}, context_.env.now() + kAskEvery);
+  }
+  reply.set(Error{Errc::unavailable, "it does not answer"});
+}
+
+Task<Result<Haul>> Scribe::ask(HostId host, WritePart request, Instant deadline) {
+  Scope scope;
+  const Future<Result<Haul>> reply =
+      start(context_.env, scope, context_.router.call_at(host, request, deadline));
+  if (context_.catalog.format() >= StillWriting::kSince)
+    scope.spawn(watch(host, hash64(encode(request)), reply));
+  co_return co_await within(context_.env, deadline - context_.env.now(), reply,
+                            Error{Errc::unavailable, "it or its destination does not answer"});
+}
+
 Task<Status> Scribe::keep_busy(HostId host, WritePart request, Sketch& sketch, Round& round) {
   Status outcome = Done{};
   const Instant enough = context_.env.now() + kRoundTime;
   for (bool first = true; !request.cursors.empty() && context_.env.now() < enough; first = false) {
     const Instant began = context_.env.now(), deadline = began + part_time_;
-    Result<Haul> haul =
-        co_await within(context_.env, part_time_, context_.router.call_at(host, request, deadline),
-                        Error{Errc::unavailable, "it or its destination does not answer"});
+    Result<Haul> haul = co_await ask(host, request, deadline);
     if (!haul) {
       if (context_.env.now() >= deadline) ++round.late;
       shunned_[host] = context_.env.now() + kShunnedFor;

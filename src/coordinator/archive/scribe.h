@@ -30,6 +30,15 @@ struct WritePart {
   static constexpr Key key = 0;  // It goes to a host, and not to a shard.
 };
 
+// Whether the host is still at work on a WritePart.
+struct StillWriting {
+  static constexpr Verb kVerb = 171;
+  static constexpr Format kSince = kDatedArchiveFormat;
+  using Reply = bool;
+  uint64_t digest = 0;  // Of its encoding.
+  static constexpr Key key = 0;
+};
+
 class Scribe {
  public:
   Scribe(const Context& context, Outside& outside);
@@ -51,11 +60,16 @@ class Scribe {
   Task<Result<Haul>> write(WritePart request);
   Task<Result<Haul>> copy(uint64_t restore, std::vector<Cursor> cursors);
   Task<std::map<HostId, std::vector<Cursor>>> deal(std::vector<Cursor> cursors);
+  Task<Result<Haul>> serve(WritePart request);
+  Task<Result<Haul>> ask(HostId host, WritePart request, Instant deadline);
+  Task<> watch(HostId host, uint64_t digest, Future<Result<Haul>> reply);
   Task<Status> keep_busy(HostId host, WritePart request, Sketch& sketch, Round& round);
 
   const Context& context_;
   Outside& outside_;
   Duration part_time_;  // It follows the speed of the way to the destination, which all hosts may share.
+  // As StillWriting names them. A request may outlive the scribe.
+  std::shared_ptr<std::multiset<uint64_t>> serving_ = std::make_shared<std::multiset<uint64_t>>();
   std::map<HostId, Instant> shunned_;  // Until then, others write for those that have failed to.
 };
 

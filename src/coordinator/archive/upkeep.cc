@@ -46,6 +46,19 @@ Status check_parts_are_there(ObjectStore& objects, TimeSpan span) {
 
 }  // namespace
 
+// Fails if the reading tells nothing of the link.
+Result<bool> Upkeep::is_sound(TimeSpan span, const Status& reading) {
+  if (reading) return true;
+  if (!reading.is(Errc::invalid) && !reading.is(Errc::not_found)) return reading.error();
+  damage_.try_emplace(span, reading.error().detail);
+  return false;
+}
+
+Upkeep::Damage Upkeep::take_damage() {
+  spoilt_.clear();
+  return std::exchange(damage_, {});
+}
+
 Status Upkeep::merge(ObjectStore& objects, std::span<const Link> links, Format format) {
   Link merged{{links.front().span.since, links.back().span.until}, links.back().precedes_a_base};
   std::deque<Bytes> contents;
@@ -79,14 +92,37 @@ Result<Timestamp> Upkeep::oldest_to_keep(ObjectStore& objects, const Orders& ord
   std::erase_if(ages_, [&](const auto& base) { return !links_.contains({kNever, base.first}); });
   const std::ranges::subrange dated(links_.begin(), links_.upper_bound({kNever, orders.dated}));
   for (const TimeSpan base : std::views::reverse(dated)) {
-    last_read_ = base;
-    if (!ages_.contains(base.until)) ages_.emplace(base.until, TRY(read_link(objects, base)).age);
+    if (!ages_.contains(base.until)) {
+      const Result<Link> link = read_link(objects, base);
+      if (!TRY(is_sound(base, link ? Status(Done{}) : link.error()))) continue;
+      ages_.emplace(base.until, link->age);
+    }
     const Duration age = ages_.at(base.until);
     if ((age == 0s ? orders.first_age : age) >= orders.aged) continue;
-    if (base != dated.front()) TRY(check_parts_are_there(objects, base));
+    if (base != dated.front() && !TRY(is_sound(base, check_parts_are_there(objects, base)))) continue;
     return base.until;
   }
   return kNever;
+}
+
+// False if it has nothing to merge.
+Result<bool> Upkeep::merge_in(ObjectStore& objects, std::span<const TimeSpan> stretch, Format format) {
+  std::vector<Link> run;
+  uint64_t bytes = 0;
+  for (const TimeSpan span : stretch) {
+    last_read_ = span;
+    const Link& link = run.emplace_back(TRY(read_link(objects, span)));
+    bytes += link.bytes();
+    if (bytes > kMostMergedBytes || !link.whole.empty()) break;
+    if (!link.precedes_a_base && span != stretch.back()) continue;
+    if (run.size() > 1) {
+      TRY(merge(objects, run, format));
+      return true;
+    }
+    run.clear();
+    bytes = 0;
+  }
+  return false;
 }
 
 // Windows are aligned powers of two, so two archivers never make links that overlap in part.
@@ -95,24 +131,20 @@ Result<bool> Upkeep::merge_some(ObjectStore& objects, std::span<const TimeSpan> 
   const auto window_of = [&](TimeSpan link) { return raw(link.until) / window; };
   for (auto first = path.begin(), last = first; first != path.end(); first = last) {
     last = std::ranges::upper_bound(first, path.end(), window_of(*first), {}, window_of);
-    const TimeSpan stretch{first->since, std::prev(last)->until};
-    if (last == path.end() || last - first == 1 || settled_.contains(stretch)) continue;
-    std::vector<Link> run;
-    uint64_t bytes = 0;
-    for (const TimeSpan span : std::span(first, last)) {
-      last_read_ = span;
-      const Link& link = run.emplace_back(TRY(read_link(objects, span)));
-      bytes += link.bytes();
-      if (bytes > kMostMergedBytes || !link.whole.empty()) break;
-      if (!link.precedes_a_base && span.until != stretch.until) continue;
-      if (run.size() > 1) {
-        TRY(merge(objects, run, format));
-        return true;
-      }
-      run.clear();
-      bytes = 0;
+    const std::span links(first, last);
+    const TimeSpan stretch{first->since, links.back().until};
+    if (last == path.end() || links.size() == 1 || settled_.contains(stretch) || spoilt_.contains(stretch))
+      continue;
+    const Result<bool> merged = merge_in(objects, links, format);
+    if (merged && *merged) return true;
+    if (merged) {
+      settled_.insert(stretch);
+      continue;
     }
-    settled_.insert(stretch);
+    // The stretch stays as it is, so nothing else will look at the links after that one.
+    spoilt_.insert(stretch);
+    TRY(is_sound(last_read_, merged.error()));
+    for (const TimeSpan span : links) TRY(is_sound(span, check_parts_are_there(objects, span)));
   }
   return false;
 }

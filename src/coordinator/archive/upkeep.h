@@ -20,9 +20,13 @@ class Upkeep {
   // Does a few seconds of work, and says whether it found any.
   Result<bool> step(ObjectStore& objects, const Orders& orders);
   [[nodiscard]] const std::set<TimeSpan>& links() const { return links_; }  // As the last step found them.
-  [[nodiscard]] TimeSpan last_read() const { return last_read_; }  // The link in which a step met damage.
+  // Links that cannot be restored, and why. Steps go round them, and look again after this call.
+  using Damage = std::map<TimeSpan, std::string>;
+  Damage take_damage();
 
  private:
+  Result<bool> is_sound(TimeSpan span, const Status& reading);
+  Result<bool> merge_in(ObjectStore& objects, std::span<const TimeSpan> stretch, Format format);
   Result<Timestamp> oldest_to_keep(ObjectStore& objects, const Orders& orders);
   Status merge(ObjectStore& objects, std::span<const Link> links, Format format);
   Result<bool> merge_some(ObjectStore& objects, std::span<const TimeSpan> path, uint64_t window,
@@ -30,6 +34,8 @@ class Upkeep {
 
   std::set<TimeSpan> links_;
   TimeSpan last_read_;
+  Damage damage_;
+  std::set<TimeSpan> spoilt_;           // Stretches with some of that.
   std::map<Timestamp, Duration> ages_;  // Of bases.
   std::set<TimeSpan> settled_;          // Stretches that have nothing to merge.
   std::set<TimeSpan> emptied_;          // Some stores go on listing such folders.

@@ -142,6 +142,7 @@ void add_catalogue_to(Manifest& manifest, const Context& context) {
   for (const auto& [name, collection] : view.collections) manifest.collections.push_back(collection);
   manifest.accounts.insert(view.accounts.begin(), view.accounts.end());
   manifest.access = view.access;
+  if (view.format >= kRevocationsFormat) manifest.revoked = view.barred.certificates;
 }
 
 Status check_not_far_ahead(const Manifest& manifest, Timestamp now) {
@@ -350,6 +351,7 @@ Task<Status> Backups::finish_restore(Manifest manifest) {
                                          std::move(manifest.gaps),
                                          std::move(manifest.requests)};
   finish.access = std::move(manifest.access);
+  finish.revoked = std::move(manifest.revoked);
   co_return co_await context_.catalog.finish_restore(std::move(finish), deadline);
 }
 

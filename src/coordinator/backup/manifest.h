@@ -7,6 +7,7 @@
 namespace varde {
 
 inline constexpr Format kLineageFormat = 3;  // Backups list deleted collections and earlier restores.
+inline constexpr Format kRevocationsFormat = 5;
 
 struct Manifest {
   uint64_t id = 0;       // Owns the backup's pins while it is being taken,
@@ -23,8 +24,10 @@ struct Manifest {
   std::vector<Gap> gaps;
   KeyedRequests requests;
   AccessPolicy access;
+  std::set<CertificateId> revoked;  // Of nodes.
   static constexpr std::tuple kAdded{Added{2, &Manifest::lead}, Added{3, &Manifest::tombstones},
-                                     Added{4, &Manifest::access}};
+                                     Added{4, &Manifest::access},
+                                     Added{kRevocationsFormat, &Manifest::revoked}};
 
   // Before 0.3.0, `lead` counted only the leaps of restores.
   [[nodiscard]] Timestamp taken() const { return std::min(at - lead, history.date_of(at)); }

@@ -25,7 +25,7 @@ Task<Result<VersionsRequest::Reply>> Leader::serve(const VersionsRequest& reques
   VersionList list(request, std::min(request.before, at + 1ns));
   list.reply.at = at;
   for (Evaluator evaluator(env_, SIZE_MAX);;) {
-    list.reply.since = catalog_.view().horizon_of(request.collection);
+    list.reply.since = catalog_.view().history_since(request.collection);
     CO_TRY(check_history(list.reply.since, std::nullopt, row.layer));
     if (at < list.reply.since)
       co_return Error{Errc::unavailable, "the read took longer than versions are kept"};

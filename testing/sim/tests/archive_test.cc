@@ -105,6 +105,24 @@ TEST(ArchiveHold, OfSecondsLeavesNoGapWhileLinksArrive) {
   EXPECT_THAT(await_archive(stage.cluster, check::History{}), testing::SizeIs(1));
 }
 
+// The others fail now and then, so parts are dealt to it. It leads nothing, so nobody suspects it.
+TEST(ArchiveParts, ThatAreLostOnTheirWayDoNotPassForSlow) {
+  Stage stage;
+  ASSERT_TRUE(stage.cluster.run(start_archive(stage.cluster, {.step = 1s})).value());
+  ASSERT_THAT(await_archive(stage.cluster, check::History{}), testing::SizeIs(1));
+  stage.cluster.add_node();
+  stage.world.run_for(300ms);
+  stage.world.isolate(4);
+  stage.world.objects->failures = 0.2;
+  stage.world.run_for(8min);
+  stage.world.heal();
+  stage.world.objects->failures = 0;
+  const auto reach = [&] { return archive::list_links(*stage.world.objects)->rbegin()->until; };
+  const Timestamp before = reach();
+  stage.world.run_for(20s);
+  EXPECT_GT(reach(), before);
+}
+
 TEST(RestoreInstalments, BringPinsAfterTheBeginning) {
   Stage source;
   EXPECT_EQ(source.ask(1, check::post("/snapshots", "{}")).status, 201);

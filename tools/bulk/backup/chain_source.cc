@@ -235,7 +235,8 @@ Result<std::unique_ptr<RestoreSource>> open_chain(const BackupOptions& options, 
       return fail(Errc::invalid, "{} is not a finished backup, nor an archive with a whole base",
                   options.place.location);
     const Timestamp latest = spans.back().until;
-    const LongHistory history = newest_history(*objects, links);
+    const Manifest newest = newest_catalogue(*objects, links);
+    const LongHistory& history = newest.history;
     const bool goes_on = under_way.id != 0 && !chains_to(links, under_way.at).empty();
     // Links beyond a gap show that the latest time that can be restored is not the one that is expected.
     const Timestamp at = !options.at.empty() ? TRY(parse_time(options.at, history, latest))
@@ -244,6 +245,9 @@ Result<std::unique_ptr<RestoreSource>> open_chain(const BackupOptions& options, 
     Result<RestorePlan> planned = plan_restore(*objects, links, at, under_way.id);
     if (planned.is(Errc::history_gone)) return out_of_reach(spans, links, history, at);
     RestorePlan plan = TRY(std::move(planned));
+    plan.manifest.revoked.insert(newest.revoked.begin(), newest.revoked.end());
+    if (!plan.manifest.revoked.empty())
+      plan.manifest.format = std::max(plan.manifest.format, kRevocationsFormat);
     TRY(api::check_manifest(plan.manifest));
     TRY(narrow_to(plan.manifest, options.collection));
     const bool is_resumed = plan.manifest.id == under_way.id && under_way.mark;

@@ -41,6 +41,7 @@ Result<Instalments> instalments_of(const Manifest& manifest) {
     });
   };
   Manifest first = blank, last = manifest;
+  first.revoked = manifest.revoked;
   first.pins = std::exchange(last.pins, {});
   cut(first, &Manifest::pins, all.before_versions);
   all.before_versions.insert(all.before_versions.begin(), {"PUT", "", binary::write(first)});

@@ -1,25 +1,40 @@
 // Restoring one collection into a cluster that is in use.
 #include <fmt/format.h>
+#include <simdjson.h>
 
 #include <random>
 
 #include "api/read/binary.h"
 #include "bulk/backup/line.h"
 #include "bulk/backup/source.h"
+#include "catalog/state/arrivals.h"
 
 namespace varde {
 namespace {
 
+// Before a node of an earlier release has begun a copy that nothing would finish.
+Status check_is_upgraded(BlockingLine& line) {
+  simdjson::dom::parser parser;
+  uint64_t format = 0;
+  if (parser.parse(TRY(line.call("GET", "/cluster")))["format"].get(format) == simdjson::SUCCESS &&
+      format >= catalog::kArrivalsFormat)
+    return Done{};
+  return Error{Errc::unavailable, "this needs every node to be upgraded; see `varde status`"};
+}
+
 // The numbers and names of the collections that are to keep out of its polygons.
-Result<std::vector<Collection>> lines_of(BackupOptions options, const Manifest& chosen) {
+Result<std::vector<Collection>> lines_of(BackupOptions options, Manifest& chosen) {
+  Collection& polygons = chosen.collections.front();
   std::set<CollectionId> named;
-  for (const Rules* rules : chosen.collections.front().binding_rules())
+  for (const Rules* rules : polygons.binding_rules())
     named.insert(rules->not_crossed_by.begin(), rules->not_crossed_by.end());
   std::vector<Collection> lines;
   if (named.empty()) return lines;
   // An old copy beside the real one must not refuse edits of the lines.
   if (options.name != options.collection) {
     fmt::print(stderr, "Under another name, '{}' comes without its rule notCrossedBy.\n", options.collection);
+    if (polygons.rules) polygons.rules->not_crossed_by.clear();
+    if (polygons.proposal) polygons.proposal->rules.not_crossed_by.clear();
     return lines;
   }
   options.collection.clear();
@@ -35,17 +50,19 @@ Result<std::vector<Collection>> lines_of(BackupOptions options, const Manifest& 
 
 Status restore_collection(const BackupOptions& options, RestoreSource& source, RestoreTarget target) {
   const Manifest& chosen = source.manifest();
-  Manifest one{
-      .at = chosen.at, .collections = chosen.collections, .history = {.horizons = chosen.history.horizons}};
+  Manifest one{.at = chosen.at,
+               .collections = chosen.collections,
+               .format = catalog::kArrivalsFormat,
+               .history = {.horizons = chosen.history.horizons, .whole_from = chosen.history.whole_from}};
   one.collections.front().name = options.name;
-  std::ranges::move(TRY(lines_of(options, chosen)), std::back_inserter(one.collections));
+  std::vector<Collection> lines = TRY(lines_of(options, one));
+  std::ranges::move(lines, std::back_inserter(one.collections));
 
   BlockingLine line(target.cluster);
+  TRY(check_is_upgraded(line));
   std::random_device entropy;
   const uint64_t run = std::uniform_int_distribution<uint64_t>(1)(entropy);
   const Bytes number = TRY(line.call("PUT", restore_path(run) + "/arrival", binary::write(one)));
-  if (number.empty())
-    return Error{Errc::unavailable, "this needs every node to be upgraded; see `varde status`"};
   target.path = restore_path(TRY(binary::read<uint64_t>(number)));
 
   Progress progress("restored");
