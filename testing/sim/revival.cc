@@ -7,6 +7,7 @@
 #include "api/collection/dataset.h"
 #include "api/read/binary.h"
 #include "check/draw.h"
+#include "check/timeline.h"
 #include "coordinator/backup/manifest.h"
 #include "shard/protocol/archive.h"
 #include "shard/protocol/overlay.h"
@@ -135,6 +136,7 @@ class Revival final : public SideShow {
 
   Task<> round() {
     co_await add_marks();
+    if (random_.chance(0.3)) co_await add_and_revert_a_batch();
     const std::optional<Saved> saved = random_.chance(0.4) ? co_await save() : std::nullopt;
     uint64_t number = co_await remove(kName);
     if (saved) {
@@ -149,16 +151,40 @@ class Revival final : public SideShow {
     co_await look(keeper_);
   }
 
-  Task<> add_marks() {
+  Task<> add_marks(std::string batch = {}) {
     std::vector<Item> items(contents_.size() == 1 ? 30 : 6);
     for (Item& item : items)
       item = {Shape{.bounds = draw_area(random_, whole_map(recorder_.options), 1)}, {++last_mark_}};
     HttpRequest request = post("/transactions", transaction_body({}, {}, items));
     boost::replace_all(request.body, collection_name(kMarks), kName);
+    if (!batch.empty()) request.headers.emplace_back("varde-batch", std::move(batch));
     const Reply reply = co_await settle(keeper_, request, {200});
     Marks marks = contents_.back().marks;
     for (size_t i = 0; i < reply.document.ids.size(); ++i) marks[reply.document.ids[i]] = items[i].fields[0];
     change_to(std::move(marks), reply.call.sent);
+  }
+
+  // Of two reverts that are open side by side, one is discarded.
+  Task<> add_and_revert_a_batch() {
+    const Reply before = co_await keeper_.ask(get(path_of(kName) + "/items?limit=10000"), {200});
+    if (!before.document.snapshot) co_return;
+    const Marks earlier = contents_.back().marks;
+    const std::string batch = fmt::format("{:x}", random_.next());
+    for (uint64_t left = 2 + random_.below(3); left > 0; --left) co_await add_marks(batch);
+    const HttpRequest revert =
+        post(fmt::format("/commits/{}/revert?batch={}", describe(*before.document.snapshot), batch));
+    std::vector<std::string> open;
+    for (uint64_t left = 1 + random_.below(2); left > 0; --left) {
+      const HttpRequest request = keyed(revert);
+      std::ignore = co_await send(request, random_.between(1ms, 200ms));
+      const Reply opened = co_await settle(keeper_, request, {201});
+      if (opened.status == 201) open.push_back("/workspaces/" + opened.document.id);
+    }
+    if (open.empty()) co_return;
+    const Reply landed = co_await settle(keeper_, post(open.front() + "/commit"), {200});
+    change_to(earlier, landed.call.sent);
+    if (open.size() > 1) co_await insist(keyed({"DELETE", open.back()}), {204});
+    co_await look(keeper_);
   }
 
   Task<> undelete(uint64_t number) {
