@@ -111,10 +111,13 @@ TEST(ArchiveParts, ThatAreLostOnTheirWayDoNotPassForSlow) {
   ASSERT_TRUE(stage.cluster.run(start_archive(stage.cluster, {.step = 1s})).value());
   ASSERT_THAT(await_archive(stage.cluster, check::History{}), testing::SizeIs(1));
   stage.cluster.add_node();
-  stage.world.run_for(300ms);
+  stage.world.run_for(30ms);
   stage.world.isolate(4);
-  stage.world.objects->failures = 0.2;
-  stage.world.run_for(8min);
+  stage.world.objects->failures = 0.4;
+  for (int second = 0; second < 100; ++second) {
+    stage.commit(1, {river()});  // A link without changes has no parts.
+    stage.world.run_for(1s);
+  }
   stage.world.heal();
   stage.world.objects->failures = 0;
   const auto reach = [&] { return archive::list_links(*stage.world.objects)->rbegin()->until; };
