@@ -18,6 +18,7 @@ One file for each key decision: the problem, the options with their figures, and
 - [Huge commits](huge-commits.md)
 - [Trying again what was seen once](unexplained.md)
 - [Workspaces](workspaces.md)
+- [Clashes and waits of long edits that stay inexact](clashes-that-stay-inexact.md)
 - [The horizon trails the slowest clock](slow-clocks.md)
 - [One short ceiling for each host](host-ceilings.md)
 - [Cluster time follows a majority's wall clocks](majority-time.md)
@@ -40,6 +41,9 @@ One file for each key decision: the problem, the options with their figures, and
 ## Replication
 
 - [An override is one election](one-override.md)
+- [One gate before a copy is destroyed](one-gate.md)
+- [Waits and losses that were tried once more, and stay](waits-that-stay.md)
+- [Four wrong answers that no node can tell from right ones](what-no-node-can-tell.md)
 - [Comparing copies of the catalogue](comparing-copies-of-the-catalogue.md)
 - [Consensus: what a replicated write may cost](consensus.md)
 - [Fewer rounds for the same commits](rounds.md)
@@ -80,6 +84,7 @@ One file for each key decision: the problem, the options with their figures, and
 ## The tail and overload
 
 - [One deadline around every request](one-deadline.md)
+- [One account of memory for every request](one-account-of-memory.md)
 - [Why the gates failed with CPU to spare](stalls.md)
 - [Keeping long edits out of the tail](bulky-work.md)
 - [Costly filters and many receipts](costly-requests.md)
@@ -148,6 +153,7 @@ One file for each key decision: the problem, the options with their figures, and
 ## Testing
 
 - [Simulation and the history checker](simulation.md)
+- [The real QGIS in CI](ci-with-qgis.md)
 - [Checks that had been loosened](loosened-checks.md)
 - [Checking the promises from outside](independent-check.md)
 - [The last known losses and wrong answers](remaining-rows.md)
