@@ -474,4 +474,18 @@ void Replica::compact(raft::Index through) {
   account();
 }
 
+void Replica::compact_sparingly() {
+  // Writers would wait for ever for one whose disk takes nothing.
+  const auto is_stuck = [&](HostId host) {
+    return hub_.peers.alive(host) &&
+           (hub_.peers.fitness(host) == Fitness::bad_disk || hub_.peers.is_short_of_room(host));
+  };
+  const bool spares = core_.leading() && std::ranges::none_of(members_.others(hub_.self), is_stuck);
+  const raft::Index held = spares ? core_.held_by_those_in_reach() : applied_;
+  compact(std::min(held, hub_.snapshots.oldest_sent(id_)));
+  if (held >= applied_) return;
+  core_.announce();
+  hub_.flush_soon(*this);
+}
+
 }  // namespace varde::replica

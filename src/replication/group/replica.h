@@ -141,6 +141,8 @@ class Replica final : public Group {
   // Copies its records to the end of the log, if it can do so without a checkpoint.
   bool rewrite_if_unchanged();
   void compact(raft::Index through);
+  // Keeps what a living follower or a snapshot's receiver has yet to get, and sends the former theirs now.
+  void compact_sparingly();
   // The snapshot's files are durable. False if it is of no use now.
   bool install(Base snapshot, raft::Term senders_term, bool keys_have_leaders);
   [[nodiscard]] bool skips_a_fork(raft::EntryId snapshot) const;  // And so would lose keys.

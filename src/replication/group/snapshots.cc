@@ -101,9 +101,9 @@ Task<Result<OpenSnapshot::Reply>> Snapshots::open(HostId from, OpenSnapshot requ
       replica->tell_forks(from);
       co_return reply;
     }
-    if (serves(replica->applied(), replica->members()) && !replica->checkpointing())
-      replica->request_checkpoint();
-    if (replica->has_dependants()) break;
+    const bool could_serve = serves(replica->applied(), replica->members());
+    if (could_serve && !replica->checkpointing()) replica->request_checkpoint();
+    if (replica->has_dependants() || (!could_serve && replica->core().wants_snapshot())) break;
   }
   // The checkpoint may be waiting for a child, and the child for the asker's vote.
   if (const Replica* replica = hub_.find(request.group); replica && replica->has_dependants())
@@ -179,19 +179,21 @@ Task<> Snapshots::work() {
       const uint64_t transfer = hub_.env.random().next();
       const Status pulled = co_await pull(group, source, transfer);
       hub_.rpc.send(source, CloseSnapshot{transfer});
+      incoming_.at(group).has_failed = !pulled;
       if (!pulled) spdlog::debug("no snapshot of shard {} yet: {}", group, pulled.error().detail);
     }
     incoming_.at(group).busy = false;
   }
 }
 
-// The leader if there is one, since it has the entries that follow. But any replica's state will do.
+// The leader if there is one, since it keeps the entries that follow. Failing that, any replica's state will
+// do.
 HostId Snapshots::choose_source(GroupId group) const {
   const Replica* replica = hub_.find(group);
   if (replica == nullptr || !replica->core().wants_snapshot()) return kNoHost;
   const HostId leader = replica->core().leader();
   if (leader != kNoHost && leader != hub_.self &&
-      (replica->core().blank() || hub_.env.random().chance(0.8))) {
+      (replica->core().blank() || !incoming_.at(group).has_failed || hub_.env.random().chance(0.8))) {
     return leader;
   }
   std::vector<HostId> others = replica->members().others(hub_.self);

@@ -56,6 +56,7 @@ class Snapshots {
   std::deque<GroupId> queue_;
   struct Incoming {
     bool busy = false;              // Queued or being pulled.
+    bool has_failed = false;        // In the last attempt.
     std::vector<FileHandle> files;  // Of the attempts so far.
   };
   std::map<GroupId, Incoming> incoming_;

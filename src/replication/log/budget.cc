@@ -8,6 +8,18 @@ namespace {
 constexpr Duration kReviewDelay = 5ms;  // A review visits every replica, so requests for one are gathered.
 constexpr size_t kConcurrentCheckpoints = 4;
 constexpr uint32_t kStuckTicks = 6;
+constexpr uint64_t kCheaperThanASnapshot = 16 << 10;  // Bytes of one group's entries.
+
+// The bytes of each group's applied entries, largest first.
+std::vector<std::pair<uint64_t, GroupId>> longest_applied_logs(const Hub& hub) {
+  std::vector<std::pair<uint64_t, GroupId>> logs;
+  for (const auto& [id, replica] : hub.replicas()) {
+    if (const uint64_t bytes = replica->core().log().bytes({}, replica->applied()))
+      logs.emplace_back(bytes, id);
+  }
+  std::ranges::sort(logs, std::greater());
+  return logs;
+}
 
 }  // namespace
 
@@ -122,21 +134,24 @@ void Budget::review() {
   unfinished_ |= oldest < keep_from || log_bytes_ > hub_.options.memory_bytes / 4;
 }
 
-// Applied entries are kept for followers that lack them. The longest logs give way first. Entries that follow
-// a snapshot on its way may take twice the room, since dropping them wastes the transfer.
+// Applied entries are kept for followers that lack them. The longest logs give way first. Entries that a
+// living follower has yet to get, or that follow a snapshot on its way, may take twice the room: dropping
+// them costs a snapshot. They keep half of that whatever is unapplied, and short logs stay. Writers then wait
+// instead.
 void Budget::compact_logs() {
   const uint64_t limit = hub_.options.memory_bytes / 4;
   if (log_bytes_ <= limit) return;
-  std::vector<std::pair<uint64_t, GroupId>> order;
-  for (const auto& [id, replica] : hub_.replicas()) {
-    order.emplace_back(replica->core().log().bytes({}, replica->applied()), id);
+  for (const auto& [bytes, id] : longest_applied_logs(hub_)) {
+    if (log_bytes_ > limit - limit / 8) hub_.find(id)->compact_sparingly();
   }
-  std::ranges::sort(order, std::greater());
-  for (const auto& [bytes, id] : order) {
-    if (log_bytes_ > limit - limit / 8) hub_.find(id)->compact(hub_.snapshots.oldest_sent(id));
-  }
-  for (const auto& [bytes, id] : order) {
-    if (log_bytes_ > 2 * limit) hub_.find(id)->compact(hub_.find(id)->applied());
+  if (log_bytes_ <= 2 * limit) return;
+  const auto logs = longest_applied_logs(hub_);
+  uint64_t kept = 0;
+  for (const auto& [bytes, id] : logs) kept += bytes;
+  for (const auto& [bytes, id] : logs) {
+    if (log_bytes_ <= 2 * limit || kept <= limit || bytes < kCheaperThanASnapshot) return;
+    hub_.find(id)->compact(hub_.find(id)->applied());
+    kept -= bytes;
   }
 }
 
@@ -163,7 +178,9 @@ void Budget::start_checkpoints(BatchNumber keep_from) {
   unfinished_ = false;
   for (Replica* replica : waiting) {
     if (!is_due(replica)) continue;
-    if (running < kConcurrentCheckpoints) replica->start_checkpoint();
+    // A small shard would be last for ever on a busy host, and its peer fetches only a few at a time.
+    const bool awaited = replica->checkpoint_requested() && hub_.snapshots.awaited(replica->id());
+    if (running < kConcurrentCheckpoints * (awaited ? 2 : 1)) replica->start_checkpoint();
     if (replica->checkpointing()) {
       ++running;
       staying -= replica->unflushed_bytes();

@@ -178,6 +178,20 @@ std::optional<uint64_t> Core::lag(HostId follower) const {
   return log_.bytes(found->held, log_.last().index) + found->backlog_bytes;
 }
 
+Index Core::held_by_those_in_reach() const {
+  Index held = log_.last().index;
+  for (const Progress& each : as_leader().followers) {
+    if (!reachable_(each.host) || each.backoff == kMostDoublings) continue;
+    // One that is probed at the log's start is fetching a snapshot, unless it has only dropped what follows.
+    if (!each.probing) {
+      held = std::min(held, each.held);
+    } else if (each.held >= log_.start().index || each.next > log_.start().index + 1) {
+      held = std::min(held, each.next - 1);
+    }
+  }
+  return held;
+}
+
 bool Core::has_nearly_applied(HostId follower, Index index) const {
   return std::ranges::any_of(as_leader().followers, [&](const Progress& each) {
     return each.host == follower && each.commit >= index && each.backlog_bytes == 0;
