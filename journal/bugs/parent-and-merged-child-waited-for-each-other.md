@@ -8,8 +8,11 @@
 
 **Fix.** A replica whose keys have later leaders counts as dismissed even while it must stay, and a dismissed child releases its parent.
 
-**Test.** `varde-sim --zones`: 10 of 600 seeds failed before, and 3 of 800 after, those for want of memory.
+**Test.** `MergedChild.*`. With `varde-sim --zones`, 10 of 600 seeds failed before, and 3 of 800 after, those for want of memory.
 
 **Cost.** None.
 
 **Tried.** Releasing only a child that its peers had dismissed left those whose peers were gone.
+
+**Why no copy is lost.** The child is released only with a checkpoint of its own in the log, so it no longer needs the parent's entries here. On other hosts it is not needed either: it is dismissed only by a committed membership,
+or once confirmed leaders have all its keys at a later epoch. Being dismissed deletes no copy. It leaves only when those leaders answer and this node's replica of the new owner has the keys, and then through the gate.
