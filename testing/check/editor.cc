@@ -35,6 +35,14 @@ bool waited_without_cause(const Recorder& recorder, const std::string& workspace
          });
 }
 
+// Only a new base, or a write to what it asked about, can change the answer to a search in a workspace.
+bool may_alter(std::span<const Edit::Step> steps, const Query& query) {
+  return std::ranges::any_of(steps, [&](const Edit::Step& step) {
+    const auto* write = std::get_if<Write>(&step);
+    return write != nullptr ? query.concerns(write->ref) : std::holds_alternative<Edit::Rebase>(step);
+  });
+}
+
 // As a client does that sends back all that it has read, with only some parts changed.
 void keep_some_parts(Random& random, const Edit& edit, Write& replacement) {
   for (const Edit::Step& step : std::views::reverse(edit.steps)) {
@@ -160,7 +168,8 @@ Task<bool> Editor::send(User& author, std::vector<Write> writes) {
   if (search) receipts.push_back(search->first.receipt);
   const Reply reply = co_await author.ask(
       with_retry_key(author.write_request(path(), receipts, writes), random.next()), expected);
-  const bool may_be_outdated = search && search->second < open_.edit.steps.size();
+  const bool may_be_outdated =
+      search && may_alter(std::span(open_.edit.steps).subspan(search->second), search->first.read.query);
   if (&author == &user_ && reply.document.code == "conflict" && !may_be_outdated)
     user_.complain("conflicts", "a lone editor got " + reply.response.body);
   if (!reply.succeeded()) co_return !reply.in_doubt || (reply.status != 0 && reply.status != 410);
