@@ -67,6 +67,25 @@ def test_work_in_a_waiting_workspace_is_not_discarded(staff, tmp_path):
     assert id is None and set(by_name(staff.kari, roads)) == {"a", "there", "further"}
 
 
+def test_a_rebase_of_a_waiting_workspace_is_no_work_in_it(staff, tmp_path):
+    roads, tablet, id = waiting_tablet(staff, tmp_path)
+    root, theirs = (
+        f"/workspaces/{id}",
+        staff.ola.post("/workspaces", {"name": "x", "reviewers": ["*"]}, status=201)["id"],
+    )
+    paving = update(roads, by_name(staff.kari, roads)["a"]["id"], state="paved")
+    staff.ola.post(f"/workspaces/{theirs}/transactions", {"writes": [paving]})
+    approve(staff.per, theirs)
+    staff.ola.post(f"/workspaces/{theirs}/commit")
+    staff.kari.post(
+        f"{root}/rebase", {"upTo": staff.kari.get(f"{root}/conflicts")["upTo"], "others": "merge"}
+    )
+    tablet.change("a", lanes=3)
+    approve(staff.ola, tablet.sync().workspace)
+    tablet.sync()
+    assert by_name(staff.kari, roads)["a"]["properties"].items() >= {"lanes": 3, "state": "paved"}.items()
+
+
 def test_further_edits_keep_the_reviewers(staff, tmp_path):
     _, tablet, _ = waiting_tablet(staff, tmp_path, reviewers=["per"])
     tablet.change(None, "POINT(3 3)", name="further")

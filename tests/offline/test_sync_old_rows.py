@@ -3,8 +3,8 @@
 import shutil
 
 import pytest
-from osgeo import gdal
-from service import delete, line, move, update
+from osgeo import gdal, ogr
+from service import delete, line, move, point, update
 from tablet import Tablet, by_name, client
 
 from .test_sync_unseen import clashes_of
@@ -88,3 +88,72 @@ def test_the_same_edit_in_another_copy_is_its_own(live, roads, tablet, tmp_path)
         road = by_name(live, roads)["a"]
         assert road["properties"]["lanes"] == 2
         live.commit(update(roads, road["id"], lanes=1))
+
+
+def save_old_row(tablet, read, name, **values):
+    [old] = [row for row in read.GetLayer(0) if row["name"] == name]
+    with tablet.layer() as layer:
+        row = ogr.Feature(layer.GetLayerDefn())
+        row.SetFrom(old)
+        row.SetFID(old.GetFID())
+        for key, value in values.items():
+            row[key] = value
+        assert layer.SetFeature(row) == 0
+
+
+def widened_after_a_read(live, roads, folder, value):
+    ids = live.add(roads, *(point(1, 1, name=name, odd=value, lanes=1) for name in "abc"))
+    tablet = Tablet(client.Client(live.url), folder / "d.gpkg", roads).check_out()
+    read = read_all(tablet)
+    live.commit(update(roads, ids[2], odd=3))
+    tablet.sync()
+    return tablet, read
+
+
+@pytest.mark.parametrize("is_whole_layer", [False, True])
+@pytest.mark.parametrize("value", ["12", "true", True, "2020-01-01T10:00:00Z"])
+def test_a_row_that_was_read_before_its_column_was_widened_keeps_its_value(
+    live, roads, tmp_path, value, is_whole_layer
+):
+    tablet, read = widened_after_a_read(live, roads, tmp_path, value)
+    if is_whole_layer:
+        gdal.VectorTranslate(str(tablet.path), read, accessMode="overwrite")
+        tablet.sql("UPDATE LAYER SET lanes = 2 WHERE name = 'a'")
+    else:
+        save_old_row(tablet, read, "a", lanes=2)
+    assert tablet.sync("theirs").sent == 1
+    tablet.sql("UPDATE LAYER SET lanes = lanes + 1")
+    tablet.sync()
+    found = [road["properties"] for _, road in sorted(by_name(live, roads).items())]
+    assert repr([(one["odd"], one["lanes"]) for one in found]) == repr([(value, 3), (value, 2), (3, 2)])
+
+
+def test_a_row_that_differs_only_by_an_old_spelling_is_a_clash(live, roads, tmp_path):
+    tablet, read = widened_after_a_read(live, roads, tmp_path, "12")
+    save_old_row(tablet, read, "a")
+    tablet.sql("UPDATE LAYER SET odd = '12' WHERE name = 'b'")
+    assert clashes_of(tablet) == {"a": ["/properties/odd"]}
+    assert tablet.sync("mine").sent == 2
+    assert [by_name(live, roads)[name]["properties"]["odd"] for name in "ab"] == [12, 12]
+
+
+@pytest.mark.parametrize(
+    "patch",
+    [
+        {"geometry": {"type": "MultiLineString", "coordinates": [[[1, 1], [2, 2]], [[3, 3], [4, 4]]]}},
+        {"geometry": {"type": "LineString", "coordinates": [[1, 1, 5], [2, 3, 6]]}},
+        {"properties": {"house": 13}},
+        {"properties": {"lit": "partly"}},
+        {"properties": {"seen": "in spring"}},
+    ],
+)
+def test_an_old_value_clashes_although_the_new_one_is_of_another_type(live, roads, tmp_path, patch):
+    values = {"house": "12", "lit": True, "seen": "2020-01-01T10:00:00+02:00"}
+    [id] = live.add(roads, line((1, 1), (2, 2), name="a", lanes=1, **values))
+    tablet = Tablet(client.Client(live.url), tmp_path / "d.gpkg", roads).check_out()
+    read = read_all(tablet)
+    live.commit(update(roads, id) | {"patch": patch})
+    tablet.sync()
+    save_old_row(tablet, read, "a", lanes=2)
+    contested = [f"/properties/{key}" for key in patch.get("properties", ())] or ["/geometry"]
+    assert clashes_of(tablet) == {"a": contested}

@@ -80,6 +80,16 @@ def shows(kind: Kind, cell: Any, value: Any, is_marked: bool) -> bool:
     return False
 
 
+def once_showed(cell: Any, value: Any) -> bool:
+    """Whether it is the value as a column of its own type had it, before that became one of text or JSON."""
+    if isinstance(value, bool):
+        return bool(cell == str(int(value)))
+    if not (isinstance(cell, str) and isinstance(value, str)):
+        return False
+    moment = re.sub(r"(:\d\d(\.\d+)?[-+]\d\d):?(\d\d)?$", lambda m: f"{m[1]}:{m[3] or '00'}", cell)
+    return cell == value or shows(Kind.MOMENT, moment.replace("/", "-"), value, False)
+
+
 def may_be_shifted(value: Any, base: Any) -> bool:
     """Whether it is what QGIS, in some time zone, makes of a time that has none."""
     with suppress(ValueError, TypeError, AttributeError):

@@ -3,6 +3,7 @@ rows and the record of what they were change in one transaction."""
 
 import re
 import sqlite3
+import time
 from array import array
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from typing import Any, NamedTuple
@@ -14,6 +15,7 @@ from .cells import (
     edited_value,
     from_blob,
     from_cell,
+    once_showed,
     shows,
     to_blob,
     to_cell,
@@ -184,8 +186,8 @@ class Field(NamedTuple):
 class Table:
     """A layer as it is now, whatever other programs have made of it.
 
-    It keeps two members of `about` up to date. "columns" has each one's property, and whether it holds JSON.
-    "hidden" has the properties for which there was no room.
+    It keeps three members of `about` up to date. "columns" has each one's property, and whether it holds JSON.
+    "hidden" has the properties for which there was no room, and "widened" when each last got another type.
     `meant` gives the properties that the row with some id stands for, however its cells spell them.
 
     No column is marked as JSON, since QGIS drops or changes what it cannot take for a map or a plain list.
@@ -198,6 +200,7 @@ class Table:
         self._meant, self.is_in_use = meant, is_in_use
         name, epsg, known = about["table"], about["epsg"], about["columns"]
         self._hidden: dict[str, bool] = about.setdefault("hidden", {})
+        self.widened: dict[str, float] = about.setdefault("widened", {})
         self._db, self.name, self._sql, self._known = db, name, quoted(name), known
         described = db.execute(
             "SELECT column_name, geometry_type_name, srs_id, organization_coordsys_id, z "
@@ -264,6 +267,16 @@ class Table:
             reason = "it has a number that is not finite" if "JSON" in str(error) else error
             raise VardeError("invalid", f"the feature with fid {row[0]} in {self.name}: {reason}") from None
         return {"id": base["id"], "geometry": geometry, "properties": properties}
+
+    def old_spellings(self, row: Row, base: Json) -> list[str]:
+        """The properties whose cells are `base`'s values only as they were spelt before a widening."""
+        return [
+            key
+            for (key, (column, kind)), cell in zip(self.fields.items(), row[3:], strict=True)
+            if key in self.widened
+            and once_showed(cell, value := base["properties"].get(key))
+            and not shows(kind, cell, value, column in self.marked)
+        ]
 
     def put(self, features: Sequence[tuple[int | None, Json]]) -> list[int]:
         """Writes each to the row with that fid, or else to a new one. Returns the fids."""
@@ -453,6 +466,7 @@ class Table:
         self._declare(column, _DECLARED[kind])
         self._note_field(key, Field(column, kind))
         self.set_values(key, old)
+        self.widened[key] = time.time()
 
     def _declare(self, column: str, declared: str) -> None:
         """SQLite cannot change a column's type, so the table is made anew."""

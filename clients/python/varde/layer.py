@@ -14,17 +14,19 @@ import json
 import marshal
 import re
 import sqlite3
+import time
 from collections import Counter
 from collections.abc import Iterator, Mapping, Sequence
+from functools import partial
 from hashlib import sha256
 from itertools import accumulate
 
 from .cells import may_be_shifted
 from .columns import ID_FIELD, Kind, to_json
-from .differences import with_changes, with_values
+from .differences import changed_paths, with_changes, with_values
 from .exchange import Edit, Holding, narrowed, new_id, shape_of
 from .geopackage import Row, Table
-from .replaced import Replaced
+from .replaced import KEPT_SECONDS, Replaced
 from .unseen import Unseen
 from .values import FeatureId, Json
 
@@ -51,6 +53,7 @@ class Layer:
         self.unseen, self._replaced = Unseen(db, collection), Replaced(db, collection)
         rewrites = self.table.take_rewrites()
         self._find_edits(is_saved_whole=rewrites is None)
+        self._mend_old_spellings(rewrites)
         self._doubt_old_values(rewrites)
         self.table.forget_rewrites()
         if not self.table.is_in_use:
@@ -128,13 +131,37 @@ class Layer:
             if base:
                 self.edits[name] = Edit(self._collection, name, etag, base, None)
 
+    def _mend_old_spellings(self, rewrites: set[int] | None) -> None:
+        """A row that was read before its column was widened has the text "12" as what now means a number."""
+        recent = {key for key, at in self.table.widened.items() if at > time.time() - KEPT_SECONDS}
+        for name, (*_, mine) in list(self.edits.items()) if recent else ():
+            fid, given = self._fids.get(name, 0), self._given(name)
+            if not (mine and given and (rewrites is None or fid in rewrites)):
+                continue
+            [row] = self.table.rows([fid])
+            if not (keys := recent.intersection(self.table.old_spellings(row, given))):
+                continue
+            if rewrites is not None and not changed_paths(given, self._as_edit_of(row, given)):
+                self.unseen.note(name, mine, given)  # It may have been saved for just that.
+                continue
+            for key in keys:
+                self.table.set_values(key, [(given["properties"][key], fid)])
+            del self.edits[name]
+            self._compare(name, *next(self._digests([fid])))
+
+    def _as_edit_of(self, row: Row, version: Json) -> Json:
+        """What the row stands for if it was read when the feature was that."""
+        paths = [["properties", key] for key in self.table.old_spellings(row, version)]
+        return with_values(self.table.feature_of(row, version), version, paths)
+
     def _doubt_old_values(self, rewrites: set[int] | None) -> None:
         """Those that a program may have read before a sync, and saved after it: see replaced.py."""
         for name, (*_, base, mine) in self.edits.items():
             if base and not mine and rewrites is None and self._replaced.was_added(name):
                 self.unseen.note_paths(name, base, [[]])
             elif base and mine and (rewrites is None or self._fids[name] in rewrites):
-                paths = self._replaced.brought_back(name, base, mine)
+                [row] = self.table.rows([self._fids[name]])
+                paths = self._replaced.brought_back(name, base, partial(self._as_edit_of, row))
                 self.unseen.note(name, with_values(base, mine, paths), base)
 
     def _note_incoming(self, name: str, before: Json | None, after: Json | None) -> None:

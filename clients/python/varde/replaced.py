@@ -7,13 +7,13 @@ replaced value back, nothing tells whether that was meant. QGIS saves only the c
 import json
 import sqlite3
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 
 from .columns import to_json
 from .differences import Path, changed_paths, with_values
 from .values import Json
 
-_KEPT_SECONDS = 7 * 86_400
+KEPT_SECONDS = 7 * 86_400
 
 
 class Replaced:
@@ -21,7 +21,7 @@ class Replaced:
 
     def __init__(self, db: sqlite3.Connection, collection: str) -> None:
         self._db, self._collection = db, collection
-        db.execute("DELETE FROM gpkgext_varde_replaced WHERE at < ?", (time.time() - _KEPT_SECONDS,))
+        db.execute("DELETE FROM gpkgext_varde_replaced WHERE at < ?", (time.time() - KEPT_SECONDS,))
 
     def note(self, name: str, before: Json | None, after: Json | None) -> None:
         if paths := changed_paths(before, after):
@@ -43,14 +43,11 @@ class Replaced:
     def was_removed(self, name: str) -> bool:
         return any(not path and former is not None for path, former in self._changes(name))
 
-    def brought_back(self, name: str, base: Json, mine: Json) -> list[Path]:
-        """Where an edit restores what a sync has replaced."""
-
-        def is_in(feature: Json, path: Path, former: Json) -> bool:
-            return not changed_paths(feature, with_values(feature, former, [path]))
-
-        return [
-            path
-            for path, former in self._changes(name)
-            if path and former and is_in(mine, path, former) and not is_in(base, path, former)
-        ]
+    def brought_back(self, name: str, base: Json, read: Callable[[Json], Json]) -> list[Path]:
+        """Where a row has what a sync has replaced. `read` gives it as an edit of some version."""
+        paths = []
+        for path, former in self._changes(name):
+            if path and former and changed_paths(base, then := with_values(base, former, [path])):
+                if not changed_paths(then, with_values(then, read(then), [path])):
+                    paths.append(path)
+        return paths
