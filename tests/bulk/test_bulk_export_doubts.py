@@ -8,7 +8,7 @@ import pytest
 from api.test_undelete_tries import undelete
 from cluster import VARDE, varde, wait_until
 from gis_clients import test_api_qgis
-from service import Service, point
+from service import Service, point, update
 
 from bulk import test_bulk_edited_exports
 from bulk.test_bulk import exported, load, write_lines
@@ -60,6 +60,46 @@ def test_undone_additions_without_ids_come_back_once(cluster, live, roads, tmp_p
     for options in (["--overwrite"], []):
         assert signs.send(added, *options).returncode == 0
         assert signs.texts() == ["go", "slow", "stop", "yield"]
+
+
+def test_additions_that_a_colleague_has_edited_are_not_taken_for_undone(cluster, live, roads, tmp_path):
+    signs = Signs(cluster, live, roads, tmp_path / "signs.ndjson")
+    added = [point(n, n, text=text) for n, text in enumerate(("yield", "slow", "go"), 2)]
+    assert signs.send(added, "--allow-duplicates").returncode == 0
+    live.commit(*(update(roads, one["id"], height=2) for one in live.features(roads)))
+    for options in ([], ["--overwrite"]):
+        assert signs.send(added, "--allow-duplicates", *options).returncode == 0
+        assert signs.texts() == ["go", "slow", "stop", "yield"]
+
+
+def test_overwriting_one_clash_repeats_no_edit_that_was_set_back(district):
+    houses = district("ndjson")
+    houses.edit(1, state="mine")
+    assert houses.send().returncode == 0
+    houses.colleague(1, state="old")
+    houses.colleague(2, state="theirs")
+    houses.edit(2, state="mine")
+    assert "taken back on the map" in refusal(houses.send("--overwrite"))
+    assert houses.states() == {1: "old", 2: "mine", 3: "old", 4: "old"}
+    assert houses.send("--overwrite").returncode == 0 and houses.states()[1] == "mine"
+
+
+@pytest.mark.parametrize("is_deleted", [False, True])
+def test_a_removed_addition_causes_one_clash_at_most(district, is_deleted):
+    houses = district("ndjson")
+    houses.edit(1, state="first")
+    without = houses.path.read_text()
+    houses.add(NEW)
+    assert houses.send().returncode == 0
+    houses.path.write_text(without)
+    houses.edit(1, state="second")
+    if is_deleted:
+        houses.delete(5)
+    else:
+        assert "another copy" in refusal(houses.send()) and houses.send("--overwrite").returncode == 0
+    for state in ("third", "fourth"):
+        houses.edit(1, state=state)
+        assert houses.send().returncode == 0 and houses.states()[1] == state
 
 
 def test_an_undone_edit_that_the_file_gives_up_is_no_clash(cluster, district):
@@ -164,6 +204,9 @@ def test_a_merge_in_geojson_keeps_a_number_among_text(cluster, live, tmp_path):
         ("1234567890123456789", "1234567890123450000", False),
         ("0301", "302", True),
         ("301", "0301", True),
+        ("150", "0150", True),
+        ("1.1", "1.10", True),
+        ("1234567890123456701", "1234567890123456700", False),
     ],
 )
 def test_what_a_spreadsheet_makes_of_a_code_is_stored_only_on_request(

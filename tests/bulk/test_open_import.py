@@ -11,6 +11,7 @@ from osgeo import ogr
 from bulk import test_bulk_edited_exports, test_bulk_repeats
 from bulk.test_bulk import point
 from bulk.test_bulk_export_doubts import await_forgetting, forgetful_district, undo
+from bulk.test_bulk_export_identity import Signs
 
 crowded = test_bulk_repeats.crowded
 district = test_bulk_edited_exports.district
@@ -57,6 +58,16 @@ def test_an_import_of_one_addition_can_be_repeated_after_its_undo(cluster, distr
     undo(cluster, houses.send())
     if houses.send("--overwrite").returncode == 0 and 5 not in houses.states():
         pytest.fail("it counts as stored by an earlier import")
+
+
+@known("the base lacks the ids that the server made, so edited additions look the same")
+def test_additions_with_duplicates_allowed_can_be_repeated_after_their_undo(cluster, live, roads, tmp_path):
+    signs = Signs(cluster, live, roads, tmp_path / "signs.ndjson")
+    added = [point(n, n, properties={"text": text}) for n, text in enumerate(("yield", "slow", "go"), 2)]
+    undo(cluster, signs.send(added, "--allow-duplicates"))
+    assert signs.texts() == ["stop", "yield"]
+    if signs.send(added, "--allow-duplicates", "--overwrite").returncode == 0 and "go" not in signs.texts():
+        pytest.fail("they count as stored by an earlier import")
 
 
 @known("once the deletion has left the history, import cannot tell an undeletion from an older backup")

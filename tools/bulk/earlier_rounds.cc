@@ -20,7 +20,7 @@ bool is_stand_in(FeatureId id) { return id == stand_in_id(id.tag); }
 class LiveMap {
  public:
   LiveMap(const ExportBase& base, Client& client, std::string collection)
-      : client_(client), collection_(std::move(collection)) {
+      : base_(base), client_(client), collection_(std::move(collection)) {
     ContentIds content_ids;
     for (const FeatureId id : base.added()) {
       if (!is_stand_in(id)) continue;
@@ -59,11 +59,18 @@ class LiveMap {
     co_return parse_hex(commit).value_or(0) > raw(after);
   }
 
+  // Of an addition that has() does not find. One whose id the server has made may only have been edited.
+  Async<Result<bool>> is_surely_gone(Feature added) {
+    if (!is_stand_in(added.id())) co_return true;
+    co_return co_await shows_deletion(added, base_.find(added.id())->sent_after);
+  }
+
  private:
   [[nodiscard]] std::string name_on_map(Feature feature) const {
     return is_stand_in(feature.id()) ? names_.at(feature.id()) : name_of(feature);
   }
 
+  const ExportBase& base_;
   Client& client_;
   std::string collection_;
   std::map<FeatureId, std::string> names_;
@@ -78,7 +85,9 @@ enum class Fate : uint8_t { stands, taken_back, overtaken };
 Async<Result<Fate>> fate_of(Landing edit, LiveMap& map) {
   if (edit.before.empty()) {
     const Result<bool> is_there = co_await map.has(Feature(edit.after));
-    co_return CO_TRY(is_there) ? Fate::stands : Fate::taken_back;
+    if (CO_TRY(is_there)) co_return Fate::stands;
+    const Result<bool> is_gone = co_await map.is_surely_gone(Feature(edit.after));
+    co_return CO_TRY(is_gone) ? Fate::taken_back : Fate::overtaken;
   }
   const Result<EditOrigin> present = co_await map.read(Feature(edit.after));
   if (!present) co_return present.error();
@@ -166,6 +175,19 @@ Async<Status> follow_additions(ExportBase& base, Client& client, std::string col
     const Result<EditOrigin> then = co_await map.read(entry.last_sent(), format_hex(raw(entry.sent_after)));
     if (!then && !then.is(Errc::history_gone)) co_return then.error();
     if (*is_deleted || !then) base.note_missing(id);
+  }
+  co_return Done{};
+}
+
+Async<Status> follow_absences(FileEdits& edits, Client& client, std::string collection) {
+  const std::vector<Feature> absent = edits.telling_absences();
+  if (absent.empty()) co_return Done{};
+  LiveMap map(*edits.base(), client, std::move(collection));
+  for (const Feature added : absent) {
+    const Result<bool> is_there = co_await map.has(added);
+    if (!CO_TRY(is_there)) continue;
+    edits.suspect_a_copy();
+    break;
   }
   co_return Done{};
 }

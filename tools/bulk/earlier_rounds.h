@@ -18,6 +18,8 @@ Async<Status> follow_undos(ExportBase& base, Client& client, std::string collect
 // Marks the additions in doubt that the map lacks, unless it is sure that they never landed. A resumed import
 // repeats the requests of a killed run, and so needs no answer about those.
 Async<Status> follow_additions(ExportBase& base, Client& client, std::string collection, bool is_resumed);
+// Suspects that a surveyed file is another copy of the export if it lacks an addition that the map has.
+Async<Status> follow_absences(FileEdits& edits, Client& client, std::string collection);
 
 // Whether the versions of a feature on the live map, back from the `present` one, show that none of the edits
 // in doubt has landed. It is false if one of those versions is no longer kept.

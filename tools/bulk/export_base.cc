@@ -201,7 +201,7 @@ Status ExportBase::index(char kind, BytesView rows, Timestamp sent_after, BytesV
     if (may_be_lost && has_addition_->contains(feature.id()))
       may_be_lost = entry.is_missing = !has_addition_->at(feature.id());
     if (undone_.contains(bytes.data())) {
-      may_be_lost = true;
+      may_be_lost = entry.is_undone = true;
       entry.is_missing = entry.stored.empty();
     }
     switch (may_be_lost ? kInDoubt : kind) {

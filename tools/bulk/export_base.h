@@ -70,6 +70,7 @@ class ExportBase {
     Timestamp sent_after{};   // No version up to this one has any of them, or else the last that landed.
     bool is_missing = false;  // An import added it, or may have, but the collection lacks it.
     std::vector<Try> tries;   // Of the imports that sent those in doubt.
+    bool is_undone = false;   // One of those has landed, and been taken back on the map.
 
     [[nodiscard]] Feature last_sent() const { return Feature(perhaps.empty() ? as_in_file : perhaps.back()); }
     // `stored` with the edit. What the format did to the feature is undone.
@@ -96,6 +97,7 @@ class ExportBase {
   [[nodiscard]] const std::vector<std::vector<Landing>>& rounds() const {
     return rounds_;
   }  // Of each import.
+  [[nodiscard]] bool has_undone() const { return !undone_.empty(); }
   void for_each_exported(FunctionRef<void(const Entry&)> visit) const;
   [[nodiscard]] const Entry* find(FeatureId id) const;
   [[nodiscard]] BytesView about(std::string_view member) const;  // As JSON.

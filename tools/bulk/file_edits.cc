@@ -80,14 +80,18 @@ void FileEdits::survey(uint64_t number, Feature in_file, BytesView text) {
     without_ids_.emplace(number, std::move(named));
     return;
   }
-  if (const ExportBase::Entry* entry = base_->find(id); entry != nullptr && !entry->stored.empty()) {
+  const auto row = [&] {
+    return Row(with_id(Feature(named), id, in_file.client_id()),
+               options_.is_table ? SavedAs::table : form_of_geojson(text));
+  };
+  const ExportBase::Entry* entry = base_->find(id);
+  if (entry != nullptr && !entry->stored.empty()) {
     add_keys(given_columns_, Feature(entry->as_in_file));
     was_given_geometry_ |= Feature(entry->as_in_file).has_geometry();
-    if (entry->as_in_file != entry->exported) {
-      edited_again_.emplace_back(with_id(Feature(named), id, in_file.client_id()),
-                                 options_.is_table ? SavedAs::table : form_of_geojson(text));
-    }
+    if (entry->as_in_file != entry->exported) edited_again_.push_back(row());
   }
+  if (options_.wins_clashes && base_->has_undone() && (entry == nullptr || !entry->is_undone))
+    beside_undone_.push_back(row());
   if (has_etags_) return;
   const auto etag = etag_in(text);
   has_etags_ = etag && *etag;
@@ -135,27 +139,57 @@ Status FileEdits::end_survey() {
     }
     feature = with_id(Feature(feature), stand_in_id(last_id), {});
   }
-  lacks_an_addition_ = !added.empty();
-  may_be_a_copy_ = lacks_earlier_edits();
+  for (const auto& [place, sent] : added) absent_additions_.push_back(sent.id());
+  may_be_a_copy_ = std::ranges::any_of(edited_again_, [&](const Row& row) {
+    return base_->find(Feature(row.first).id())->is_taken_back_by(as_edited(row));
+  });
+  has_other_edits_ = options_.wins_clashes && base_->has_undone() && has_more_than_undone();
   if (!options_.is_table)
     base_->for_each_exported(
         [&](const ExportBase::Entry& entry) { mixed_fields_.add(Feature(entry.as_in_file)); });
   return Done{};
 }
 
-bool FileEdits::lacks_earlier_edits() const {
-  const auto is_absent = [&](FeatureId id) {
-    const ExportBase::Entry& entry = *base_->find(id);
-    return !entry.stored.empty() && !entry.last_sent().client_id().empty() && !uses_of_ids_.contains(id);
+Bytes FileEdits::as_edited(const Row& row) const {
+  const Feature saved(row.first);
+  return with_untouched_as_given(saved, Feature(base_->find(saved.id())->as_in_file), columns_, row.second);
+}
+
+bool FileEdits::has_more_than_undone() const {
+  const auto is_edited = [&](const Row& row) {
+    const ExportBase::Entry* entry = base_->find(Feature(row.first).id());
+    return entry == nullptr || entry->stored.empty() ||
+           !same_feature(Feature(as_edited(row)), Feature(entry->as_in_file));
   };
-  const auto takes_back = [&](const std::pair<Bytes, SavedAs>& row) {
-    const Feature saved(row.first);
-    const ExportBase::Entry& entry = *base_->find(saved.id());
-    return entry.is_taken_back_by(
-        with_untouched_as_given(saved, Feature(entry.as_in_file), columns_, row.second));
+  const auto is_new = [&](const auto& row) {
+    const ExportBase::Entry* entry = base_->find(Feature(row.second).id());
+    return entry == nullptr || (entry->stored.empty() && !entry->is_undone);
   };
-  return lacks_an_addition_ || std::ranges::any_of(base_->added(), is_absent) ||
-         std::ranges::any_of(edited_again_, takes_back);
+  return std::ranges::any_of(beside_undone_, is_edited) || std::ranges::any_of(without_ids_, is_new);
+}
+
+// An import that has stored a second edit of some feature has settled which copy counts. So a row that was
+// removed before that is held against the file no longer.
+std::vector<Feature> FileEdits::telling_absences() const {
+  const auto is_edited_again = [&](const Row& row) {
+    return base_->find(Feature(row.first).id())->is_edited_again_by(as_edited(row));
+  };
+  if (may_be_a_copy_ || std::ranges::none_of(edited_again_, is_edited_again)) return {};
+  const std::set<FeatureId> without_id(absent_additions_.begin(), absent_additions_.end());
+  std::set<FeatureId> stored;
+  std::vector<Feature> absent;
+  for (const std::vector<ExportBase::Landing>& round : base_->rounds()) {
+    if (std::ranges::any_of(round, [&](const auto& edit) { return stored.contains(Feature(edit.row).id()); }))
+      absent.clear();
+    for (const ExportBase::Landing& edit : round) {
+      const Feature row(edit.row);
+      stored.insert(row.id());
+      if (!edit.before.empty()) continue;
+      if (row.client_id().empty() ? without_id.contains(row.id()) : !uses_of_ids_.contains(row.id()))
+        absent.push_back(row);
+    }
+  }
+  return absent;
 }
 
 PropertyKeys FileEdits::dropped_columns() const {
@@ -179,9 +213,6 @@ Result<std::optional<FileEdit>> FileEdits::edit_of(uint64_t number, Feature in_f
   Bytes mine = with_id(Feature(named), id, in_file.client_id());
   const ExportBase::Entry* entry = base_->find(id);
   const SavedAs form = options_.is_table ? SavedAs::table : form_of_geojson(text);
-  const auto as_edited = [&] {
-    return with_untouched_as_given(Feature(mine), Feature(entry->as_in_file), columns_, form);
-  };
   // All the features of a commit have one version, so an etag vouches for no other id than it came with.
   if (etag && (entry == nullptr || *etag != entry->version)) {
     return Error{
@@ -190,7 +221,7 @@ Result<std::optional<FileEdit>> FileEdits::edit_of(uint64_t number, Feature in_f
         "Otherwise the .varde file is that of another export"};
   }
   if (!etag && entry != nullptr && !entry->exported.empty() && has_etags_ &&
-      !same_feature(Feature(as_edited()), Feature(entry->as_in_file))) {
+      !same_feature(Feature(as_edited({mine, form})), Feature(entry->as_in_file))) {
     return Error{Errc::unprocessable,
                  "a clash: it has the id of an exported feature, but not its etag. If it is new, give it "
                  "another id. Otherwise put its etag back"};
@@ -202,13 +233,14 @@ Result<std::optional<FileEdit>> FileEdits::edit_of(uint64_t number, Feature in_f
     if (entry != nullptr) edit.origin.perhaps = {entry->perhaps.begin(), entry->perhaps.end()};
     return std::optional(std::move(edit));
   }
-  mine = as_edited();
+  mine = as_edited({std::move(mine), form});
   const bool is_outdated = entry->as_in_file != entry->exported;
   if (entry->perhaps.empty() && same_feature(Feature(mine), Feature(entry->as_in_file))) {
     ++unedited_;
     if (is_outdated) ++imported_before_;
     return std::optional<FileEdit>();
   }
+  if (entry->is_undone && !same_feature(Feature(mine), Feature(entry->as_in_file))) TRY(check_not_undone(id));
   TRY(check_meant(Feature(mine), Feature(entry->as_in_file), form));
   note_edit(number, Feature(mine), entry->version);
   const bool takes_back =
@@ -254,7 +286,7 @@ Result<std::optional<FileEdit>> FileEdits::addition_of(uint64_t number) {
     return std::optional<FileEdit>();
   }
   const Feature mine(found->second);
-  if (lacks_an_addition_ && !options_.all_are_new && base_->find(mine.id()) == nullptr) {
+  if (!absent_additions_.empty() && !options_.all_are_new && base_->find(mine.id()) == nullptr) {
     return Error{
         Errc::unprocessable,
         "it has no id, and may be an edit of a feature that an earlier import added. To edit that, export "
@@ -265,7 +297,19 @@ Result<std::optional<FileEdit>> FileEdits::addition_of(uint64_t number) {
   return std::optional(FileEdit{with_id(mine, {}, {})});
 }
 
+// Whoever passes --overwrite for a new edit may not mean an old one, which a colleague has since taken back.
+Status FileEdits::check_not_undone(FeatureId id) const {
+  const ExportBase::Entry* entry = base_->find(id);
+  if (entry == nullptr || !entry->is_undone || !has_other_edits_) return Done{};
+  return Error{
+      Errc::unprocessable,
+      "a clash: an earlier import stored this edit, and it has since been taken back on the map. Take "
+      "it back in the file too. Or repeat --overwrite when the file's other edits have been stored, "
+      "which takes an import without --atomic"};
+}
+
 Status FileEdits::check_not_missing(FeatureId id) const {
+  TRY(check_not_undone(id));
   const ExportBase::Entry* entry = base_->find(id);
   if (entry == nullptr || !entry->is_missing || options_.wins_clashes) return Done{};
   return Error{Errc::unprocessable,

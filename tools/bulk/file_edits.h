@@ -52,6 +52,11 @@ class FileEdits {
 
   void survey(uint64_t number, Feature in_file, BytesView text);
   Status end_survey();
+  // After that: what earlier imports have added, if the file's lack of it would make some edit a clash. If
+  // the map still has any of it, the file may be another copy of the export.
+  [[nodiscard]] std::vector<Feature> telling_absences() const;
+  void suspect_a_copy() { may_be_a_copy_ = true; }
+  [[nodiscard]] const ExportBase* base() const { return base_.get(); }
 
   [[nodiscard]] bool has_base() const { return base_ != nullptr; }
   [[nodiscard]] PropertyKeys dropped_columns() const;
@@ -72,6 +77,7 @@ class FileEdits {
   Status note_end(Landed at_most, bool finished, std::string_view workspace = {});
 
  private:
+  using Row = std::pair<Bytes, SavedAs>;
   struct Sent {
     Bytes row;
     bool has_id = false;
@@ -81,7 +87,9 @@ class FileEdits {
   Result<std::optional<FileEdit>> addition_of(uint64_t number);
   [[nodiscard]] Status check_not_missing(FeatureId id) const;
   [[nodiscard]] Status check_meant(Feature mine, Feature given, SavedAs form) const;
-  [[nodiscard]] bool lacks_earlier_edits() const;
+  [[nodiscard]] Status check_not_undone(FeatureId id) const;
+  [[nodiscard]] Bytes as_edited(const Row& row) const;
+  [[nodiscard]] bool has_more_than_undone() const;
   void note_edit(uint64_t number, Feature in_file, Timestamp version);
 
   std::unique_ptr<ExportBase> base_;
@@ -91,11 +99,13 @@ class FileEdits {
   bool has_etags_ = false;
   Renumbering renumbering_;  // Until a row has an etag.
   MixedFields mixed_fields_;
-  std::vector<std::pair<Bytes, SavedAs>> edited_again_;  // Rows that differ from what an import has stored.
-  bool may_be_a_copy_ = false;  // Of the export, other than the one that was imported before.
+  std::vector<Row> edited_again_;   // Rows of the features that an import has stored.
+  std::vector<Row> beside_undone_;  // The other rows, if some edits have been undone and might win.
+  bool has_other_edits_ = false;    // Among those.
+  bool may_be_a_copy_ = false;      // Of the export, other than the one that was imported before.
   bool has_geometry_ = false, was_given_geometry_ = false;
-  std::map<uint64_t, Bytes> without_ids_;  // By number. After the survey, each has an id for the base.
-  bool lacks_an_addition_ = false;         // Of those that earlier imports have sent without an id.
+  std::map<uint64_t, Bytes> without_ids_;    // By number. After the survey, each has an id for the base.
+  std::vector<FeatureId> absent_additions_;  // Of those that earlier imports have sent without an id.
   std::atomic<uint64_t> unedited_ = 0, imported_before_ = 0;
 
   std::mutex mutex_;                 // Guards the rest.

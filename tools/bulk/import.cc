@@ -163,7 +163,7 @@ class Import {
       return fail(Errc::unprocessable,
                   "the collection makes its own ids; pass --ids server to drop the file's");
     }
-    if (edits_) TRY(survey_edits());
+    if (edits_) TRY(survey_edits(io, client));
     TRY(check_not_stored(io, client));
     const uint64_t features = file_bytes_ * first_chunk_->records.size() / (first_chunk_->text.size() + 1);
     const LoadEstimate estimate{sample_keys(file_), features, file_bytes_ / 2};
@@ -218,13 +218,14 @@ class Import {
     return block_on(io, follow_additions(*base_, client, collection, is_resumed));
   }
 
-  Status survey_edits() {
+  Status survey_edits(boost::asio::io_context& io, Client& client) {
     const auto survey = [&](uint64_t number, Feature feature, BytesView text) {
       edits_->survey(number, feature, text);
     };
     visit_features(*first_chunk_, survey);
     TRY(visit_later_features(survey));
-    return edits_->end_survey();
+    TRY(edits_->end_survey());
+    return block_on(io, follow_absences(*edits_, client, options_.collection));
   }
 
   Status note_end_of_edits(bool finished) {

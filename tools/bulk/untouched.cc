@@ -171,10 +171,11 @@ bool is_taken_for_number(BytesView saved, BytesView given) {
     const BytesView shown = saved.substr(0, saved.find('E'));
     return *is == to_digits(*was, static_cast<int>(std::ranges::count_if(shown, boost::is_digit())));
   }
-  if (*is == *was)
-    return given.starts_with('"') ? saved.size() < given.size() || saved.ends_with("0\"")
-                                  : saved.ends_with('0');
-  return std::abs(*was) >= 1e15 && is_rounding(*is, *was, SavedAs::table);
+  const bool is_long = std::abs(*was) >= 1e15;
+  if (*is != *was) return is_long && is_rounding(*is, *was, SavedAs::table);
+  if (!given.starts_with('"')) return saved.ends_with('0');
+  return saved.size() < given.size() || given.find_first_of("eE") != BytesView::npos ||
+         (is_long && saved.size() == given.size() && saved.ends_with("0\""));
 }
 
 // The key of the first property of `given` whose two values pass the test. An absent one is null.
