@@ -6,8 +6,8 @@
 
 **Cause.** A layer's types are fixed when it opens, and nothing compared its pages with them.
 
-**Fix.** What each field can hold is recorded under the opening, from the very definitions that the client gets. A page with newer rows is checked against that, and gets 409 if one does not fit.
+**Fix,** for GDAL. What each field can hold is recorded under the opening, from the very definitions that the client gets. A page with newer rows is checked against that, and gets 409 if one does not fit.
 
-**Test.** `test_a_layer_is_refused_a_value_that_it_cannot_hold`, and `test_an_open_layer_shows_a_colleagues_fraction_or_nothing` with the real QGIS.
+**Test.** `test_only_gdal_is_refused_a_value_that_it_cannot_hold`. For QGIS it is [still open](qgis-saved-a-part-after-a-fraction.md): `test_an_open_layer_shows_a_colleagues_fraction_or_nothing`.
 
 **Cost.** A small commit for each opened layer, and a read for each page with newer rows. A layer whose record could not be written within a second, or was past the guests' quota, is not checked: refusing it would stop reads whenever writes stop.

@@ -32,8 +32,8 @@ def described_qgis_layer(place, collection):
 @pytest.mark.parametrize(
     ("open_layer", "old", "new", "status"),
     [
-        (described_qgis_layer, 3, 2.75, 409),
-        (described_qgis_layer, 0.5, "12B", 409),
+        (described_qgis_layer, 3, 2.75, 200),
+        (described_qgis_layer, 0.5, "12B", 200),
         (described_qgis_layer, 3, 5_000_000_000, 200),
         (described_qgis_layer, True, [1], 200),
         (gdal_layer, 3, 2.75, 409),
@@ -45,7 +45,7 @@ def described_qgis_layer(place, collection):
         (gdal_layer, 3, None, 200),
     ],
 )
-def test_a_layer_is_refused_a_value_that_it_cannot_hold(
+def test_only_gdal_is_refused_a_value_that_it_cannot_hold(
     live, roads, in_workspace, open_layer, old, new, status
 ):
     live.add(roads, point(1, 1, width=old))

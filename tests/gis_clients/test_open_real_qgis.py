@@ -5,7 +5,7 @@ from relay import relay_to
 from service import point
 
 from gis_clients import test_api_qgis
-from gis_clients.test_real_qgis_layers import in_qgis
+from gis_clients.test_real_qgis_layers import add_step, in_qgis
 
 pytestmark = test_api_qgis.pytestmark
 
@@ -40,3 +40,25 @@ def test_a_filtered_layer_has_its_true_count(own_map, tmp_path, request):
     count = in_qgis(tmp_path, own_map.url, "roads", steps)
     fails_from_here(request, "QGIS asks for no count, and stops its own at 1,000")
     assert count in (1400, -1)
+
+
+def test_a_layer_with_a_limit_counts_no_further(own_map, tmp_path, request):
+    own_map.add("roads", *(point(10 + n / 1e4, 60, n=n) for n in range(50)))
+    steps = "result = len(list(layer.getFeatures())), layer.featureCount()"
+    read, count = in_qgis(tmp_path, own_map.url, "roads", steps, "maxNumFeatures='20'")
+    assert read == 20
+    fails_from_here(request, "QGIS asks for the count as it does without a limit")
+    assert count in (20, -1)
+
+
+def test_an_open_layer_shows_a_colleagues_fraction_or_nothing(own_map, tmp_path, request):
+    own_map.add("roads", point(10, 60, name="old", width=3, house=7))
+    steps = f"""
+assert list(layer.getFeatures())
+{add_step(own_map, point(10, 61, name="new", width=2.75, house="12B"))}
+layer.reload()
+result = [[road["width"], road["house"]] for road in layer.getFeatures() if road["name"] == "new"]
+"""
+    shown = in_qgis(tmp_path, own_map.url, "roads", steps)
+    fails_from_here(request, "its fields keep their types, and a refused page would cost it other features")
+    assert shown in ([], [[2.75, "12B"]])

@@ -50,15 +50,15 @@ result.append([road["n"] for road in layer.selectedFeatures()])
     assert selected == [[6, 16, 26, 36, 46], [6]]
 
 
-def test_an_open_layer_shows_a_colleagues_fraction_or_nothing(own_map, tmp_path):
-    own_map.add("roads", point(10, 60, name="old", width=3, house=7))
-    body = json.dumps(point(10, 61, name="new", width=2.75, house="12B")).encode()
-    steps = f"""
-assert list(layer.getFeatures())
-url, kind = "{own_map.url}/collections/roads/items", {{"Content-Type": "application/json"}}
-urllib.request.urlopen(urllib.request.Request(url, {body!r}, kind))
-layer.reload()
-result = [[road["width"], road["house"]] for road in layer.getFeatures() if road["name"] == "new"]
+def add_step(service, feature):
+    """Has a colleague add it while the layer is open."""
+    return f"""
+url, kind = "{service.url}/collections/roads/items", {{"Content-Type": "application/json"}}
+urllib.request.urlopen(urllib.request.Request(url, {json.dumps(feature).encode()!r}, kind))
 """
-    shown = in_qgis(tmp_path, own_map.url, "roads", steps)
-    assert shown in ([], [[2.75, "12B"]])
+
+
+def test_a_colleagues_fraction_costs_an_open_layer_no_feature(own_map, tmp_path):
+    own_map.add("roads", *(point(10 + n / 1e3, 60, width=1) for n in range(300)))
+    steps = add_step(own_map, point(10.2, 60, width=2.5)) + "result = len(list(layer.getFeatures()))"
+    assert in_qgis(tmp_path, own_map.url, "roads", steps, "pageSize='100'") == 301

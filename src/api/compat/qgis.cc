@@ -3,7 +3,6 @@
 #include "api/compat/choice.h"
 #include "api/compat/escaped_ids.h"
 #include "api/compat/gdal.h"
-#include "api/compat/given_types.h"
 #include "api/compat/page_values.h"
 #include "api/compat/qgis_digits.h"
 #include "api/compat/qgis_fields.h"
@@ -143,11 +142,11 @@ class Qgis final : public Profile {
     co_return std::optional<uint64_t>(counted->count);
   }
 
+  // No value has a page refused, as it has for GDAL: QGIS would take the earlier pages for the whole layer.
   Task<Status> show(Call& call, const Dataset& dataset, Page& page) const override {
     co_await escape_ids(call.env, dataset, page);
     if (!call.opening) co_return Done{};
     if (call.id.empty()) {
-      CO_TRY(co_await check_given_types(call, page));
       co_await spell_for_qgis(call, page);
     } else if (page.count > 0) {
       if (!call.is_stranger) co_await InsertTries(call).note_arrival(dataset.feature_id(call.id));
