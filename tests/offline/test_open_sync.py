@@ -3,8 +3,8 @@
 import shutil
 
 import pytest
-from service import point, update
-from tablet import Tablet, by_name, client
+from service import update
+from tablet import Tablet, by_name
 
 from .test_sync_files import needs_qgis
 from .test_sync_while_open import sync_beside_two_layers
@@ -27,14 +27,3 @@ def test_a_deletion_comes_in_although_qgis_keeps_a_descriptor_for_writing(live, 
     script = "layer.commitChanges(); layer.reload(); wells.reload(); list(wells.getFeatures()); waiting()"
     tablet = sync_beside_two_layers(live, roads, tmp_path / "d.gpkg", script)
     assert not tablet.sql("SELECT 1 FROM LAYER WHERE name = 'b'")
-
-
-def test_a_clash_is_in_the_clients_coordinates(live, tmp_path):
-    wells = live.collection(storageCrs="EPSG:25833")
-    [id] = live.add(wells, point(15, 60, name="a", depth=1))
-    tablet = Tablet(client.Client(live.url), tmp_path / "d.gpkg", wells).check_out()
-    tablet.change("a", depth=2)
-    live.commit(update(wells, id, depth=3))
-    seen = []
-    tablet.sync(lambda clash: seen.append(clash.theirs.geometry["coordinates"]) or "mine")
-    assert seen == [pytest.approx([15, 60])]

@@ -126,3 +126,16 @@ def test_an_import_of_a_checkout_keeps_its_types(live, roads, tmp_path):
     client.Client(live.url).checkout(path := tmp_path / "d.gpkg", roads)
     assert "a checkout" in varde("import", "--url", live.url, "--collection", roads, "--upsert", path).stderr
     assert [one["properties"]["odd"] for _, one in sorted(by_name(live, roads).items())] == values
+
+
+def test_a_clash_is_in_the_clients_coordinates(live, tmp_path):
+    wells = live.collection(storageCrs="EPSG:25833")
+    [id] = live.add(wells, point(15, 60, name="a", depth=1))
+    tablet = Tablet(client.Client(live.url), tmp_path / "d.gpkg", wells).check_out()
+    tablet.change("a", depth=2)
+    live.commit(update(wells, id, depth=3))
+    assert "500000" in varde("sync", "--url", live.url, "--json", tablet.path, check=False).stdout
+    seen = []
+    tablet.sync(lambda clash: seen.append(clash.theirs.geometry["coordinates"]) or "mine")
+    assert seen == [pytest.approx([15, 60])]
+    assert live.item(wells, id)["geometry"]["coordinates"] == pytest.approx([15, 60])

@@ -111,13 +111,13 @@ def positions(items: Any) -> Iterator[Any]:
             yield from positions(item)
 
 
-def _with_positions(items: Any, change: Callable[[Any], Any]) -> Any:
+def with_positions(items: Any, change: Callable[[Any], Any]) -> Any:
     if isinstance(items, dict):
         key = "geometries" if "geometries" in items else "coordinates"
-        return {"type": items["type"], key: _with_positions(items[key], change)}
+        return {"type": items["type"], key: with_positions(items[key], change)}
     if items and isinstance(items[0], int | float):
         return list(change(items))
-    return [_with_positions(item, change) for item in items]
+    return [with_positions(item, change) for item in items]
 
 
 def _bounds(geometry: Json) -> Bounds | None:
@@ -179,11 +179,11 @@ def edited_geometry(blob: bytes | None, base: Json | None, holds_heights: bool =
         return None
     geometry = from_blob(blob)
     if base is None:
-        return dict(_with_positions(geometry, list))
+        return dict(with_positions(geometry, list))
     geometry, exact = as_type(geometry, base["type"]), wkb_of(base)
     if wkb_of(geometry) == exact:
         return base
-    if holds_heights and wkb_of(geometry) == wkb_of(flat := _with_positions(base, lambda one: one[:2])):
+    if holds_heights and wkb_of(geometry) == wkb_of(flat := with_positions(base, lambda one: one[:2])):
         return dict(flat)
     known = {tuple(position[:2]): position for position in positions(base)}
     was_flat = not has_heights(base)
@@ -194,5 +194,5 @@ def edited_geometry(blob: bytes | None, base: Json | None, holds_heights: bool =
             return old or position
         return position[:2] if position[2] == 0 and (was_flat or old and len(old) == 2) else position
 
-    geometry = _with_positions(geometry, untouched)
+    geometry = with_positions(geometry, untouched)
     return base if wkb_of(geometry) == exact else geometry

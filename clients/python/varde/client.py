@@ -132,17 +132,19 @@ class Client(Definitions, History, Map):
         *,
         answers: Mapping[tuple[str, FeatureId], Keep] | None = None,
         reviewers: Sequence[str] | None = None,
+        file_coordinates: bool = False,
     ) -> Synced:
         """Lands a checkout's edits as one commit, and brings in the map's changes. Repeat it after any error.
 
         Conflict lists the clashes that are left. `answers` is for those of the last listing, by collection
         and id, and `keep` for all others. If the edits need approval, they wait in a workspace that
         `reviewers` may see, by default those of the edits that wait or else all. A later sync() lands them.
+        Clashes are in the client's `crs`, unless you ask for the `file_coordinates`.
         """
         named = {(collection, str(id)): answer for (collection, id), answer in (answers or {}).items()}
-        return synchronise(
-            self._transport, os.fspath(path), keep, named, None if reviewers is None else list(reviewers)
-        )
+        shared = None if reviewers is None else list(reviewers)
+        crs = None if file_coordinates else self._crs or "OGC:CRS84"
+        return synchronise(self._transport, os.fspath(path), keep, named, shared, crs)
 
     def changes(
         self,

@@ -186,7 +186,7 @@ class Field(NamedTuple):
 class Table:
     """A layer as it is now, whatever other programs have made of it.
 
-    It keeps three members of `about` up to date. "columns" has each one's property, and whether it holds JSON.
+    It keeps members of `about` up to date. "columns" has each one's property, and whether it holds JSON.
     "hidden" has the properties for which there was no room, and "widened" when each last got another type.
     `meant` gives the properties that the row with some id stands for, however its cells spell them.
 

@@ -25,6 +25,7 @@ from .exchange import Edit, Holding, body_of, in_parts, read_reply, still_wanted
 from .geopackage import common_shape, create_table
 from .ledger import Ledger
 from .pages import MEDIA_TYPE
+from .projected import in_system
 from .transport import Reply, Transport, Tries
 from .values import Clash, Json, Keep
 from .wkb import TYPES
@@ -207,7 +208,10 @@ class _Sync:
         keep: Resolver,
         answers: Mapping[tuple[str, str], Keep],
         reviewers: list[str] | None,
+        crs: str | None,
     ) -> None:
+        """`crs` is that of the clashes, or None for the file's."""
+        self._crs = crs
         self._transport, self._ledger, self._state = transport, ledger, ledger.state
         self._keep, self._answers, self._reviewers = keep, dict(answers), reviewers
         self._named = set(answers)  # `keep` is never for these.
@@ -380,6 +384,8 @@ class _Sync:
             change = "deleted" if theirs is None else "updated" if edit.base else "inserted"
             sides = {"change": change, "base": edit.base, "mine": edit.mine, "merged": edit.mine} | one
             clash = Clash.parse(sides)
+            if self._crs:
+                clash = in_system(clash, self._state["layers"][edit.collection]["epsg"], self._crs)
             # An answer holds only for the clash as it was listed.
             keep, shown = self._answers.pop(key, "merge"), [one.get("etag"), one["contested"]]
             if key not in self._named:
@@ -590,9 +596,10 @@ def synchronise(
     keep: Resolver,
     answers: Mapping[tuple[str, str], Keep],
     reviewers: list[str] | None,
+    crs: str | None = None,
 ) -> Synced:
     if not os.path.exists(path):
         raise VardeError("invalid", f"there is no file {path}")
     transport.connect_ahead()
     with _opened(path) as ledger:
-        return _Sync(transport, ledger, keep, answers, reviewers).run()
+        return _Sync(transport, ledger, keep, answers, reviewers, crs).run()

@@ -45,9 +45,9 @@ class Replaced:
 
     def brought_back(self, name: str, base: Json, read: Callable[[Json], Json]) -> list[Path]:
         """Where a row has what a sync has replaced. `read` gives it as an edit of some version."""
-        paths = []
-        for path, former in self._changes(name):
-            if path and former and changed_paths(base, then := with_values(base, former, [path])):
-                if not changed_paths(then, with_values(then, read(then), [path])):
-                    paths.append(path)
-        return paths
+        return [
+            path
+            for path, former in self._changes(name)
+            if path and former and changed_paths(base, then := with_values(base, former, [path]))
+            if not changed_paths(then, with_values(then, read(then), [path]))
+        ]

@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 import math
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
 from functools import lru_cache
 from itertools import chain
@@ -81,12 +81,19 @@ class Feature:
         fields["id"], fields["_packed"], fields["properties"], fields["etag"] = id, geometry, properties, etag
         return feature
 
+    def with_geometry_from(self, make: Callable[[], Json]) -> Feature:
+        """That is called when the geometry is first asked for."""
+        feature = object.__new__(Feature)
+        vars(feature).update(id=self.id, properties=self.properties, etag=self.etag, _make=make)
+        return feature
+
     if not TYPE_CHECKING:  # Or a checker would accept any name.
 
         def __getattr__(self, name: str) -> Json | None:
             if name != "geometry":
                 raise AttributeError(f"a Feature has no attribute {name!r}")
-            return vars(self).setdefault(name, packed.as_geojson(self._packed))
+            make = vars(self).get("_make")
+            return vars(self).setdefault(name, make() if make else packed.as_geojson(self._packed))
 
     @property
     def shape(self) -> BaseGeometry | None:

@@ -70,7 +70,7 @@ def sync(
         answers[collection, id] = "mine" if name in mine else "theirs"
     try:
         done = Client(url, route=False).sync(
-            path, keep or "merge", answers=answers, reviewers=reviewers or None
+            path, keep or "merge", answers=answers, reviewers=reviewers or None, file_coordinates=True
         )
     except Conflict as conflict:
         for clash in map(_as_json, conflict.clashes):
