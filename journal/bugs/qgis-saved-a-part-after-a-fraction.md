@@ -6,7 +6,7 @@
 
 **Cause.** We refused the page with that value, and QGIS takes a failed download for a finished one.
 
-**Fix.** That refusal is undone for QGIS. The value shows as NULL again until the layer is added anew, which is the lesser harm.
+**Fix.** That refusal is undone for QGIS, and for GDAL within it. The value shows as NULL again until the layer is added anew, which is the lesser harm.
 
 **Test.** `test_a_colleagues_fraction_costs_an_open_layer_no_feature`.
 

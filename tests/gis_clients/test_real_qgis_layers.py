@@ -2,6 +2,7 @@
 
 import json
 
+import pytest
 from service import line, point
 
 from gis_clients import test_api_qgis
@@ -58,7 +59,16 @@ urllib.request.urlopen(urllib.request.Request(url, {json.dumps(feature).encode()
 """
 
 
-def test_a_colleagues_fraction_costs_an_open_layer_no_feature(own_map, tmp_path):
-    own_map.add("roads", *(point(10 + n / 1e3, 60, width=1) for n in range(300)))
-    steps = add_step(own_map, point(10.2, 60, width=2.5)) + "result = len(list(layer.getFeatures()))"
-    assert in_qgis(tmp_path, own_map.url, "roads", steps, "pageSize='100'") == 301
+@pytest.mark.parametrize("through_gdal", [False, True])
+def test_a_colleagues_fraction_costs_an_open_layer_no_feature(own_map, tmp_path, through_gdal):
+    own_map.add("roads", *(point(10 + n / 1e3, 60, width=1) for n in range(1500)))
+    steps = (
+        through_gdal
+        * f"""
+layer = QgsVectorLayer("OAPIF:{own_map.url}|layername=roads", "roads", "ogr")
+assert list(layer.getFeatures())  # It opens the source anew for its first read.
+"""
+    )
+    steps += add_step(own_map, point(11.4, 60, width=2.5))
+    steps += "result = len(list(layer.getFeatures()))"
+    assert in_qgis(tmp_path, own_map.url, "roads", steps, "pageSize='500'") == 1501

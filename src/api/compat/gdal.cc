@@ -134,7 +134,8 @@ class Gdal final : public Profile {
 
   Task<Status> show(Call& call, const Dataset& dataset, Page& page) const override {
     CO_TRY(co_await check_fields_were_given(call, dataset.id, page));
-    CO_TRY(co_await check_given_types(call, page));
+    // QGIS would take the pages before a refusal for the whole layer.
+    if (release_of_qgis(call) == 0) CO_TRY(co_await check_given_types(call, page));
     const bool has_schema = call.opening && CO_TRY(co_await end_of_step(call, kSchema));
     // A client without a name shows that it is GDAL by fetching the schema that only GDAL reads.
     if (!has_schema && call.profile_root.empty() && name_of_client(call).empty() &&
