@@ -72,9 +72,9 @@ In the three worst cases no assertion had changed: the product had moved from un
 | Tests of dates after a leap | One wall clock no longer moves cluster time: its lead was 0.00 s. With a real leap, three that 0.3.0 passed gave a wrong map or date | They play real leaps too. The burst was fixed. After a leap that the catalogue was down for, a date gets 400, where 0.3.0 answered rightly |
 | `OfEarlierCommitsAreTrueAfterASlowWallClockAndALeap`; the upper bound in `ThatASmallStep*` | Deleted | Back, and passing. The bound is the end of the step, which cluster time now takes too |
 
-### Restored, and failing
+### Restored, and since fixed
 
-0.3.0 passed these. They are now `OpenDates.*`. Each takes wrong clocks on a majority, or a leap that only an upgrade allows, so none breaks the promise for format 4.
+0.3.0 passed these, and 0.4.0 did not. They [pass again](bugs/dates-that-an-earlier-release-got-right.md), but for the second, whose date is refused. Each takes wrong clocks on a majority, or a leap that only an upgrade allows, so none breaks the promise for format 4.
 
 | Case | Result |
 | --- | --- |

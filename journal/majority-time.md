@@ -51,11 +51,11 @@ Nodes that start with wrong clocks and reach no majority go on, and their commit
 | Refuse after every start alone | Most are right, as after a power cut, and their dates are promised. Not built |
 | A host remembers the date that it guessed, and checks it once the catalogue's leader hears a majority that agrees | Chosen. If it was over a second out, the catalogue records the span |
 
-The span also covers the other shards' commits, which were dated rightly. The guess is only in memory: after a reboot there is another monotonic clock to check it by. A reviewer (a model) points out that a restart of the process alone could keep it, which is not built.
+The span also covers the other shards' commits, which were dated rightly. The guess [outlasts a restart](bugs/restart-forgot-a-guessed-date.md).
 
 ## What cannot be told
 
 A reviewer (a model) showed what the deleted inference did better. It mended the dates of commits made under slow clocks once those were put right, and of commits after a leap that the catalogue was down for.
-The first now keep the dates that the clocks showed, and the dates of such an outage are refused. Format 3 has no field for the outage, so it gets an era whose lead is a nanosecond longer.
+The first are [mended again](bugs/dates-that-an-earlier-release-got-right.md) after a short spell, and the dates of such an outage are refused. Format 3 has no field for the outage, so it gets an era whose lead is a nanosecond longer.
 
 While a majority is wrong, or the only nodes that run are, commits get their dates. A date within a stop, next to a spell of slow clocks that covers it, is taken for one of that spell.

@@ -7,6 +7,7 @@
 #include "api/names.h"
 #include "api/read/dates.h"
 #include "api/routes.h"
+#include "catalog/state/known_dates.h"
 #include "coordinator/history/past.h"
 
 namespace varde::api {
@@ -17,13 +18,8 @@ constexpr size_t kCandidatesListed = 100;
 
 // RFC 3339, rounded up, so that a search at that date shows the commit.
 JsonText date_if_known(const Call& call, Timestamp at) {
-  const LongHistory& history = call.catalog.view().history;
-  const Timestamp date = history.date_of(at);
-  // If the catalogue was among fast nodes, their dates lie beyond the span, and an era began as they
-  // returned.
-  const auto next = std::ranges::upper_bound(history.eras, at, {}, &Era::from);
-  const Timestamp latest = next == history.eras.end() ? date : std::min(date, next->from - next->lead);
-  return history.is_misdated(latest) ? JsonText() : JsonText(format_date(date));
+  const std::optional<Timestamp> date = known_date_of(call.catalog.view().history, at);
+  return date ? JsonText(format_date(*date)) : JsonText();
 }
 
 std::string date_of(const Call& call, Timestamp at) {

@@ -8,6 +8,8 @@ namespace {
 
 constexpr Duration kReviewPeriod = 10ms;
 constexpr Duration kLeastLeap = 100ms, kLongLeap = 1s;
+constexpr Duration kLeastStep = 1ms, kOldestRise = 1min;
+constexpr size_t kMostBursts = 128;
 constexpr Duration kOldestReading = 30s;  // Outlasts the longest rest between heartbeats.
 constexpr Duration kPatienceForAMajority = 1s;
 constexpr Duration kPatienceInADispute = 4s;  // On top of that.
@@ -22,7 +24,8 @@ ClusterClock::ClusterClock(Env& env, NodeId self)
       self_(self),
       last_(std::min(env.wall_clock(), kLongAgo)),
       read_at_(env.now()),
-      review_at_(read_at_) {}
+      review_at_(read_at_),
+      reviewed_at_(read_at_) {}
 
 void ClusterClock::set_terms(Terms terms) {
   if (terms == terms_) return;
@@ -72,10 +75,14 @@ bool ClusterClock::try_to_reach(Timestamp floor) {
     if (read_at_ < *set_alone_at_ + (fastest > slowest + kAgreement ? kPatienceInADispute : 0s)) return false;
     // A clock that is behind the time on the disks is known to be wrong, and must not hold the others back.
     const Duration past = offset_of(last_) - terms_.least_lead - kLongLeap;
+    const auto date = [&] { return last_ - std::min(terms_.lead, Duration(raw(last_))); };
+    const Timestamp earliest = date();
     agree_among(std::ranges::count_if(heard, [&](Duration offset) { return offset >= past; }));
     agree_on({slowest, fastest});
-    guess_ = {read_at_, last_ - std::min(terms_.lead, Duration(raw(last_)))};
+    is_keeping_guess_ = bool(keep_guess_);
+    if (keep_guess_) keep_guess_({earliest, date(), read_at_});
   }
+  if (is_keeping_guess_) return false;
   // A floor that is further ahead comes from format 3, or from clocks that have been set back.
   const bool is_near = floor <= last_ + kFurthestCeiling;
   if (is_near && floor > last_ + std::max<Duration>(kLargestDebt - debt_, 0s)) return false;
@@ -83,14 +90,17 @@ bool ClusterClock::try_to_reach(Timestamp floor) {
   return true;
 }
 
-std::optional<std::pair<Timestamp, Timestamp>> ClusterClock::take_misdated() {
-  const std::optional<Duration> agreed = guess_ ? lead() : std::nullopt;
-  if (!agreed) return std::nullopt;
-  const auto [set_at, guessed] = *std::exchange(guess_, std::nullopt);
-  const Timestamp today = last_ - *agreed;
-  const Timestamp then = today - std::min<Duration>(read_at_ - set_at, Duration(raw(today)));
-  if (guessed <= then + kLongLeap && then <= guessed + kLongLeap) return std::nullopt;
-  return std::pair(std::min(guessed, then), today + kLongLeap);
+std::vector<ClusterClock::Rise> ClusterClock::rises() const {
+  std::vector<Rise> rises;
+  if (!agreed_) return rises;
+  const auto lead_at = [&](Timestamp time, Instant instant) {
+    return Duration(raw(time)) - instant.time_since_epoch() - *agreed_;
+  };
+  for (const auto& [from, to, began, ended] : bursts_) {
+    if (to > from + kLeastLeap + (ended - began) && read_at_ < ended + kOldestRise)
+      rises.push_back({from, to, lead_at(from, began), lead_at(to, ended)});
+  }
+  return rises;
 }
 
 void ClusterClock::follow(Timestamp seen) {
@@ -103,7 +113,20 @@ void ClusterClock::follow(Timestamp seen) {
   jump_to(seen);
 }
 
+void ClusterClock::note_step(Timestamp to) {
+  // After a start or a pause it only catches up, and cannot tell when the others leapt.
+  if (!was_set_ || read_at_ < woke_at_ + kLongLeap) return bursts_.clear();
+  if (bursts_.empty() || read_at_ > bursts_.back().began + kLeastLeap) {
+    if (!bursts_.empty() && bursts_.back().to <= bursts_.back().from + kLeastLeap) bursts_.pop_back();
+    if (bursts_.size() == kMostBursts) bursts_.erase(bursts_.begin());
+    bursts_.push_back({.from = last_, .began = read_at_});
+  }
+  bursts_.back().to = to;
+  bursts_.back().ended = read_at_;
+}
+
 void ClusterClock::jump_to(Timestamp to) {
+  if (to > last_ + kLeastStep) note_step(to);
   if (to > last_ + kLeastLeap) {
     if (last_ > leap_.to + kLongLeap) leap_ = {.from = last_, .at_start = !was_set_};
     leap_.to = to;
@@ -113,9 +136,14 @@ void ClusterClock::jump_to(Timestamp to) {
 
 void ClusterClock::review() {
   review_at_ = read_at_ + kReviewPeriod;
+  if (read_at_ > std::exchange(reviewed_at_, read_at_) + kLongLeap) woke_at_ = read_at_;
   std::erase_if(others_, [&](const auto& other) { return other.second.heard + kOldestReading < read_at_; });
   hears_a_majority_ =
       others_.size() >= terms_.nodes / 2 && agree_among(std::max(terms_.nodes, others_.size() + 1));
+  count_debt();
+}
+
+void ClusterClock::count_debt() {
   debt_ = agreed_ ? std::max<Duration>(offset_of(last_) - *agreed_ - terms_.lead, 0s) : 0s;
 }
 
@@ -140,7 +168,8 @@ bool ClusterClock::agree_among(size_t nodes) {
 // Where the clocks that were heard disagree, what was known before decides.
 void ClusterClock::agree_on(Offset offset) {
   agreed_ = std::clamp(agreed_.value_or(offset_of(last_) - terms_.lead), offset.least, offset.most);
-  was_set_ = true;
+  if (!std::exchange(was_set_, true)) woke_at_ = read_at_;
+  count_debt();
 }
 
 }  // namespace varde

@@ -8,8 +8,10 @@
 // Invariant: now() is above everything that it has returned or observed since this host started.
 #pragma once
 
+#include <functional>
 #include <map>
 #include <optional>
+#include <vector>
 
 #include "base/env/env.h"
 
@@ -44,6 +46,18 @@ class ClusterClock {
     bool at_start = false;  // It is over the time for which this host was down.
   };
 
+  // A leap that this host was awake for, with the leads by today's wall clocks.
+  struct Rise {
+    Timestamp from{}, to{};
+    Duration lead_before{}, lead_after{};
+  };
+  // The date that it was set to without a majority.
+  struct Guess {
+    Timestamp earliest{};  // By the time on the disks.
+    Timestamp date{};
+    Instant at;
+  };
+
   ClusterClock(Env& env, NodeId self);
 
   Timestamp now() {
@@ -68,6 +82,9 @@ class ClusterClock {
   std::optional<Duration> lead();
   // Jumps in quick succession count as one, and tiny ones not at all.
   [[nodiscard]] Leap last_leap() const { return leap_; }
+  // Those of the last minute, in order. Small steps in quick succession count as one. None if lead() is
+  // unknown.
+  [[nodiscard]] std::vector<Rise> rises() const;
 
   // Moves it to `floor`, unless dates would suffer and a short wait spares them: for the wall clocks of a
   // majority after a start, or for an earlier leap to be repaid. Ask again soon if it returns false.
@@ -75,9 +92,9 @@ class ClusterClock {
 
   // Whether lead() rests on the wall clocks of a majority, which this host has heard itself.
   [[nodiscard]] bool hears_a_majority() const { return hears_a_majority_ && agreed_; }
-  // For when lead() is known to be a majority's. If this clock was set without one, and wrongly, it gives the
-  // first and last dates that no timestamp stands for. It does so once.
-  std::optional<std::pair<Timestamp, Timestamp>> take_misdated();
+  // After a guess, try_to_reach() fails until `keep` has had guess_is_kept() called.
+  void keep_guesses_by(std::function<void(Guess)> keep) { keep_guess_ = std::move(keep); }
+  void guess_is_kept() { is_keeping_guess_ = false; }
 
  private:
   // Bounds on a wall clock, less this host's monotonic one.
@@ -86,7 +103,14 @@ class ClusterClock {
     Instant heard;
   };
 
+  struct Burst {
+    Timestamp from{}, to{};
+    Instant began, ended;
+  };
+
   void follow(Timestamp seen);
+  void note_step(Timestamp to);
+  void count_debt();
   void jump_to(Timestamp to);
   void review();
   bool agree_among(size_t nodes);  // False if the clocks leave it open.
@@ -97,7 +121,8 @@ class ClusterClock {
   Env& env_;
   NodeId self_;
   Timestamp last_;
-  Instant read_at_, review_at_;
+  Instant read_at_, review_at_, reviewed_at_;
+  Instant woke_at_ = Instant::min();  // From a pause, in which it may have missed a leap.
   Duration debt_{};
   Terms terms_;
   std::map<NodeId, Offset> others_;
@@ -105,8 +130,10 @@ class ClusterClock {
   bool was_set_ = false;                 // It has had one in this life.
   std::optional<Instant> set_alone_at_;  // Then the nodes that it has heard will have to do.
   bool hears_a_majority_ = false;
-  std::optional<std::pair<Instant, Timestamp>> guess_;  // When it was set alone, and to which date.
+  std::function<void(Guess)> keep_guess_;
+  bool is_keeping_guess_ = false;
   Leap leap_;
+  std::vector<Burst> bursts_;
 };
 
 }  // namespace varde

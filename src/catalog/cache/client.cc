@@ -69,7 +69,10 @@ CatalogClient::CatalogClient(Rpc& rpc, Router& router, Replicas& replicas, const
                             relay_failed_ = true;
                             report_soon();
                           }}),
-      hurried_(env_) {
+      hurried_(env_),
+      guesses_(env_, rpc.clock(), [this](Timestamp first, Timestamp last) {
+        return insist_on(command::NoteMisdated{first, last});
+      }) {
   // Seeds are from the day that the node joined, so the cache overrides them.
   for (const NodeAddress& seed : config.seeds) env_.network().set_address(seed.id, seed.peer);
   set_clock();
@@ -123,7 +126,7 @@ Task<Status> CatalogClient::compare_copies(Instant deadline) {
 
 Status CatalogClient::load_cache() {
   if (std::optional<CatalogState> cached = TRY(file_.load())) act_on(editions_.install(*std::move(cached)));
-  return Done{};
+  return guesses_.load();
 }
 
 void CatalogClient::start(LedShards shards, Reporter::Regrouping regrouping) {
@@ -313,8 +316,7 @@ Task<> CatalogClient::beat(bool urgent) {
   }
   trouble_.clear();
   if (reply->clocks) rpc_.clock().hear_majority(*reply->clocks);
-  if (const auto dates = reply->clocks_of_a_majority ? rpc_.clock().take_misdated() : std::nullopt)
-    scope_.spawn(insist_on(command::NoteMisdated{dates->first, dates->second}));
+  if (reply->clocks_of_a_majority) guesses_.check();
   period_ = reply->period;
   rest_ = reply->rest;
   cluster_load_ = reply->load;

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "catalog/cache/catch_up.h"
+#include "catalog/cache/clock_guesses.h"
 #include "catalog/cache/courier.h"
 #include "catalog/cache/reporter.h"
 #include "catalog/cache/view_file.h"
@@ -149,6 +150,7 @@ class CatalogClient final : public Catalog {
 
   std::vector<Future<Status>> next_refresh_;  // Callers whose round has not begun.
   Instant refresh_deadline_;                  // The latest of any caller.
+  ClockGuesses guesses_;
   Scope refresher_, replacer_, scope_;
 };
 

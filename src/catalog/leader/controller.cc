@@ -32,6 +32,14 @@ Era in_format_3(const Era& era, const Era& last) {
   return {era.from, era.lead};
 }
 
+// Clocks that a new leader finds set back were so at any moment since its predecessors have `watched`.
+Era after_an_outage(Era era, const Era& last, Timestamp watched) {
+  if (era.after == era.from && era.lead > last.lead && watched > last.from &&
+      watched + 2 * kLongestTick < era.from)
+    era.after = watched;
+  return era;
+}
+
 bool describes(const NodeInfo& known, const NodeInfo& heard) {
   return std::tie(known.url, known.peer_address, known.zone, known.lanes, known.certificate, known.release) ==
          std::tie(heard.url, heard.peer_address, heard.zone, heard.lanes, heard.certificate, heard.release);
@@ -223,18 +231,24 @@ std::optional<Era> Controller::next_era() {
   if (era && rpc_.cluster_format() < kMajorityTimeFormat)
     return in_format_3(*era, state_.view.history.last_era());
   // The first one says when the cluster began, or it would seem to have seen all earlier dates.
-  if (era && era->after != kNever && state_.view.history.eras.empty())
-    return Era{era->after - std::min(state_.age + 2 * kLongestTick, Duration(raw(era->after))), 0s,
-               kNever + 1ns};
+  if (era && era->after != kNever && state_.view.history.eras.empty()) {
+    // Its age does not count an outage since the last tick.
+    const Timestamp ticked = state_.recent.newest();
+    const Timestamp aged = ticked == kNever ? era->after : std::min(era->after, ticked);
+    return Era{aged - std::min(state_.age + 2 * kLongestTick, Duration(raw(aged))), 0s, kNever + 1ns};
+  }
   return era;
 }
 
 Task<> Controller::keep_time() {
   constexpr Duration kNap = 250ms;
   while (!rpc_.clock().try_to_reach(kNever)) co_await sleep(env_, kNap / 10);
+  std::optional<Timestamp> watched = state_.recent.newest();  // Until the eras have fitted the clocks.
   for (Instant ticked_at = env_.now();; co_await sleep(env_, std::min(kNap, tick_period(state_)))) {
     const Instant now = env_.now();
-    const std::optional<Era> era = next_era();
+    std::optional<Era> era = next_era();
+    if (era && watched) era = after_an_outage(*era, state_.view.history.last_era(), *watched);
+    if (!era && rpc_.clock().hears_a_majority()) watched.reset();
     if (!era && now - ticked_at < tick_period(state_) && !state_.recent.marks.empty()) continue;
     Timestamp reached = std::min(rpc_.clock().now(), slowest_clock_.at(now, env_.wall_clock()));
     // A tick beyond a leap says that it was watched, so its era must come first.

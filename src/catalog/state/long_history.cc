@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "catalog/state/known_dates.h"
+
 namespace varde {
 namespace {
 
@@ -39,7 +41,70 @@ Timestamp time_between(const std::vector<Era>& eras, Timestamp date) {
   }
 }
 
+// As catalog/leader/controller.cc marks it in format 3.
+bool is_unwatched(const std::vector<Era>& eras, size_t index) {
+  return eras[index].lead == (index > 0 ? eras[index - 1].lead : 0s) + 1ns;
+}
+
+bool is_alike(Duration a, Duration b, Duration within) { return std::chrono::abs(a - b) <= within; }
+
+// Wall clocks that were set back, and have returned to where they had been for longer, were slow meanwhile.
+// The era that they began is then replaced by one with the lead from before.
+std::optional<Era> take_back(const std::vector<Era>& eras, ClusterClock& clock, Duration measured) {
+  constexpr Duration kSameLead = 250ms;
+  if (eras.empty()) return std::nullopt;
+  const Era last = eras.back(), before = eras.size() > 1 ? eras[eras.size() - 2] : Era{};
+  const Duration step = last.lead - before.lead;
+  if (step <= kSameMoment || (last.after != last.from && last.after != kNever)) return std::nullopt;
+  // In format 3 cluster time runs on evenly. Later it keeps its lead, and so leaps with the wall clocks.
+  Timestamp returned_at = clock.now();
+  if (clock.last_leap().to >= last.from) {
+    const std::vector<ClusterClock::Rise> rises = clock.rises();
+    if (last.after == kNever || rises.empty() || rises.back().from < last.from || !last.fits(measured))
+      return std::nullopt;
+    returned_at = rises.back().from;
+    measured = rises.back().lead_before;
+  }
+  if (!is_alike(measured, before.lead, kSameLead) || returned_at < last.from ||
+      raw(returned_at) - raw(last.from) > raw(last.from) - raw(before.from))
+    return std::nullopt;
+  // If the step back undid a step forward, the clocks were rather fast twice.
+  if (eras.size() > 1) {
+    const Era earlier = eras.size() > 2 ? eras[eras.size() - 3] : Era{};
+    const Duration skipped(raw(before.from - before.lead) - raw(end_of(earlier, before) - earlier.lead));
+    if (is_alike(skipped, step, kEdgeOfEra)) return std::nullopt;
+  }
+  return Era{last.from, before.lead, last.after};
+}
+
+// The first leap since the last era began that took the lead further from it than a failover does.
+std::optional<ClusterClock::Rise> first_rise(const ClusterClock& clock, const Era& last, Timestamp watched) {
+  constexpr Duration kLeastRise = ClusterClock::kLargestDebt + 100ms;
+  for (const ClusterClock::Rise& rise : clock.rises()) {
+    if (rise.from < watched && watched <= rise.to) break;  // Others ran through what this host leapt over.
+    if (rise.from >= last.from && last.fits(rise.lead_before) && rise.lead_after > last.lead + kLeastRise)
+      return rise;
+  }
+  return std::nullopt;
+}
+
 }  // namespace
+
+std::optional<Timestamp> known_date_of(const LongHistory& history, Timestamp at) {
+  const std::vector<Era>& eras = history.eras;
+  const Timestamp date = history.date_of(at);
+  const auto next = std::ranges::upper_bound(eras, at, {}, &Era::from);
+  if (next != eras.begin() && is_unwatched(eras, next - eras.begin() - 1)) return std::nullopt;
+  if (next == eras.end()) return history.is_misdated(date) ? std::nullopt : std::optional(date);
+  // If the catalogue was among fast nodes, their dates lie beyond the span, and an era began as they
+  // returned.
+  if (history.is_misdated(std::min(date, next->from - next->lead))) return std::nullopt;
+  // The lead rose at some moment of a span that nobody watched. Only the edge of a leap has a known date.
+  const Duration rise = next->lead - (next == eras.begin() ? 0s : std::prev(next)->lead);
+  if (next->after == kNever || at <= next->after || rise <= kSameMoment) return date;
+  const bool has_leapt = next->after + rise <= next->from + kSameMoment;
+  return has_leapt && at + kEdgeOfEra >= next->from ? std::optional(date) : std::nullopt;
+}
 
 Timestamp LongHistory::date_of(Timestamp at) const {
   const auto next = std::ranges::upper_bound(eras, at, {}, &Era::from);
@@ -78,8 +143,8 @@ Result<Timestamp> LongHistory::time_of(Timestamp date, Timestamp now) const {
       // Clocks are set back a moment before that is noticed.
       if (era.after == era.from && at < era.from && at + kEdgeOfEra >= era.from) nearly = era.from;
       run_since += Duration(raw(end) - raw(era.from));
-    } else if (era.lead == (next > 1 ? eras[next - 2].lead : 0s) + 1ns) {
-      return unwatched();  // As catalog/leader/controller.cc marks it in format 3.
+    } else if (next > 0 && is_unwatched(eras, next - 1)) {
+      return unwatched();
     } else if (seen && at + run_since > era.from + kSameMoment) {
       return fail(Errc::invalid,
                   "the clocks were set back, and showed that date twice: use timestamp {:016x} or {:016x}",
@@ -99,14 +164,19 @@ Result<Timestamp> LongHistory::time_of(Timestamp date, Timestamp now) const {
 std::optional<Era> LongHistory::next_era(ClusterClock& clock, Timestamp watched) const {
   const std::optional<Duration> measured = clock.lead();
   if (!measured) return std::nullopt;
+  if (const std::optional<Era> mended = take_back(eras, clock, *measured)) return mended;
   const Era last = last_era();
   const Duration lead = last.fits(*measured) ? last.lead : std::max<Duration>(*measured, 0s);
   const ClusterClock::Leap leap = clock.last_leap();
   // If the lead has risen by more than this leap, there may have been others.
   const bool explains = leap.from + (lead - last.lead) <= leap.to + kSameMoment || leap.at_start;
   const Timestamp after = std::max({explains ? leap.from : kNever, watched, last.from});
-  if (watched != kNever && leap.to > std::max(after, leap.from) + kEdgeOfEra)
-    return Era{leap.to - kHeardWithin, lead, after};
+  const bool has_leapt = watched != kNever && leap.to > std::max(after, leap.from) + kEdgeOfEra;
+  if (const auto rise = first_rise(clock, last, watched); rise && !(has_leapt && rise->to >= leap.from)) {
+    const Duration length(raw(rise->to) - raw(rise->from));
+    return Era{rise->to - std::min(length / 2, kHeardWithin), rise->lead_after, rise->from};
+  }
+  if (has_leapt) return Era{leap.to - kHeardWithin, lead, after};
   if (lead == last.lead) return std::nullopt;
   const Timestamp now = clock.now();
   return Era{now, lead, now};

@@ -1,10 +1,10 @@
 #include "catalog/state/long_history.h"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <algorithm>
 
+#include "catalog/state/known_dates.h"
 #include "simenv/world.h"
 
 namespace varde {
@@ -19,9 +19,12 @@ class Dates : public testing::Test {
   void leap(Duration length) { clock_.observe(clock_.now() + length); }
   void tick() {
     world_.run_for(20ms);
-    if (const std::optional<Era> era = history_.next_era(clock_, watched_)) history_.begin(*era);
-    watched_ = clock_.now();
-    clock_.set_terms({.lead = history_.last_era().lead, .least_lead = history_.last_era().lead});
+    for (int look = 0; look < 2; ++look) {  // Each logs one era at most.
+      if (const std::optional<Era> era = history_.next_era(clock_, watched_)) history_.begin(*era);
+      watched_ = clock_.now();
+      const Duration lead = history_.last_era().lead;
+      clock_.set_terms({.lead = lead, .least_lead = keeps_lead_ ? lead : 0s});
+    }
     ASSERT_FALSE(history_.next_era(clock_, watched_));
   }
   void commit_for(Duration time) {
@@ -41,6 +44,7 @@ class Dates : public testing::Test {
   void expect_true_dates() {
     for (const auto& [at, date] : commits_) {
       ASSERT_LE(distance(history_.date_of(at), date), 1s);
+      ASSERT_EQ(known_date_of(history_, at), history_.date_of(at));
       const Result<Timestamp> time = history_.time_of(date, clock_.now());
       ASSERT_TRUE(time);
       const auto shown = std::ranges::upper_bound(commits_, *time + 1us, {}, &Commit::first);
@@ -54,6 +58,7 @@ class Dates : public testing::Test {
   sim::SimEnv& env_ = world_.host(host_id(1, 0));
   ClusterClock clock_{env_, 1};
   Timestamp watched_ = clock_.now();
+  bool keeps_lead_ = true;  // Format 3 does not.
   LongHistory history_;
   std::vector<Commit> commits_;
 };
@@ -145,30 +150,18 @@ TEST_F(Dates, OfFormat3AreTrueAfterASlowClockWasPutRight) {
   expect_true_dates();
 }
 
-// Known issues. 0.3.0 got these right.
-class OpenDates : public Dates {
- protected:
-  void expect_a_wrong_or_refused_date() {
-    testing::TestPartResultArray failures;
-    {
-      const testing::ScopedFakeTestPartResultReporter intercepted(&failures);
-      expect_true_dates();
-    }
-    EXPECT_GT(failures.size(), 0);
-  }
-};
-
-TEST_F(OpenDates, StayTrueThroughTwoLeapsBetweenTicks) {
+TEST_F(Dates, StayTrueThroughTwoLeapsBetweenTicks) {
   for (const Duration length : {30s, 6s}) {
     commit_for(4s);
     leap(length);
   }
   commit_for(4s);
   tick();
-  expect_a_wrong_or_refused_date();
+  expect_true_dates();
 }
 
-TEST_F(OpenDates, StayWellWithinASecondThroughShortLeaps) {
+TEST_F(Dates, StayWellWithinASecondThroughShortLeaps) {
+  commit_for(2s);
   Duration worst{};
   for (const Duration length : {900ms, 400ms, 990ms}) {
     leap(length);
@@ -176,19 +169,19 @@ TEST_F(OpenDates, StayWellWithinASecondThroughShortLeaps) {
     tick();
     worst = std::max(worst, distance(history_.date_of(clock_.now()), today()));
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(worst, 250ms), "");
-  expect_a_wrong_or_refused_date();
+  EXPECT_LE(worst, 250ms);
+  expect_true_dates();
 }
 
-TEST_F(OpenDates, StayTrueAfterALeapThatWasHeardInSmallSteps) {
+TEST_F(Dates, StayTrueAfterALeapThatWasHeardInSmallSteps) {
   commit_for(5s);
   for (int step = 0; step < 60; ++step) leap(50ms);
   tick();
   commit_for(5s);
-  expect_a_wrong_or_refused_date();
+  expect_true_dates();
 }
 
-TEST_F(OpenDates, AreTrueAgainOnceASlowWallClockIsPutRight) {
+TEST_F(Dates, AreTrueAgainOnceASlowWallClockIsPutRight) {
   commit_for(5s);
   env_.wall_clock_error = -1h;
   tick();
@@ -196,7 +189,48 @@ TEST_F(OpenDates, AreTrueAgainOnceASlowWallClockIsPutRight) {
   env_.wall_clock_error = 0s;
   tick();
   commit_for(3s);
-  expect_a_wrong_or_refused_date();
+  expect_true_dates();
+}
+
+TEST_F(Dates, AreTrueAgainOnceASlowWallClockIsPutRightDuringAnUpgrade) {
+  keeps_lead_ = false;
+  commit_for(5s);
+  env_.wall_clock_error = -1h;
+  tick();
+  history_.eras.back().after = kNever;
+  commit_for(3s);
+  env_.wall_clock_error = 0s;
+  tick();
+  commit_for(3s);
+  expect_true_dates();
+}
+
+TEST_F(Dates, BetweenTwoLongerSpellsOfAFastClockStayTrue) {
+  for (int spell = 0; spell < 3; ++spell) {
+    commit_for(3s);
+    env_.wall_clock_error = 1h;
+    for (int look = 0; look < 500; ++look) tick();
+    env_.wall_clock_error = 0s;
+    tick();
+  }
+  expect_true_dates();
+}
+
+TEST_F(Dates, AreUnknownWhereClocksWereSetBackUnwatched) {
+  const Timestamp down = clock_.now(), back = down + 2min;
+  history_.begin({back, 1h, down});
+  EXPECT_EQ(known_date_of(history_, down), history_.date_of(down));
+  for (const Duration later : {1s, 60s, 119s}) EXPECT_FALSE(known_date_of(history_, down + later));
+  EXPECT_EQ(known_date_of(history_, back), back - 1h);
+}
+
+TEST_F(Dates, AreUnknownWhereTimeLeaptUnwatchedDuringAnUpgrade) {
+  const Timestamp down = clock_.now(), back = down + 1h + 2min;
+  history_.begin({down, 1ns});
+  history_.begin({back, 1h});
+  EXPECT_EQ(known_date_of(history_, down - 1s), down - 1s);
+  EXPECT_FALSE(known_date_of(history_, back - 1min));
+  EXPECT_EQ(known_date_of(history_, back), back - 1h);
 }
 
 }  // namespace

@@ -42,7 +42,8 @@ Lives::Lives(Env& env, HostId self, uint64_t precedence, Wal& wal, Listener list
     : env_(env), wal_(wal), listener_(std::move(listener)), precedence_(precedence), current_{self} {}
 
 void Lives::load_note() {
-  static_assert(sizeof(Checked<Note>) + sizeof(Checked<Timestamp>) <= kNoteBytes);
+  // The last word is that of catalog/cache/clock_guesses.cc.
+  static_assert(sizeof(Checked<Note>) + sizeof(Checked<Timestamp>) + sizeof(uint64_t) <= kNoteBytes);
   note_ = load_checked<Note>(env_.note(), 0);
 }
 

@@ -25,6 +25,13 @@ void set_wall_clock(SimNode& node, Duration error) {
   node.for_each_env([&](SimEnv& env) { env.wall_clock_error = error; });
 }
 
+bool has_a_time(Stage& stage, const std::string& house) {
+  const std::string roads = "/collections/" + check::collection_name("roads");
+  const Answered history = stage.ask(1, check::get(roads + "/items/" + house + "/history"));
+  EXPECT_EQ(history.status, 200);
+  return history.body.find(R"("time":)") != std::string::npos;
+}
+
 // A minority of the clocks is wrong in ever new ways, while nodes fail under reads and commits.
 class DatesUnderFaults : public testing::TestWithParam<uint64_t> {
  protected:
@@ -127,7 +134,9 @@ struct MissedLeap {
         stage.cluster.node(observer).for_each_env([&](SimEnv& env) { set_both_clocks(env, error); });
       stage.world.run_for(1s);
     }
-    ASSERT_EQ(stage.commit(observer, {house_in(town(place))}).status, 200);
+    const Answered built = stage.commit(observer, {house_in(town(place))});
+    ASSERT_EQ(built.status, 200);
+    house = built.document.ids.at(0);
     stage.world.run_for(3s);
     date = today();
   }
@@ -153,7 +162,7 @@ struct MissedLeap {
   Stage stage;
   bool drags_cluster_time = false;  // As a majority of the clocks would, or one of a node of 0.3.0.
   Survey survey;
-  std::string date;
+  std::string date, house;
 };
 
 TEST(Dates, AreTrueAtANodeThatWasDownForALeap) {
@@ -188,7 +197,7 @@ uint64_t seed_with_a_town_on_each_side() {
 
 // Some nodes start with wrong clocks while they reach no others, and build a house.
 struct StartApart : MissedLeap {
-  StartApart(Duration error, bool with_the_catalogue, bool restarts = false)
+  StartApart(Duration error, bool with_the_catalogue)
       : MissedLeap(ClusterOptions().release, seed_with_a_town_on_each_side()) {
     const auto is_beside = [&](const ShardState& shard) {
       return std::ranges::is_permutation(shard.replicas, survey.catalogue);
@@ -217,8 +226,10 @@ struct StartApart : MissedLeap {
     stage.world.run_for(3s);
     with_the_house = today();
     stage.world.run_for(3s);
+  }
+  void meet(std::optional<Crash> restart = std::nullopt) {
     for (const NodeId id : team) {
-      if (restarts) stage.cluster.node(id).crash(Crash::process);
+      if (restart) stage.cluster.node(id).crash(*restart);
       set_wall_clock(stage.cluster.node(id), 0s);
     }
     stage.world.heal();
@@ -229,7 +240,7 @@ struct StartApart : MissedLeap {
 
   int32_t place = 0;
   std::set<NodeId> team;
-  std::string house, before, without_the_house, with_the_house;
+  std::string before, without_the_house, with_the_house;
 };
 
 TEST(Dates, AreRefusedOnlyWhereNodesStartedApartWithWrongClocks) {
@@ -237,12 +248,10 @@ TEST(Dates, AreRefusedOnlyWhereNodesStartedApartWithWrongClocks) {
     for (const bool with_the_catalogue : {false, true}) {
       SCOPED_TRACE(fmt::format("{} s, {}", error / 1s, with_the_catalogue));
       StartApart apart(error, with_the_catalogue);
+      apart.meet();
       for (const std::string& date : {apart.without_the_house, apart.with_the_house})
         EXPECT_EQ(apart.search(date).status, error == 0s ? 200 : 400);
-      const std::string roads = "/collections/" + check::collection_name("roads");
-      const Answered history = apart.stage.ask(1, check::get(roads + "/items/" + apart.house + "/history"));
-      ASSERT_EQ(history.status, 200);
-      EXPECT_EQ(history.body.find(R"("time":)") != std::string::npos, error == 0s);
+      EXPECT_EQ(has_a_time(apart.stage, apart.house), error == 0s);
       EXPECT_EQ(apart.search(apart.before).status, 200);
       const Answered since = apart.search(as_of(true_time(apart.stage) - 2s));
       EXPECT_THAT(since.document.features, SizeIs(1)) << since.body;
@@ -250,9 +259,28 @@ TEST(Dates, AreRefusedOnlyWhereNodesStartedApartWithWrongClocks) {
   }
 }
 
-// Their next lives cannot tell whether the clocks of the last were right.
-TEST(OpenDates, AreTrueWhereNodesRestartBeforeTheyMeetAMajority) {
-  StartApart apart(-10s, /*with_the_catalogue=*/false, /*restarts=*/true);
+// After a reboot, nothing tells whether the clocks were right.
+TEST(Dates, AreTrueOrRefusedWhereNodesRestartBeforeTheyMeetAMajority) {
+  for (const Duration error : {3600s, 0s, -10s}) {
+    for (const Crash crash : {Crash::process, Crash::power}) {
+      SCOPED_TRACE(fmt::format("{} s, {}", error / 1s, crash == Crash::power));
+      StartApart apart(error, /*with_the_catalogue=*/false);
+      apart.meet(crash);
+      const bool is_known = error == 0s && crash == Crash::process;
+      for (size_t houses = 0; const std::string& date : {apart.without_the_house, apart.with_the_house}) {
+        const Answered found = apart.search(date);
+        EXPECT_EQ(found.status, is_known ? 200 : 400) << found.body;
+        if (is_known) EXPECT_THAT(found.document.features, SizeIs(houses++));
+      }
+      EXPECT_EQ(has_a_time(apart.stage, apart.house), is_known);
+      const Answered since = apart.search(as_of(true_time(apart.stage) - 2s));
+      EXPECT_THAT(since.document.features, SizeIs(1)) << since.body;
+    }
+  }
+}
+
+TEST(OpenDates, AreTrueOrRefusedWhileNodesWithWrongClocksAreStillApart) {
+  StartApart apart(-10s, /*with_the_catalogue=*/false);
   const Answered found = apart.search(apart.without_the_house);
   ASSERT_EQ(found.status, 200) << found.body;
   EXPECT_NONFATAL_FAILURE(EXPECT_THAT(found.document.features, SizeIs(0)), "");
@@ -267,6 +295,7 @@ TEST(Dates, AreRefusedAfterALeapThatTheCatalogueWasDownForDuringAnUpgrade) {
   leap.stage.world.run_for(20s);
   const Answered found = leap.stage.search(1, town(place), leap.date);
   EXPECT_THAT(found.body, testing::HasSubstr("use a timestamp"));
+  EXPECT_FALSE(has_a_time(leap.stage, leap.house));
   EXPECT_THAT(leap.stage.search(1, town(place), leap.today()).document.features, SizeIs(1));
 }
 
@@ -282,7 +311,29 @@ TEST(Dates, AreRefusedWhereAllClocksLeaptWhileTheCatalogueWasDown) {
   leap.play(leap.survey.catalogue, place, 2min);
   leap.stage.world.run_for(20s);
   EXPECT_THAT(leap.stage.search(1, town(place), leap.date).body, testing::HasSubstr("use a timestamp"));
+  EXPECT_FALSE(has_a_time(leap.stage, leap.house));
   EXPECT_THAT(leap.stage.search(1, town(place), leap.today()).document.features, SizeIs(1));
+}
+
+TEST(Dates, AreUnknownWhereClocksWereSetBackWhileTheCatalogueHadNoLeader) {
+  MissedLeap leap;
+  const int32_t place = leap.place_apart();
+  ASSERT_LT(place, kTowns);
+  Stage& stage = leap.stage;
+  for (const NodeId one : leap.survey.catalogue) {
+    for (const NodeId other : leap.survey.catalogue) {
+      if (one != other) stage.world.cut(one, other);
+    }
+  }
+  stage.world.run_for(10s);
+  stage.for_each_env([](SimEnv& env) { env.wall_clock_error = -1h; });
+  stage.world.run_for(10s);
+  const std::string house =
+      stage.commit(leap.survey.shards.at(place).leader, {house_in(town(place))}).document.ids.at(0);
+  stage.world.run_for(1min);
+  stage.world.heal();
+  stage.world.run_for(20s);
+  EXPECT_FALSE(has_a_time(stage, house));
 }
 
 TEST(Dates, AreTrueOrRefusedAfterALeapWhoseObserversHaveRestarted) {
@@ -496,6 +547,25 @@ TEST(Dates, ThatTheClocksShowedTwiceAreRefused) {
   stage.world.run_for(10s);
   EXPECT_THAT(stage.search(1, town(0), as_of(date)).body, testing::HasSubstr("showed that date twice"));
   EXPECT_EQ(stage.search(1, town(0), as_of(date - 7s)).status, 200);
+}
+
+TEST(Dates, AreTrueAgainOnceSlowClocksArePutRight) {
+  for (const uint32_t nodes : {1U, 3U}) {
+    Stage stage({.nodes = nodes});
+    stage.world.run_for(30s);
+    stage.for_each_env([](SimEnv& env) { env.wall_clock_error = -1h; });
+    stage.world.run_for(4s);
+    const Timestamp built_at = true_time(stage);
+    ASSERT_EQ(stage.commit(1, {house_in(town(0))}).status, 200);
+    stage.world.run_for(3s);
+    stage.for_each_env([](SimEnv& env) { env.wall_clock_error = 0s; });
+    stage.world.run_for(5s);
+    for (size_t houses = 0; const Timestamp date : {built_at - 1s, built_at + 1s}) {
+      const Answered found = stage.search(1, town(0), as_of(date));
+      EXPECT_EQ(found.status, 200) << found.body;
+      EXPECT_THAT(found.document.features, SizeIs(houses++)) << nodes;
+    }
+  }
 }
 
 TEST(Dates, OweNothingToTheFastClockOfAFounderOrOfANewNode) {

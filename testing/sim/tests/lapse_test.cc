@@ -101,6 +101,21 @@ class SlowClock : public testing::Test {
     return search;
   }
 
+  Answered search_after_missing_a_leap(Duration time_apart) {
+    for (NodeId node = 1; node <= 6; ++node) {
+      if (is_apart(node)) continue;
+      set_clocks(node, 1h);
+      for (const NodeId other : apart_) {
+        stage_.world.cut(node, other);
+        stage_.world.cut(other, node);
+      }
+    }
+    stage_.world.run_for(time_apart);
+    Answered search = stage_.search(apart_[0], town(0));
+    stage_.world.heal();
+    return search;
+  }
+
   void expect_to_last(const Answered& search) {
     ASSERT_EQ(search.status, 200) << search.body;
     stage_.world.run_for(kLongerWindow / 2);
@@ -116,18 +131,7 @@ class SlowClock : public testing::Test {
 };
 
 TEST_F(SlowClock, OfNodesThatWereCutOffFromALeap) {
-  for (NodeId node = 1; node <= 6; ++node) {
-    if (is_apart(node)) continue;
-    set_clocks(node, 1h);
-    for (const NodeId other : apart_) {
-      stage_.world.cut(node, other);
-      stage_.world.cut(other, node);
-    }
-  }
-  stage_.world.run_for(4 * kLongerWindow);
-  const Answered search = stage_.search(apart_[0], town(0));
-  stage_.world.heal();
-  expect_to_last(search);
+  expect_to_last(search_after_missing_a_leap(4 * kLongerWindow));
 }
 
 TEST_F(SlowClock, OfNodesThatRestartedBeforeTheCatalogue) {
@@ -150,17 +154,25 @@ TEST_F(SlowClock, OfNodesThatRestartedOutOfTheCataloguesReach) {
   expect_to_last(search_after_a_restart_apart());
 }
 
-using OpenSlowClock = SlowClock;
+class OpenSlowClock : public SlowClock {
+ protected:
+  void expect_to_end_early(const Answered& search) {
+    ASSERT_EQ(search.status, 200) << search.body;
+    stage_.world.run_for(kLongerWindow / 2);
+    const std::string at = "&snapshot=" + format_timestamp(*search.document.snapshot);
+    const int status = stage_.search(apart_[0], town(0), at).status;
+    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status, 200), "410");
+  }
+};
 
 // The horizon cannot know how far behind they are.
 TEST_F(OpenSlowClock, OfNodesThatRestartedApartWithSlowWallClocks) {
   for (const NodeId node : apart_) set_clocks(node, -1h);
-  const Answered search = search_after_a_restart_apart();
-  ASSERT_EQ(search.status, 200) << search.body;
-  stage_.world.run_for(kLongerWindow / 2);
-  const std::string at = "&snapshot=" + format_timestamp(*search.document.snapshot);
-  const int status = stage_.search(apart_[0], town(0), at).status;
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status, 200), "410");
+  expect_to_end_early(search_after_a_restart_apart());
+}
+
+TEST_F(OpenSlowClock, OfNodesThatWereCutOffFromALeapForOverTenMinutes) {
+  expect_to_end_early(search_after_missing_a_leap(11min));
 }
 
 // With a session token, the node takes the time of a search of several shards from its own clock.

@@ -64,6 +64,26 @@ TEST_F(ClockOfFive, RepaysALeapBeforeItMakesAnother) {
   EXPECT_EQ(ms_ahead(), 0);
 }
 
+TEST_F(ClockOfFive, CountsTheDebtOfATimeThatItJoins) {
+  const Timestamp theirs = true_time() + 700ms;
+  clock_.observe(theirs);
+  clock_.hear(2, {theirs, 700ms, 700ms});
+  EXPECT_FALSE(clock_.try_to_reach(theirs + 700ms));
+  EXPECT_EQ(ms_ahead(), 700);
+}
+
+TEST_F(ClockOfFive, ListsNoRiseThatItSleptThrough) {
+  hear({0s, 0s, 0s, 0s});
+  clock_.observe(clock_.now() + 900ms);
+  EXPECT_TRUE(clock_.rises().empty());  // It has just started.
+  for (int look = 0; look < 60; ++look) hear({0s, 0s, 0s, 0s});
+  clock_.observe(clock_.now() + 900ms);
+  EXPECT_EQ(clock_.rises().size(), 1);
+  world_.run_for(5s);
+  for (int step = 0; step < 60; ++step) clock_.observe(clock_.now() + 50ms);
+  EXPECT_TRUE(clock_.rises().empty());
+}
+
 TEST_F(ClockOfFive, MakesDoWithAMinorityThatDisagreesOnlyAfterFiveSeconds) {
   hear({1h});
   EXPECT_FALSE(clock_.try_to_reach(kNever));
