@@ -20,6 +20,7 @@ The README lists every open bug that users can meet. This page has what is known
 - One run gave a single 503, "no majority without it", as splits began beside one full disk.
 - A feed over one feature with 60,000 versions took 20 s, before look-ups by time were mended.
 - GeoJSON that is edited in QGIS drops respelled times, such as `8:00` to `08:00`. The Python client raises on NumPy integers, and does not check a binary page's count of rows.
+- By reading: GDAL within QGIS can get 409 when a workspace's first id changes its kind, which could leave a part of a layer. A GDAL layer's later values go unchecked if its types could not be recorded.
 - GDAL 3.6 rejects the tile matrix set, so it cannot open a collection through OGC API tiles.
 
 ## Checks that are weaker than they should be
