@@ -116,6 +116,8 @@ def read_reply(reply: Reply) -> Json:
     head, _, rows = reply.body.partition(b"\n")
     answer: Json = json.loads(head)
     for part in answer["collections"]:
+        if len(rows) < part["rowBytes"]:
+            raise ValueError("the reply is cut short")
         part["features"], rows = read_rows(rows[: part["rowBytes"]]), rows[part["rowBytes"] :]
     return answer
 

@@ -6,6 +6,7 @@ import string
 import struct
 from dataclasses import dataclass
 
+from .errors import Unavailable
 from .packed import first_vertex, read_bytes, read_varint
 from .routing import key_of
 from .values import Feature
@@ -61,10 +62,16 @@ class _Dictionary:
 
 def read_page(body: bytes) -> Page:
     snapshot = body[8:0:-1].hex()
-    _count, at = read_varint(body, 9)
-    receipt, at = read_bytes(body, at)
-    cursor, at = read_bytes(body, at)
-    return Page(read_rows(body, at), snapshot, receipt.decode(), cursor.decode() or None)
+    try:
+        count, at = read_varint(body, 9)
+        receipt, at = read_bytes(body, at)
+        cursor, at = read_bytes(body, at)
+        features = read_rows(body, at)
+    except (IndexError, ValueError, struct.error) as error:
+        raise Unavailable("unavailable", "a page came cut short or damaged") from error
+    if len(features) != count:
+        raise Unavailable("unavailable", f"a page came with {len(features)} of its {count} rows")
+    return Page(features, snapshot, receipt.decode(), cursor.decode() or None)
 
 
 def read_rows(body: bytes, at: int = 0) -> list[Feature]:
@@ -81,6 +88,8 @@ def read_rows(body: bytes, at: int = 0) -> list[Feature]:
             etag = f'"{body[at + 7 : at - 1 : -1].hex()}"'
         etags.append(etag)
         start = at + (8 if head & _HAS_VERSION else 0) + (16 if head & _HAS_HOME else 8)
+        if start + (head >> 3) > len(body):
+            raise ValueError("a row is cut short")
         client_id, at = read_bytes(body, start)
         coded, at = read_bytes(body, at)
         geometry, at = body[at : start + (head >> 3)], start + (head >> 3)
@@ -91,6 +100,8 @@ def read_rows(body: bytes, at: int = 0) -> list[Feature]:
             numbers.append((home if head & _HAS_HOME else key_of(*first_vertex(geometry))) << 64 | tag)
         geometries.append(geometry)
         texts.append(dictionary.spell(coded))
+    if at != len(body):
+        raise ValueError("the rows are cut short")
     # A collection's ids are all of one kind.
     ids = json.loads(b"[%b]" % b",".join(client_ids)) if client_ids else spell_ids(numbers)
     properties = json.loads(b"[{%b}]" % b"},{".join(texts))

@@ -7,6 +7,7 @@ import random
 import selectors
 import socket
 import ssl
+import sys
 import threading
 import time
 import uuid
@@ -100,8 +101,16 @@ class _Response(http.client.HTTPResponse):
         return True
 
 
+def _from_numpy(value: object) -> object:
+    """Goes by the kind, since a time would pass for an integer."""
+    numpy = sys.modules.get("numpy")
+    if numpy and isinstance(value, numpy.generic) and value.dtype.kind in "biuf":
+        return float(value) if value.dtype.kind == "f" else value.item()
+    raise TypeError(f"JSON cannot hold a value of type {type(value).__name__}")
+
+
 def encoded(value: object) -> str:
-    return json.dumps(value, allow_nan=False, separators=(",", ":"))
+    return json.dumps(value, allow_nan=False, separators=(",", ":"), default=_from_numpy)
 
 
 def next_cursor(page: Json) -> str | None:
