@@ -1,14 +1,15 @@
 """Known issues of layers in QGIS and GDAL, shown by the requests that they send."""
 
+import json
 import subprocess
 
-from gis import qgis_layer
+from gis import client, qgis_layer
 from known import fails_from_here
-from service import line, point
+from service import line, point, update
 from staff import Staff
 
 from gis_clients.test_qgis_rights import local_layer, road
-from gis_clients.test_qgis_saves import save
+from gis_clients.test_qgis_saves import BESIDE_JOINT, LOOSE_END, add_joined_lines, save
 
 
 def test_a_merge_that_keeps_the_others_key_is_not_left_half_done(own_map, request):
@@ -42,3 +43,64 @@ def test_gdal_finds_both_of_two_ids(own_map, request):
     done = subprocess.run(command, capture_output=True, text=True, timeout=120, check=True)
     fails_from_here(request, "GDAL asks only for the last, by its id")
     assert len(done.stdout.splitlines()[1:]) == 2
+
+
+def read_with_gdal(live, collection, *options):
+    command = ["ogr2ogr", "-f", "GeoJSON", "/vsistdout/", *options, f"OAPIF:{live.url}/gdal", collection]
+    return json.loads(subprocess.check_output(command, timeout=120))["features"]
+
+
+def test_gdal_finds_an_id_that_needs_escaping(own_map, request):
+    houses = own_map.collection(ids="client")
+    own_map.add(houses, *(point(1, 1, name=name) | {"id": name} for name in ("B", "B#1")))
+    assert len(read_with_gdal(own_map, houses, "-where", "id IN ('B#1')")) == 1
+    found = read_with_gdal(own_map, houses, "-where", "id = 'B#1'")
+    fails_from_here(request, "GDAL does not escape the id, and so asks for B")
+    assert [house["properties"]["name"] for house in found] == ["B#1"]
+
+
+def test_gdal_declares_heights_that_its_first_page_lacks(own_map, tmp_path, request):
+    wells = own_map.collection(ids="client")
+    own_map.add(wells, *(point(1, 1) | {"id": n} for n in range(20)), point(2, 2, 5) | {"id": 99})
+    file = tmp_path / "wells.shp"
+    command = ["ogr2ogr", "-oo", "PAGE_SIZE=10", file, f"OAPIF:{own_map.url}/gdal", wells]
+    subprocess.run(command, timeout=120, check=True)
+    copied = json.loads(subprocess.check_output(["ogr2ogr", "-f", "GeoJSON", "/vsistdout/", file]))[
+        "features"
+    ]
+    assert len(copied) == 21
+    fails_from_here(request, "GDAL takes the geometry's type from the first page")
+    assert [2, 2, 5] in [well["geometry"]["coordinates"] for well in copied]
+
+
+def test_owslib_given_a_raw_id_deletes_no_other_feature(own_map, request):
+    houses = own_map.collection(ids="client")
+    own_map.add(houses, *(point(1, 1) | {"id": name} for name in ("B", "B#1")))
+    owslib = client(own_map.url, {"User-Agent": "OWSLib 0.35.0"})
+    path = f"/collections/{houses}/items/B#1"
+    owslib.call("DELETE", path, None, headers={"If-Match": owslib.get(path)["etag"]})
+    left = own_map.ids(houses)
+    fails_from_here(request, "the requests are those for B")
+    assert "B" in left
+
+
+def test_owslib_under_another_name_does_not_overwrite_a_colleague(own_map, request):
+    [road] = own_map.add("roads", point(1, 1, lanes=1, speed=50))
+    owslib, path = client(own_map.url, {"User-Agent": "survey"}), f"/collections/roads/items/{road}"
+    read = owslib.get(path)
+    own_map.commit(update("roads", road, speed=80))
+    read["properties"]["lanes"] = 2
+    owslib.call("PUT", path, None, json=read)
+    speed = own_map.item("roads", road)["properties"]["speed"]
+    fails_from_here(request, "the request is that of any client that means to replace the feature")
+    assert speed == 80
+
+
+def test_the_first_change_to_an_added_joint_can_be_small(own_map, request):
+    layer = qgis_layer(own_map, "roads")
+    first, _ = add_joined_lines(layer)
+    moved = line(LOOSE_END, BESIDE_JOINT)["geometry"]
+    status = layer.call("PATCH", f"/items/{first}", None, json={"geometry": moved}).status_code
+    assert status in (204, 409)
+    fails_from_here(request, "the layer sent its vertices rounded, so nothing tells which one has moved")
+    assert own_map.item("roads", first)["geometry"]["coordinates"][-1] == BESIDE_JOINT
