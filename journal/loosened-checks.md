@@ -28,7 +28,7 @@ A review of 0.2.0 listed nine places where a test had been made to accept more, 
 ## Still loose
 
 - Above 256 shards, `varde check` gives a transaction the time for all shards, and a search with a box that for all of its own area, though each may ask fewer. The simulator and `--confined` give none.
-- A lone editor's 409 for a receipt is excused after any later step of the workspace, whether or not that changed the answer.
+- A lone editor's 409 for a receipt is excused after a rebase or a write to the searched collection, whether or not that changed the answer.
 - A revert may always ask for a pick. Only `LoneCommit.*` shows that it does not without cause.
 
 ## What the stricter checks found

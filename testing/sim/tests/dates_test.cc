@@ -189,9 +189,10 @@ TEST(Dates, AreTrueAfterALeapThatTheCatalogueWasDownFor) {
   EXPECT_THAT(found.document.features, SizeIs(1)) << found.body;
 }
 
+// About one seed in eighty has that placement, and any change of the program draws them anew.
 uint64_t seed_with_a_town_on_each_side() {
   static uint64_t seed = 1;
-  while (!MissedLeap(ClusterOptions().release, seed).has_a_town_on_each_side()) VARDE_CHECK(++seed < 100);
+  while (!MissedLeap(ClusterOptions().release, seed).has_a_town_on_each_side()) VARDE_CHECK(++seed < 1000);
   return seed;
 }
 

@@ -16,7 +16,8 @@ class Followers : public testing::Test {
     Duration took{};
   };
 
-  explicit Followers(ClusterOptions options = {.nodes = 5}) : stage_(options), shard_(stage_.shard_of(0)) {
+  explicit Followers(ClusterOptions options = {.nodes = 5}, uint64_t seed = 1)
+      : stage_(options, seed), shard_(stage_.shard_of(0)) {
     for (NodeId node = 1; node <= options.nodes; ++node) {
       if (node != shard_.leader)
         (std::ranges::count(shard_.replicas, node) > 0 ? follower_ : stranger_) = node;
@@ -81,7 +82,13 @@ TEST_F(Followers, ShareOneGrantAmongManySearches) {
 }
 
 // A search that begins at a leader names that shard, which may have split by the time that it is answered.
-TEST_F(Followers, OfItsFormerShardKeepNoSearchFromItsLeader) {
+struct FormerShard : Followers {
+  explicit FormerShard(uint64_t seed) : Followers({.nodes = 5}, seed) {}
+  void TestBody() override;
+  bool leaders_differed = false;  // Otherwise the elections have made the case too easy.
+};
+
+void FormerShard::TestBody() {
   std::vector<int> statuses;
   const auto search_at = [&](int32_t x) -> Task<> {
     HttpRequest request = check::get(check::items_target({.area = check::Area{x, 1, x, 1}}, 100));
@@ -103,10 +110,20 @@ TEST_F(Followers, OfItsFormerShardKeepNoSearchFromItsLeader) {
   successor.start();
   stage_.world.run_for(2s);
   const std::vector<ShardState> shards = stage_.cluster.shards(follower_);
-  ASSERT_LT(std::ranges::count(std::span(shards).subspan(1, 6), shards[0].leader, &ShardState::leader), 6);
+  leaders_differed =
+      std::ranges::count(std::span(shards).subspan(1, 6), shards[0].leader, &ShardState::leader) < 6;
   stage_.world.heal();
   stage_.world.run_for(6s);
   EXPECT_EQ(statuses, std::vector(6, 200));
+}
+
+TEST(FollowersOfAFormerShard, KeepNoSearchFromItsLeader) {
+  for (uint64_t seed = 1; seed <= 50; ++seed) {
+    FormerShard play(seed);
+    play.TestBody();
+    if (play.leaders_differed) return;
+  }
+  FAIL() << "one node always led all the shards";
 }
 
 TEST_F(Followers, CostNothingWhileTheLeaderIsPromptOrTheShardIdle) {
