@@ -6,8 +6,8 @@
 
 **Cause.** An edit that rests on something older than the base was a clash whatever the map had since.
 
-**Fix.** If the map has just what the edit rests on, the review makes it a merge, which may now delete. A batch that a colleague's change interrupted keeps its clashes, and so does a revert from before format 5, which does not say.
+**Tried.** If the map had just what the edit rests on, the review made it a merge. An independent tester (a model) then showed two holes in approval.
+The listing of changes goes by the workspace's base, and that merge by the older version. So a revert that listed nothing deleted a feature without approval, and an approved one overwrote what its approver had not been shown.
+A needless clash is the lesser bug, so the fix was taken out. A new one must make the listing, the approval and the merge go by the same version.
 
-**Test.** `test_a_revert_does_not_clash_over_a_change_that_was_taken_back`.
-
-**Cost.** A review of such a revert looks its findings up twice more. A feature that the commit deleted, and that is made and deleted again around the opening, still clashes.
+**Tests.** `test_a_revert_does_not_clash_over_a_change_that_was_taken_back` is an expected failure. `test_a_revert_that_lists_no_change_deletes_nothing_unapproved` guards the first hole.

@@ -2,7 +2,7 @@
 
 import pytest
 from cluster import wait_until
-from service import point
+from service import Service, delete, point, update
 from staff import Staff
 
 KEYED = {"Idempotency-Key": "k"}
@@ -47,3 +47,18 @@ def test_a_landing_that_lacks_approval_gets_a_final_refusal(staff):
     edit.add(staff.root.collection(requireApproval=True), point(10, 60))
     for _ in range(2):
         assert "WWW-Authenticate" not in edit.call("POST", "/commit", 403, headers=KEYED).headers
+
+
+def test_a_revert_that_lists_no_change_deletes_nothing_unapproved(staff):
+    wells = staff.root.collection(ids="client")
+    staff.root.add(wells, {**point(10, 60, depth=1), "id": "a"})
+    changed = staff.root.commit(update(wells, "a", depth=2))["commit"]
+    staff.root.commit(delete(wells, "a"))
+    opened = staff.kari.post(f"/commits/{changed}/revert", {}, 201)
+    revert = staff.kari.visit(Service(f"{staff.kari.url}/workspaces/{opened['id']}"))
+    revert.commit(delete(wells, "a"))
+    staff.root.add(wells, {**point(10, 60, depth=2), "id": "a"})
+    staff.root.call("PATCH", f"/collections/{wells}", 200, json={"requireApproval": True})
+    assert revert.get("/changes")["changes"] == []
+    revert.call("POST", "/commit", 409)
+    staff.root.item(wells, "a")

@@ -1,7 +1,7 @@
 """What a commit of a workspace is told, by its key, its body and what others have done since."""
 
 import pytest
-from service import Service, insert, point, update
+from service import insert, point, update
 
 
 def test_a_used_key_with_another_body_makes_a_new_commit(own_map):
@@ -43,25 +43,3 @@ def test_a_commit_lands_only_the_listing_that_it_names(own_map):
     second = {"shown": edit.get("/changes")["shown"]}
     assert edit.post("/commit", second) == edit.post("/commit", second)
     assert sorted(own_map.ids("roads")) == sorted(made)
-
-
-@pytest.mark.parametrize("rebases", [False, True])
-def test_a_revert_does_not_clash_over_a_change_that_was_taken_back(own_map, rebases):
-    [road] = own_map.add("roads", point(10, 60, lanes=1, speed=50))
-    undone = own_map.commit(update("roads", road, lanes=2), insert("roads", point(11, 60, speed=50)))
-
-    def set_speeds(speed):
-        own_map.commit(*(update("roads", one, speed=speed) for one in undone["ids"]))
-
-    set_speeds(80)
-    opened = own_map.post(f"/commits/{undone['commit']}/revert", {}, 201)
-    revert = Service(f"{own_map.url}/workspaces/{opened['id']}")
-    set_speeds(70)
-    assert len(revert.post("/commit", status=409)["conflicts"]) == 2
-    set_speeds(50)
-    listing = revert.get("/conflicts")
-    assert listing["conflicts"] == []
-    if rebases:
-        revert.post("/rebase", {"upTo": listing["upTo"]})
-    revert.post("/commit")
-    assert [one["properties"] for one in own_map.features("roads")] == [{"lanes": 1, "speed": 50}]

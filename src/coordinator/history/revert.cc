@@ -205,8 +205,6 @@ class Reverter {
     };
     CO_TRY(co_await ask_homes(context_, homes_, {.at = until_, .only = commit_, .batch = batch_},
                               kPagesAtOnce, deadline_, take));
-    draft.record.older_edits_may_lapse =
-        draft.record.older_edits && !interrupted_ && context_.catalog.format() >= kCreditsFormat;
     for (const auto& [collection, homes] : revived_) {
       for (const GridBox& area : homes) draft.revive(collection, area);
     }
@@ -260,7 +258,6 @@ class Reverter {
     if (!present.base) extend(revived_[key.collection], box_of(key.id.home));
     std::optional<Edit::Older> older;
     if (change.interrupted || !holds(change.after)) older = Edit::Older{std::move(change.after)};
-    interrupted_ |= change.interrupted;
     const Authorship authorship(context_, draft.record, session_.user, present, change.before);
     if (!authorship.writers().empty()) draft.record.about.authors.insert(session_.user);
     draft.write_back(key, present, std::move(change.before), std::move(older), authorship.writers());
@@ -273,7 +270,6 @@ class Reverter {
   uint64_t batch_;
   Instant deadline_;
   uint64_t commit_ = 0;
-  bool interrupted_ = false;  // Someone changed a feature between two of the batch's commits.
   CommitTrace trace_;
   std::vector<KeyRange> homes_;
   std::map<CollectionId, std::vector<GridBox>>

@@ -39,9 +39,8 @@ struct WorkspaceRecord {
   Timestamp last_write{};
   // Searches that have no notes, since those would lie in very many shards. See shard/README.md.
   std::map<RowKey, Query> wide_reads;
-  std::string first_owner;             // Once it has been handed over, since format 5.
-  bool approval_is_vetted = false;     // It has been written since format 5, in which a loss ends it.
-  bool older_edits_may_lapse = false;  // None is a clash once the map has what it rests on.
+  std::string first_owner;          // Once it has been handed over, since format 5.
+  bool approval_is_vetted = false;  // It has been written since format 5, in which a loss ends it.
   static constexpr std::tuple kAdded{
       Added{2, &WorkspaceRecord::idle_editions}, Added{3, &WorkspaceRecord::last_rebase},
       Added{4, &WorkspaceRecord::places}, Added{5, &WorkspaceRecord::first_owner}};

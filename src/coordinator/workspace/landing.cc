@@ -53,7 +53,7 @@ Task<Result<bool>> Lander::catch_up(const Draft& draft) {
 Task<Result<std::vector<Lander::Merge>>> Lander::work_out_merges(const Draft& draft) {
   std::vector<Merge> merges;
   const auto add = [&](const Finding& finding, const Lookup& mine, const Lookup& theirs) -> Result<bool> {
-    if (!mine.base || !mine.edit || !theirs.base) return Error{Errc::history_gone};
+    if (!mine.base || !mine.image || !theirs.base) return Error{Errc::history_gone};
     merges.push_back({key_of(finding), mine, *theirs.base, TRY(merged_image(mine, theirs))});
     return true;
   };

@@ -101,28 +101,6 @@ Task<Status> check_merges(const Context& context, Reader& reader, const Draft& d
   co_return co_await reader.in_batches(merges.size(), check);
 }
 
-// A revert's edit rests on what the commit left, so it merges with a change that brings that back. It is the
-// feature's first edit, and so no search of the workspace has seen the base.
-Task<Status> excuse_changes_taken_back(Reader& reader, const Draft& draft, Timestamp up_to,
-                                       Clashes& clashes) {
-  std::vector<FeatureKey> keys;
-  std::ranges::copy(std::views::keys(clashes), std::back_inserter(keys));
-  const auto check = [&](size_t first, size_t count) -> Task<Result<bool>> {
-    const auto batch = std::span(keys).subspan(first, count);
-    const Reader::Lookups mine = CO_TRY(co_await reader.look_up(batch, draft.view()));
-    const Reader::Lookups theirs = CO_TRY(co_await reader.look_up(batch, {ReadTime::exactly(up_to)}));
-    for (size_t i = 0; i < count; ++i) {
-      const Lookup &own = mine.found[i], &live = theirs.found[i];
-      if (!own.edit || !live.base) continue;
-      const std::optional<Edit::Older> older = decode_trusted<Edit>(own.edit->feature().payload()).older;
-      if (older && older->feature && is_unchanged(Feature(*older->feature), live.base->feature()))
-        clashes[batch[i]] = false;
-    }
-    co_return true;
-  };
-  co_return co_await reader.in_batches(keys.size(), check);
-}
-
 using Replies = std::vector<ReviewRequest::Reply>;
 
 Task<Result<Replies>> review_wide_read(const Context& context, ReviewRequest request, Instant deadline) {
@@ -169,8 +147,6 @@ Task<Result<Findings>> review_changes(const Context& context, const Draft& draft
   }
   CO_TRY(co_await settle_doubts(reader, context.catalog.view().definitions, replies, since, up_to, clashes));
   CO_TRY(co_await check_merges(context, reader, draft, up_to, deadline, clashes));
-  if (request.older_edits && draft.record.older_edits_may_lapse)
-    CO_TRY(co_await excuse_changes_taken_back(reader, draft, up_to, clashes));
 
   Findings findings;
   findings.reserve(clashes.size());
