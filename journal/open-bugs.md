@@ -19,7 +19,7 @@ The README lists every open bug that users can meet. This page has what is known
 - A single replica used 46 MB of disk after 8,000 small commits, against 8 MB before its commits waited for a later block.
 - One run gave a single 503, "no majority without it", as splits began beside one full disk.
 - A feed over one feature with 60,000 versions took 20 s, before look-ups by time were mended.
-- GeoJSON that is edited in QGIS drops respelled times, such as `8:00` to `08:00`. The Python client raises on NumPy integers, and does not check a binary page's count of rows.
+- GeoJSON that is edited in QGIS drops respelled times, such as `8:00` to `08:00`.
 - By reading: GDAL within QGIS can get 409 when a workspace's first id changes its kind, which could leave a part of a layer. A GDAL layer's later values go unchecked if its types could not be recorded.
 - GDAL 3.6 rejects the tile matrix set, so it cannot open a collection through OGC API tiles.
 
@@ -29,4 +29,5 @@ The README lists every open bug that users can meet. This page has what is known
 - Two mutations of the epoch jump after an override are caught by no test. The gate before a copy is destroyed is not in the model.
 - The bound on index keys and the marking of large figures off the loop have tests that also pass without them.
 - Credits in history have no simulator test. A backup's 409 for a workspace without its base has no test.
+- The test of guests' quota of notes demands refusals, and does not bound the bytes stored. Calm seeds excuse format 3's refusal of any `PATCH` of a collection, which is wider than needed.
 - `tests/browser.py` ignores every 404 of a workspace's polls.
