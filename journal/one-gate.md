@@ -19,9 +19,11 @@ After an override, most copies that are overwritten are merely stale, and settin
 | --- | --- |
 | Compare with the heir's last entry | Exact, but it would have to travel in every later membership, and says nothing across splits and merges |
 | Mark a disk whenever its stock is taken | `varde status` takes stock too, and would mark a node that has just returned |
-| Mark the disks just before disks are given up, and take a leap of the membership as the sign of an override | Chosen. It errs towards keeping: a disk that joined after an override, and then misses a merge into an overruled shard, sets its leftover aside |
+| Mark the disks just before disks are given up, and take a leap of the membership as the sign of an override | Chosen where the copy's own group lives on. Across a merge it [erred both ways](bugs/leap-across-a-merge.md) |
+| Compare the time of the override with the copy's last word from a leader | The lost nodes and the survivors need not have shared a clock, and an idle shard logs no time |
+| Where the group is gone, go by the catalogue's list of overrides, and mark a disk for each that all its copies are later than | Chosen. An override's name says whether it gave up disks, so the catalogue stores nothing new |
 
-The seeds of `LostMajority`, `OverriddenAfterMerges` and `TwoSurvivors` demand that nothing is left aside.
+The seeds of `LostMajority`, `OverriddenAfterMerges`, `TwoSurvivors` and `LaterNode` demand that no weighed copy is left aside.
 
 ## Would the seeds catch the patch that was taken out?
 

@@ -5,6 +5,7 @@
 #include <boost/mp11/algorithm.hpp>
 
 #include "base/rules.h"
+#include "replication/restart/override_names.h"
 #include "shard/reshape/lost_parts.h"
 #include "shard/reshape/sampler.h"
 
@@ -100,6 +101,19 @@ Task<Result<Reply>> put_off_until_mended(Env& env, GroupId shard, std::function<
                  shard);
 }
 
+replica::OverridesKnown overrides_in(const Catalog& catalog) {
+  replica::OverridesKnown known;
+  for (const auto& [name, mended] : catalog.view().history.overrides) {
+    if (replica::gave_up_disks(name)) known.names.insert(name);
+  }
+  return known;
+}
+
+Task<Result<replica::AskOverrides::Reply>> ask_for_overrides(Env& env, Catalog& catalog) {
+  CO_TRY(co_await catalog.refresh(env.now() + kLongestAtALeader));
+  co_return overrides_in(catalog).names;
+}
+
 }  // namespace
 
 Shards::Shards(Rpc& rpc, Router& router, Catalog& catalog, Vitals& vitals, Quorums& quorums,
@@ -125,6 +139,9 @@ Shards::Shards(Rpc& rpc, Router& router, Catalog& catalog, Vitals& vitals, Quoru
       [this](HostId /*from*/, HoldingsRequest request) { return holdings(request.keys); });
   rpc.serve<replica::AskSuccessors>([this](HostId /*from*/, replica::AskSuccessors request) {
     return ask_successors(context_.env, context_.router, request);
+  });
+  rpc.serve<replica::AskOverrides>([this](HostId /*from*/, replica::AskOverrides /*request*/) {
+    return ask_for_overrides(context_.env, context_.catalog);
   });
   router.serve<PartsRequest>([this](const PartsRequest& request) { return parts_in(serving_, request); });
   router.serve<SearchRequest>([this](const SearchRequest& request) { return search(request); });
@@ -326,6 +343,8 @@ void Shards::tick() {
   for (size_t i = 0; i < woken; ++i)
     wake(*replicas_[next_to_wake_ = (next_to_wake_ + 1) % replicas_.size()], 1);
   measure_load();
+  if (const replica::OverridesKnown known = overrides_in(context_.catalog); !known.names.empty())
+    context_.rpc.deliver(context_.rpc.self(), context_.rpc.frame_of(known));
   // Raising them all shares a few packets and syncs, where each shard's first reader would wait for its own.
   if (context_.catalog.format() < kHostCeilingFormat && context_.catalog.breadth() > 1 &&
       vitals_.busy() > kIdleHost) {

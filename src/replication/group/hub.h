@@ -11,6 +11,7 @@
 #include "replication/replicas.h"
 #include "replication/restart/custody.h"
 #include "replication/restart/lone_voters.h"
+#include "replication/restart/marks.h"
 #include "replication/restart/overrides.h"
 #include "replication/time/quorums.h"
 
@@ -79,6 +80,7 @@ class Hub {
   LoneVoters lone_voters;
   Custody custody{*this};
   Overrides overrides{*this};
+  Marks marks{*this};
   Aside aside{*this};
   Budget budget;
   Pacer pacer;

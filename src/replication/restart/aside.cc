@@ -11,7 +11,6 @@
 namespace varde::replica {
 namespace {
 
-constexpr const char* kSeenMark = "overridden";
 constexpr std::string_view kSuffix = ".aside", kDraftSuffix = ".aside-draft";
 constexpr Duration kReviewPause = 1s;
 constexpr size_t kNamed = 3;
@@ -57,7 +56,6 @@ struct Aside::Stored {
 };
 
 Aside::Aside(Hub& hub) : hub_(hub) {
-  hub.rpc.serve<NoteOverride>([this](HostId /*from*/, NoteOverride request) { return answer(request); });
   hub.rpc.serve<AskLeader>([this](HostId /*from*/, AskLeader request) { return answer(request); });
   hub.rpc.serve<AskAside>([this](HostId /*from*/, AskAside request) { return answer(request); });
 }
@@ -77,7 +75,6 @@ Result<bool> Aside::read() {
   Disk& disk = hub_.env.disk();
   bool all_whole = true;
   for (const std::string& name : TRY(disk.list())) {
-    seen_ |= name == kSeenMark;
     if (name.ends_with(kDraftSuffix)) tasks_.spawn(drop_draft(name));
     GroupId id = 0;
     std::from_chars(name.data(), name.data() + name.size(), id);
@@ -196,16 +193,6 @@ Task<Result<Membership>> Aside::answer(AskLeader request) {
   co_return members;
 }
 
-Task<Result<Done>> Aside::answer(NoteOverride /*request*/) {
-  if (seen_) co_return Done{};
-  CO_TRY(co_await offload(hub_.env, Work::background, [&disk = hub_.env.disk()]() -> Status {
-    TRY(disk.create(kSeenMark));
-    return disk.sync();
-  }));
-  seen_ = true;
-  co_return Done{};
-}
-
 bool Aside::can_found(GroupId id) const {
   const auto found = copies_.find(id);
   return found != copies_.end() && found->second.label && found->second.label->claim &&
@@ -220,7 +207,6 @@ Task<Result<bool>> Aside::answer(AskAside request) {
 }
 
 void Aside::add_to(TakeStock::Reply& stock) const {
-  stock.was_seen = seen_;
   for (const auto& [id, copy] : copies_) {
     if (!can_found(id)) continue;
     stock.copies[id] = {.last = copy.label->last,

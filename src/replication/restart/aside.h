@@ -20,14 +20,7 @@ enum class Worth : uint8_t {
   unseen,    // An override gave up disks without knowing of this one.
 };
 
-// To every host whose stock an override has taken, before that gives up any disk.
-struct NoteOverride {
-  static constexpr Verb kVerb = 26;
-  static constexpr Format kSince = TakeStock::kSince;
-  using Reply = Done;
-};
-
-// To a member of a group without keys. The reply is its membership, once it has confirmed that it leads.
+// To a member of a group. The reply is its membership, once it has confirmed that it leads.
 struct AskLeader {
   static constexpr Verb kVerb = 27;
   static constexpr Format kSince = TakeStock::kSince;
@@ -41,7 +34,6 @@ class Aside {
 
   // At the start, before any data file is swept. False if a copy is damaged, and so its files are unknown.
   Result<bool> read();
-  [[nodiscard]] bool was_seen_by_an_override() const { return seen_; }
 
   // Whether it has the replica as that is now. Otherwise it sets about that, and is to be asked again.
   bool secure(Replica& replica, Worth worth);
@@ -72,7 +64,6 @@ class Aside {
   Task<> drop(GroupId id);
   Task<> drop_draft(std::string name);
   Task<> review();
-  Task<Result<Done>> answer(NoteOverride request);
   Task<Result<Membership>> answer(AskLeader request);
   Task<Result<bool>> answer(AskAside request);
   [[nodiscard]] bool can_found(GroupId id) const;
@@ -80,7 +71,6 @@ class Aside {
   Hub& hub_;
   std::map<GroupId, Copy> copies_;  // By the id of the group that each would found.
   std::set<GroupId> writing_;
-  bool seen_ = false;
   Scope tasks_, reviewer_;
 };
 

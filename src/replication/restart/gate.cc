@@ -22,9 +22,9 @@ bool Replica::is_outvoted_by(raft::EntryId entry) const {
 }
 
 // A new disk has nothing from before an override.
-bool Replica::may_be_unseen() const { return !hub_.aside.was_seen_by_an_override() && !core_.lost_data(); }
+bool Replica::may_be_unseen() const { return !hub_.marks.was_seen_by_an_override() && !core_.lost_data(); }
 
-// Only an override that gives up disks makes memberships leap.
+// Both are of this group. Only an override that gives up disks makes its membership leap.
 bool Replica::was_passed_over(uint64_t own_version, uint64_t later_version) const {
   return later_version != kDissolved && later_version > own_version + kLostVersions / 2 && may_be_unseen();
 }
@@ -75,13 +75,17 @@ bool Replica::may_leave() {
     if (seeking_proof_.size() == 0) seeking_proof_.spawn(leave_once_owners_are_known());
     return false;
   }
-  // An heir's membership leaps beyond its epoch, which is about that of the shards that it has outlived.
-  return !was_passed_over(std::max(version, claim()->epoch), *owners_version_) || may_go(Worth::unseen);
+  // Another group's membership says nothing of this one's past, so the catalogue's record decides.
+  const bool is_unseen = *owners_version_ == kDissolved ? hub_.marks.was_passed_over(id_)
+                                                        : was_passed_over(version, *owners_version_);
+  return !is_unseen || may_go(Worth::unseen);
 }
 
 Task<> Replica::leave_once_owners_are_known() {
-  owners_version_ = co_await hub_.aside.ask({id_, *claim(), machine_->end_of_claim()});
-  if (owners_version_) leave();
+  const AskSuccessors::Reply version = co_await hub_.aside.ask({id_, *claim(), machine_->end_of_claim()});
+  if (!version || (*version == kDissolved && !co_await hub_.marks.refresh())) co_return;
+  owners_version_ = version;
+  leave();
 }
 
 Task<> Replica::leave_once_led_by_one_of(std::vector<HostId> hosts) {

@@ -55,7 +55,12 @@ Task<Stock> take_stock(Hub& hub, std::set<NodeId> down) {
   co_return stock;
 }
 
-// A host that misses this sets its copies aside, though they were weighed.
+bool gives_up_disks(const OverridePlan& plan) {
+  return !plan.last_copies.empty() ||
+         std::ranges::any_of(std::views::values(plan.mandates), &Mandate::gives_up_disks);
+}
+
+// A host that misses this may set its copies aside, though they were weighed.
 Task<> mark_as_seen(Hub& hub, const Stock& stock) {
   std::vector<Task<Result<Done>>> calls;
   for (const auto& [host, held] : stock.hosts) {
@@ -66,7 +71,7 @@ Task<> mark_as_seen(Hub& hub, const Stock& stock) {
 
 // Returns the groups whose heirs have taken theirs.
 Task<std::set<GroupId>> give_mandates(Hub& hub, const OverridePlan& plan) {
-  const uint64_t name = hub.env.random().next() | 1;
+  const uint64_t name = name_override(hub.env.random().next(), gives_up_disks(plan));
   std::map<HostId, GiveMandates> requests;
   for (const auto& [group, copy] : plan.last_copies)
     requests.try_emplace(copy.holder, name).first->second.last_copies[group] = copy;
@@ -118,9 +123,7 @@ Task<Result<uint64_t>> Overrides::overrule(NodeId node) {
     if (plan.undecided || !plan.mandates.empty() || !plan.last_copies.empty()) {
       if (env.now() >= deadline)
         co_return Error{Errc::outcome_unknown, "some shards have yet to elect a leader: see `varde status`"};
-      if (!plan.last_copies.empty() ||
-          std::ranges::any_of(std::views::values(plan.mandates), &Mandate::gives_up_disks))
-        co_await mark_as_seen(hub_, stock);
+      if (gives_up_disks(plan)) co_await mark_as_seen(hub_, stock);
       overruled.merge(co_await give_mandates(hub_, plan));
       changed_at = env.now();
     } else if (!plan.recovering || env.now() >= changed_at + kForkPatience) {
@@ -148,6 +151,7 @@ Task<Result<TakeStock::Reply>> Overrides::answer(TakeStock /*request*/) {
   }
   reply.disk = hub_.lives.current().disk;  // The directory may just have shown it to be old.
   for (const auto& [id, record] : hub_.tombstones()) reply.tombstones[id] = record.members.version;
+  reply.was_seen = hub_.marks.was_seen_by_an_override();
   hub_.aside.add_to(reply);
   if (const Directory* directory = hub_.options.directory) {
     for (const HostId host : directory->acquaintances()) reply.listed.insert(node_of(host));

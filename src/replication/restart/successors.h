@@ -13,7 +13,7 @@ inline constexpr std::string_view kHasSetAside = "it has set aside";
 struct AskSuccessors {
   static constexpr Verb kVerb = 25;
   static constexpr Format kSince = 5;
-  // If confirmed leaders have them all, the highest version of their memberships.
+  // If confirmed leaders have them all, the version of its membership, or kDissolved if it is not among them.
   using Reply = std::optional<uint64_t>;
   GroupId group = 0;
   Claim claim;

@@ -122,12 +122,12 @@ Task<bool> is_replaced(Rpc& rpc, Router& router, ShardInfo shard, bool dismissed
 
 Task<Result<replica::AskSuccessors::Reply>> ask_successors(Env& env, Router& router,
                                                            replica::AskSuccessors request) {
-  uint64_t version = 0;
+  uint64_t version = kDissolved;
   for (Key key = request.claim.key; key < request.end_of_claim;) {
     const Result<ShardInfo> owner = co_await router.call(OwnerRequest{key}, env.now() + kAnswerTime);
     if (!owner || owner->epoch < request.claim.epoch + (owner->id == request.group ? 0 : 1))
       co_return replica::AskSuccessors::Reply();
-    version = std::max(version, owner->members_version);
+    if (owner->id == request.group) version = owner->members_version;
     key = owner->keys.end;
   }
   co_return replica::AskSuccessors::Reply(version);

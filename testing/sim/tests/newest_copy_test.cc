@@ -98,6 +98,25 @@ class Overridden : public testing::TestWithParam<int> {
     EXPECT_THAT(stage_.ask(at, check::get("/cluster")).body, testing::Not(HasSubstr("set aside")));
   }
 
+  // It is given shards, is stopped while they merge, and returns.
+  void miss_merges(NodeId id, NodeId at) {
+    for (int splits = 0; splits < 6; ++splits) stage_.ask(at, split_request({key_at(any_place())}));
+    world_.run_for(20s);
+    node(id).crash(Crash::process);
+    const size_t shards = cluster_.shards(at).size();
+    world_.run_for(5min);
+    EXPECT_LT(cluster_.shards(at).size(), shards);
+    node(id).start();
+    world_.run_for(30s);
+  }
+  void join_and_miss_merges(NodeId at) {
+    cluster_.add_node();
+    world_.run_for(10s);
+    miss_merges(cluster_.nodes(), at);
+    expect_every_house(at);
+    expect_nothing_set_aside(at);
+  }
+
   Stage stage_;
   World& world_ = stage_.world;
   Cluster& cluster_ = stage_.cluster;
@@ -161,6 +180,7 @@ class LostMajority : public Overridden {
 TEST_P(LostMajority, CostsNoCommitThatANodeStillHas) {
   if (random_.chance(0.4)) overrule_after_a_power_cut();
   for (int time = 0; time < 2 && !HasFailure(); ++time) lose_and_recover();
+  if (GetParam() % 4 == 1 && !HasFailure()) join_and_miss_merges(1);
 }
 
 int seeds() {
@@ -271,6 +291,92 @@ TEST_P(OverriddenAfterMerges, TheSurvivorKeepsEveryShardThatItHeld) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, OverriddenAfterMerges, testing::Range(0, seeds() / 10));
+
+class LaterNode : public Overridden {
+ protected:
+  LaterNode() : Overridden({.nodes = 5, .settings = {.shard_features = 40, .repair_after = 24h}}) {}
+
+  std::vector<NodeId> two_of(std::vector<NodeId> team) {
+    team.erase(team.begin() + GetParam() % 3);
+    return team;
+  }
+  std::vector<NodeId> catalogue() {
+    simdjson::dom::parser parser;
+    std::vector<NodeId> team;
+    for (const auto id : parser.parse(stage_.ask(1, check::get("/cluster")).body)["catalogue"]["replicas"])
+      team.push_back(static_cast<NodeId>(uint64_t(id)));
+    return team;
+  }
+  void lose_and_overrule(const std::vector<NodeId>& lost) {
+    for (const NodeId id : lost) {  // They are told only of the first five.
+      node(id).crash(Crash::power);
+      node(id).replace_disks();
+    }
+    for (NodeId id = 1; id <= 5; ++id) {
+      if (!node(id).up()) node(id).start();
+    }
+    world_.run_for(10s);
+    for (int round = 0; round < 4; ++round) {
+      for (NodeId id = 1; id <= 5; ++id) overrule(id, lost[0]);
+      world_.run_for(3s);
+    }
+    const Answered found = stage_.search(lost[0], kValley);
+    ASSERT_EQ(found.status, 200) << found.body;
+  }
+  size_t copies_aside(NodeId id) {
+    return std::ranges::count_if(*world_.host(host_id(id, 0)).disk().list(),
+                                 [](const std::string& name) { return name.ends_with(".aside"); });
+  }
+};
+
+TEST_P(LaterNode, ThatJoinedAfterAnOverrideSetsNothingAside) {
+  ASSERT_NO_FATAL_FAILURE(lose_and_overrule(two_of(stage_.shard_of(0).replicas)));
+  join_and_miss_merges(1);
+}
+
+TEST_P(LaterNode, ThatMissedAnOverrideWhichGaveUpNoDiskSetsNothingAside) {
+  for (NodeId id = 1; id <= 5; ++id) node(id).crash(Crash::power);
+  const NodeId late = 1 + GetParam() % 3;
+  for (NodeId id = 1; id <= 5; ++id) {
+    if (id != late) node(id).start();
+  }
+  world_.run_for(3s);
+  for (NodeId id = 1; id <= 5; ++id) overrule(id, 5);
+  world_.run_for(5min);
+  EXPECT_THAT(stage_.ask(5, check::get("/cluster")).body, HasSubstr(R"("overridden":true)"));
+  node(late).start();
+  world_.run_for(30s);
+  expect_nothing_set_aside(5);
+}
+
+TEST_P(LaterNode, ThatNoSurvivorKnewOfKeepsItsCopiesThroughMerges) {
+  if (GetParam() % 2 == 1) ASSERT_NO_FATAL_FAILURE(lose_and_overrule(two_of(catalogue())));
+  const std::vector<NodeId> lost = two_of(catalogue());
+  const NodeId at = lost[0];
+  std::vector<NodeId> down{1, 2, 3, 4, 5};
+  for (const NodeId id : lost) std::erase(down, id);
+  for (const NodeId id : down) node(id).crash(Crash::process);
+  cluster_.add_node();
+  world_.run_for(10s);
+  for (const NodeId id : down) stage_.ask(at, {"PUT", fmt::format("/cluster/nodes/{}/drain", id)});
+  world_.run_for(20s);
+  size_t held = 0;
+  node(6).for_each_group([&](const Group& /*group*/) { ++held; });
+  ASSERT_GT(held, 1);
+  node(6).crash(Crash::process);
+  ASSERT_NO_FATAL_FAILURE(lose_and_overrule(lost));
+  // The first shard was overruled. These keep it from taking in the others.
+  for (int count = 0; count < 30; ++count) ASSERT_EQ(stage_.commit(at, {house_in(town(0))}).status, 200);
+  world_.run_for(5min);
+  node(6).start();
+  world_.run_for(30s);
+  EXPECT_EQ(copies_aside(6), held);
+
+  miss_merges(6, at);
+  EXPECT_EQ(copies_aside(6), held) << "those that it has got since are sound";
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, LaterNode, testing::Range(0, seeds() / 5));
 
 class OverriddenLongAgo : public Overridden {
  protected:

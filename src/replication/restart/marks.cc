@@ -1,0 +1,95 @@
+#include "replication/restart/marks.h"
+
+#include "replication/group/hub.h"
+
+namespace varde::replica {
+namespace {
+
+constexpr const char* kSeenMark = "overridden";
+constexpr std::string_view kLaterMark = "after-override-";
+constexpr Duration kAnswerTime = 1s, kCataloguePatience = 10s;
+
+std::string mark_of(uint64_t override_name) { return fmt::format("{}{:x}", kLaterMark, override_name); }
+
+}  // namespace
+
+Marks::Marks(Hub& hub) : hub_(hub) {
+  hub.rpc.serve<NoteOverride>([this](HostId /*from*/, NoteOverride request) { return answer(request); });
+  hub.rpc.on<OverridesKnown>([this](HostId /*from*/, const OverridesKnown& known) { hear(known); });
+}
+
+Status Marks::read() {
+  for (std::string& name : TRY(hub_.env.disk().list())) {
+    seen_ |= name == kSeenMark;
+    if (name.starts_with(kLaterMark)) files_.insert(std::move(name));
+  }
+  return Done{};
+}
+
+Task<Status> Marks::refresh() {
+  std::set<uint64_t> names = CO_TRY(co_await hub_.rpc.call(hub_.self, AskOverrides{}, kCataloguePatience));
+  hear({std::move(names)});
+  co_return Done{};
+}
+
+bool Marks::was_passed_over(GroupId group) const {
+  return !seen_ && !unmarked_.empty() && !later_.contains(group);
+}
+
+void Marks::hear(const OverridesKnown& known) {
+  if (seen_) return;
+  for (const uint64_t name : known.names) {
+    if (files_.contains(mark_of(name)) || !unmarked_.insert(name).second) continue;
+    // What has been asked so far was asked too early.
+    catching_up_.emplace();
+    later_.clear();
+  }
+  if (!unmarked_.empty() && catching_up_->size() == 0) catching_up_->spawn(catch_up());
+}
+
+// A disk that has just joined has no copies, and so gets its marks at once.
+Task<> Marks::catch_up() {
+  const auto earlier_copies = [this] {
+    std::vector<GroupId> ids;
+    for (const auto& [id, replica] : hub_.replicas()) {
+      if (!replica->core().blank() && !later_.contains(id)) ids.push_back(id);
+    }
+    return ids;
+  };
+  for (const GroupId id : earlier_copies()) co_await confirm(id);
+  if (!earlier_copies().empty()) co_return;
+  while (!unmarked_.empty()) {
+    const std::string file = mark_of(*unmarked_.begin());
+    if (!co_await make(file)) co_return;
+    files_.insert(file);
+    unmarked_.erase(unmarked_.begin());
+  }
+  later_.clear();
+}
+
+// An override would have made the group's membership leap. So a copy that has a confirmed leader's has
+// nothing that was given up. Its own belief in a leader may be from before a pause.
+Task<> Marks::confirm(GroupId group) {
+  const Replica* replica = hub_.find(group);
+  if (replica == nullptr || replica->leader() == kNoHost) co_return;
+  const Result<Membership> led = co_await hub_.rpc.call(replica->leader(), AskLeader{group}, kAnswerTime);
+  replica = hub_.find(group);
+  if (led && replica != nullptr && led->version == replica->core().log().members().version)
+    later_.insert(group);
+}
+
+Task<Status> Marks::make(std::string file) {
+  co_return co_await offload(hub_.env, Work::background, [&disk = hub_.env.disk(), file]() -> Status {
+    if (!TRY(disk.has(file))) TRY(disk.create(file));
+    return disk.sync();
+  });
+}
+
+Task<Result<Done>> Marks::answer(NoteOverride /*request*/) {
+  if (seen_) co_return Done{};
+  CO_TRY(co_await make(kSeenMark));
+  seen_ = true;
+  co_return Done{};
+}
+
+}  // namespace varde::replica

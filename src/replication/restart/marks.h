@@ -1,0 +1,46 @@
+// Whether an override has given up disks without knowing of this one.
+//
+// Invariant: a mark is an empty file, and is made only once it is true. Either an override has taken stock of
+// this disk, or every copy on it has been found to be later than the override that the mark names.
+#pragma once
+
+#include "replication/restart/override_names.h"
+#include "replication/restart/override_plan.h"
+
+namespace varde::replica {
+
+class Hub;
+
+// To every host whose stock an override has taken, before that gives up any disk.
+struct NoteOverride {
+  static constexpr Verb kVerb = 26;
+  static constexpr Format kSince = TakeStock::kSince;
+  using Reply = Done;
+};
+
+class Marks {
+ public:
+  explicit Marks(Hub& hub);
+
+  Status read();
+  [[nodiscard]] bool was_seen_by_an_override() const { return seen_; }
+  Task<Status> refresh();
+  // Whether that copy may be older than an override that did not weigh it. As of the last refresh, or later.
+  [[nodiscard]] bool was_passed_over(GroupId group) const;
+
+ private:
+  void hear(const OverridesKnown& known);
+  Task<> catch_up();
+  Task<> confirm(GroupId group);
+  Task<Status> make(std::string file);
+  Task<Result<Done>> answer(NoteOverride request);
+
+  Hub& hub_;
+  bool seen_ = false;
+  std::set<std::string> files_;
+  std::set<uint64_t> unmarked_;  // The overrides that it has heard of, and has no mark for.
+  std::set<GroupId> later_;      // The copies that are later than all of those.
+  std::optional<Scope> catching_up_{std::in_place};
+};
+
+}  // namespace varde::replica
