@@ -193,9 +193,11 @@ Task<Result<Membership>> Aside::answer(AskLeader request) {
   co_return members;
 }
 
+// The others are of a history that the map has left. Their epochs may be above those of the shards that went
+// on, whose commits they would then replace.
 bool Aside::can_found(GroupId id) const {
   const auto found = copies_.find(id);
-  return found != copies_.end() && found->second.label && found->second.label->claim &&
+  return found != copies_.end() && found->second.label && found->second.label->worth == Worth::keys &&
          hub_.committed_members(id) == nullptr;
 }
 

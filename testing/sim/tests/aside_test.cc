@@ -15,13 +15,17 @@ using testing::SizeIs;
 
 class Outvoted : public testing::TestWithParam<int> {
  protected:
-  explicit Outvoted(int lost = 3) {
+  explicit Outvoted(int lost = 3, bool splits = false) {
     build(1, 1);
     world_.run_for(2s);
     node(3).crash(Crash::process);
     world_.run_for(2s);
     SimNode::Image image = node(2).image();
     image.notes.emplace_back(machine(2).note().begin(), machine(2).note().end());
+    if (splits) {
+      stage_.split_at(town(0).east + 2, 0);
+      world_.run_for(2s);
+    }
     build(lost, 1);
     for (const NodeId id : {1, 2}) node(id).crash(Crash::process);
     node(2).restore(image);
@@ -78,6 +82,25 @@ TEST_P(Outvoted, ADamagedCopyIsNamedAndStopsNothing) {
   world_.run_for(20s);
   EXPECT_THAT(status(), HasSubstr(files[0] + ", which is damaged"));
   EXPECT_EQ(stage_.search(1, town(0)).status, 200);
+}
+
+// The copy that is set aside has a later epoch than the shard that went on.
+class OutvotedSplit : public Outvoted {
+ protected:
+  OutvotedSplit() : Outvoted(/*lost=*/3, /*splits=*/true) {}
+};
+
+INSTANTIATE_TEST_SUITE_P(Commits, OutvotedSplit, testing::Values(1, 20));
+
+TEST_P(OutvotedSplit, IsNotRevivedByAnOverride) {
+  const std::vector<std::string> files = files_aside();
+  ASSERT_THAT(files, Not(IsEmpty()));
+  build(7, 2);
+  for (const NodeId id : {1, 2, 3})
+    stage_.ask(2, check::post(fmt::format("/cluster/nodes/{}/trust-disk", id), R"({"acceptLoss":true})"));
+  world_.run_for(30s);
+  EXPECT_THAT(stage_.search(2, town(0)).document.features, SizeIs(8 + GetParam()));
+  EXPECT_THAT(files_aside(), testing::IsSupersetOf(files));
 }
 
 // Known issues.
