@@ -13,6 +13,7 @@ A first try listed them from the moment that the clock was set, and took the cat
 
 **Slow once, or fast twice?** Both are a step back and a like step forward, so no rule is always right. The era stays if the step back itself undid a step forward, or if the spell outlasted the era before it.
 That leaves one wrong case: clocks that were fast from the cluster's beginning or from a restart are put right, and soon become fast again by the same amount.
+An independent tester (a model) showed that on real processes, and 0.4.0 had it right. So only a spell of under a minute is taken back, and `OpenDatesAfterAFastStart.*` shows what is left.
 
 **Tests.** `Dates.StayTrueThroughTwoLeapsBetweenTicks` and those after it in `src/catalog/tests/long_history_test.cc`, and `Dates.AreTrueAgainOnceSlowClocksArePutRight` and `Dates.AreUnknownWhere*` in the simulator.
 

@@ -52,6 +52,7 @@ bool is_alike(Duration a, Duration b, Duration within) { return std::chrono::abs
 // The era that they began is then replaced by one with the lead from before.
 std::optional<Era> take_back(const std::vector<Era>& eras, ClusterClock& clock, Duration measured) {
   constexpr Duration kSameLead = 250ms;
+  constexpr Duration kLongestSpell = 1min;  // Bounds what is misdated if the clocks were rather fast twice.
   if (eras.empty()) return std::nullopt;
   const Era last = eras.back(), before = eras.size() > 1 ? eras[eras.size() - 2] : Era{};
   const Duration step = last.lead - before.lead;
@@ -66,6 +67,7 @@ std::optional<Era> take_back(const std::vector<Era>& eras, ClusterClock& clock, 
     measured = rises.back().lead_before;
   }
   if (!is_alike(measured, before.lead, kSameLead) || returned_at < last.from ||
+      returned_at > last.from + kLongestSpell ||
       raw(returned_at) - raw(last.from) > raw(last.from) - raw(before.from))
     return std::nullopt;
   // If the step back undid a step forward, the clocks were rather fast twice.

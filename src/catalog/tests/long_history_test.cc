@@ -1,5 +1,6 @@
 #include "catalog/state/long_history.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <algorithm>
@@ -214,6 +215,34 @@ TEST_F(Dates, BetweenTwoLongerSpellsOfAFastClockStayTrue) {
     tick();
   }
   expect_true_dates();
+}
+
+// Nothing tells this from a spell of slow clocks.
+class DatesAfterAFastStart : public Dates {
+ protected:
+  // How far off the date of a commit is, that was made in a spell of right clocks between two fast ones.
+  Duration error_in_a_spell_of(Duration time) {
+    history_.begin({clock_.now(), 0s, kNever + 1ns});
+    commit_for(10min);
+    tick();
+    env_.wall_clock_error = -1h;
+    tick();
+    commit_for(time / 2);
+    const Commit commit{clock_.now(), env_.wall_clock()};
+    commit_for(time / 2);
+    tick();
+    env_.wall_clock_error = 0s;
+    tick();
+    return distance(history_.date_of(commit.first), commit.second);
+  }
+};
+
+TEST_F(DatesAfterAFastStart, StayTrueInALongSpellOfRightClocks) { EXPECT_LE(error_in_a_spell_of(2min), 1s); }
+
+using OpenDatesAfterAFastStart = DatesAfterAFastStart;
+TEST_F(OpenDatesAfterAFastStart, StayTrueInAShortSpellOfRightClocks) {
+  const Duration error = error_in_a_spell_of(6s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(error, 1s), "");
 }
 
 TEST_F(Dates, AreUnknownWhereClocksWereSetBackUnwatched) {
