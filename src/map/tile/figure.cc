@@ -18,7 +18,7 @@ constexpr size_t kShortRing = 40;    // Quicker to check here than to hand to GE
 // Rounding makes a long, jagged shore cross itself, and repairing that takes some 20 µs a vertex.
 constexpr size_t kManyVertices = 512;
 constexpr double kHalfAPixel = 8;  // Of 256 across.
-constexpr size_t kMostCrossings = 5000;
+constexpr size_t kMostCrossings = 5000, kManySteps = 4096;
 constexpr double kTiny = 4;       // A flawed polygon of this size becomes its box.
 constexpr size_t kStretch = 128;  // Simplifying can take the square of a path's length.
 constexpr Duration kCall = 2us, kVertex = 100ns, kOverlay = 50us, kOverlaidVertex = 2us, kCrossing = 25us;
@@ -182,6 +182,19 @@ void repair(Figure& polygons) {
   }
 }
 
+// Whether it is made of many cells, as a tangle is once repaired. GEOS takes seconds to unite those, and a
+// grid loses little of them.
+bool is_a_mosaic(const Figure& polygons) {
+  size_t straight = 0;
+  for (const Geometry& part : polygons.parts) {
+    for (const Path& ring : part.paths) {
+      for (size_t i = 1; i < ring.size(); ++i)
+        straight += ring[i].x == ring[i - 1].x || ring[i].y == ring[i - 1].y ? 1 : 0;
+    }
+  }
+  return straight > kManySteps && 2 * straight > vertices_in(polygons);
+}
+
 // The middle of its box, unless that may be far from it.
 Vertex place_on(const Path& path) {
   const Box box = bounds_of(path);
@@ -264,6 +277,7 @@ void fit_to_units(Figure& figure) {
 }
 
 void unite(Figure& polygons) {
+  if (is_a_mosaic(polygons)) return rasterize(polygons);
   spend(kOverlay + kOverlaidVertex * vertices_in(polygons));
   replace(polygons, GEOSUnaryUnionPrec_r(Geos::handle(), built(polygons).get(), 1));
 }
