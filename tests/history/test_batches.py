@@ -77,3 +77,13 @@ def test_it_is_a_clash_also_if_the_batch_has_overwritten_that_commit(live, roads
     live.commit(delete(roads, deleted), update(roads, renamed, name="Job"), headers=batch)
     refusal = revert(live, first["commit"], batch=roads).post("/commit", status=409)
     assert {clash["id"] for clash in refusal["conflicts"]} == {deleted, renamed}
+
+
+def test_a_batch_that_wrote_one_feature_very_often_is_reverted(make_cluster):
+    live = Service(make_cluster(nodes=1).url)
+    gauges = live.collection(historySeconds=3600)
+    first = live.commit(insert(gauges, point(10, 60, level=-1)))
+    for level in range(5000):
+        live.commit(update(gauges, first["ids"][0], level=level), headers={"Varde-Batch": "job"})
+    revert(live, first["commit"], batch="job").post("/commit")
+    assert live.item(gauges, first["ids"][0])["properties"] == {"level": -1}

@@ -54,6 +54,24 @@ bool CommitScan::find_times(const Store& store, Evaluator& evaluator) {
   return times_.has_value();
 }
 
+bool CommitScan::is_the_batchs(const Store& store, CollectionId collection, FeatureId id,
+                               Timestamp at) const {
+  return times_->contains(at) && at > arrivals_.at(collection) &&
+         commit_of(stamp_of(store, collection, id, at), collection, id) == batch_;
+}
+
+bool CommitScan::follows_the_batch(const Store& store, CollectionId collection,
+                                   const Version& version) const {
+  const FeatureId id = version.feature.id();
+  for (Timestamp at = version.begin; at > *times_->begin();) {
+    const std::optional<Version> earlier = store.find(live_layer(collection), id, at - 1ns);
+    if (!earlier) break;
+    at = earlier->begin;
+    if (is_the_batchs(store, collection, id, at)) return true;
+  }
+  return false;
+}
+
 CommitScan::Runs CommitScan::runs_of_the_batch(const Store& store, CollectionId collection,
                                                FeatureId id) const {
   std::set<Timestamp> times;
@@ -66,8 +84,7 @@ CommitScan::Runs CommitScan::runs_of_the_batch(const Store& store, CollectionId 
   Runs runs;
   bool running = false;
   for (const Timestamp at : times) {
-    const bool ours = times_->contains(at) && at > arrivals_.at(collection) &&
-                      commit_of(stamp_of(store, collection, id, at), collection, id) == batch_;
+    const bool ours = is_the_batchs(store, collection, id, at);
     if (ours && !running) runs.push_back({at});
     if (ours) runs.back().last = at;
     running = ours;
@@ -124,6 +141,7 @@ bool CommitScan::visit(const Store& store, const Evaluator& evaluator, Collectio
   const FeatureId id = version.feature.id();
   if (!homes_.contains(id.home) || (!times_->contains(version.begin) && !times_->contains(version.end)))
     return true;
+  if (batch_ != 0 && follows_the_batch(store, collection, version)) return true;
   const Layer layer = live_layer(collection);
   const Runs runs = batch_ == 0 ? Runs{Run{at_, at_}} : runs_of_the_batch(store, collection, id);
   if (runs.empty()) return true;

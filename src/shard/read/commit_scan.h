@@ -25,6 +25,11 @@ class CommitScan {
     Timestamp first{}, last{};
   };
   using Runs = boost::container::small_vector<Run, 1>;
+  [[nodiscard]] bool is_the_batchs(const Store& store, CollectionId collection, FeatureId id,
+                                   Timestamp at) const;
+  // Whether the batch wrote an earlier version, with no deletion since. It spares listing them all for each.
+  [[nodiscard]] bool follows_the_batch(const Store& store, CollectionId collection,
+                                       const Version& version) const;
   [[nodiscard]] Runs runs_of_the_batch(const Store& store, CollectionId collection, FeatureId id) const;
   std::optional<Bytes> copy_of(const std::optional<Version>& version);
   void add_later_runs(const Store& store, const Runs& runs, PastChange& change);
