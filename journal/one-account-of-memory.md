@@ -31,6 +31,7 @@ Growth of one node with `--memory 128MB` and four threads, on four crowded cores
 - Half of what remained was the allocator's: each thread keeps what it has freed for two seconds. With its shipped settings the second case grows by 630 to 730 MB, where it grew by 1,258. Giving back every buffer of 1 MB at once halved that,
   but those are the buffers of ordinary pages, so the threshold is 40 MB. One arena for all threads helped two cases of three.
 - A change without a key that had waited 4 s for memory got 503 for being too old. Its wait was counted twice.
+- Writes that waited for a shard without a majority [kept their memory from healthy shards](bugs/stranded-writes-kept-the-memory.md).
 
 `test_every_route_at_its_limits` found that three listings of one conflict over a feature of 16 MB took 840 MB, in copies that doubled, and that any route would parse 64 MiB of JSON on the loop.
 Such texts are now sent in pieces, and a body that lists no features may take 4 MiB.

@@ -122,6 +122,12 @@ void Router::locate(Key key, Duration gap) {
     next_inquiry_[host] = env_.now() + inquiry_gap_;
     rpc_.send(host, Locate{key});
   }
+  // A majority that is paused or cut off is suspected, like one that has hung up.
+  std::erase_if(hosts, [&](HostId host) {
+    if (host == rpc_.self() || std::ranges::count(shard.replicas, host) == 0) return true;
+    return !suspects(host) && env_.now() <= std::max(last_heard_[host], answers_[host].at) + kLongSilence;
+  });
+  if (2 * hosts.size() >= shard.replicas.size()) suspects_.merge(hosts);
 }
 
 Task<> Router::watch(Errand& errand, FunctionRef<void()> resend, FunctionRef<void()> abandon) {

@@ -3,6 +3,7 @@
 #include "base/env/meter.h"
 #include "base/thread_stats.h"
 #include "coordinator/commit/ballot.h"
+#include "coordinator/commit/stranded.h"
 
 namespace varde {
 namespace {
@@ -36,6 +37,18 @@ Task<> free_in_slices(Env& env, Parts parts) {
     co_await meter.pace();
     charge(cost_to_free({&parts.back(), 1}));
   }
+}
+
+// The first shard without a majority, if the parts are large enough to hold memory while they wait for it.
+std::optional<Key> strands(const Router& router, const Parts& parts) {
+  const auto stranded =
+      std::ranges::find_if(parts, [&](const auto& part) { return lacks_majority(router, part->keys.begin); });
+  if (stranded == parts.end()) return std::nullopt;
+  size_t bytes = 0;
+  for (const auto& part : parts) {
+    if ((bytes += encoded_size(*part)) >= kSmallestChargedWrite) return (*stranded)->keys.begin;
+  }
+  return std::nullopt;
 }
 
 // Whether the leaders all say yes before `until`.
@@ -174,6 +187,10 @@ Task<Result<Vote>> Committer::attempt(const Planner& planner, std::optional<Vote
     standing.insists |= parts.size() > kPartsThatFillAHost;
   }
   if (parts.empty()) co_return Vote{committed, {after}};
+  if (const auto key = standing.session ? strands(context_.router, parts) : std::nullopt) {
+    const StageTimer timer(env, trace.voting);
+    CO_TRY(co_await await_majority(context_, *key, deadline));
+  }
   // A landing has so many shards that one of them may well be changing its leader.
   if (hurried && env.now() + (parts.front()->landing ? 2 * kTimeToSettle : 0s) >= standing.last_try())
     co_return standing.give_up();

@@ -4,6 +4,7 @@
 #include "base/rules.h"
 #include "coordinator/commit/retries.h"
 #include "coordinator/commit/staged_writes.h"
+#include "coordinator/commit/stranded.h"
 #include "coordinator/commit/writes.h"
 #include "coordinator/search/receipts.h"
 #include "coordinator/workspace/authorship.h"
@@ -14,6 +15,13 @@ namespace varde {
 namespace {
 
 constexpr size_t kMostPremiseText = 8 << 20;
+
+// Whether its request may hold some of the node's memory.
+bool is_large(const Transaction& transaction) {
+  size_t bytes = 0;
+  const auto fills = [&](const auto& one) { return (bytes += encoded_size(one)) >= kSmallestChargedWrite; };
+  return std::ranges::any_of(transaction.writes, fills) || std::ranges::any_of(transaction.receipts, fills);
+}
 
 // One request.
 class ShortTransaction {
@@ -26,7 +34,8 @@ class ShortTransaction {
         transaction_(transaction),
         deadline_(deadline),
         reader_(context, deadline_),
-        rewriter_(context, session, transaction_, deadline_) {}
+        rewriter_(context, session, transaction_, deadline_),
+        is_large_(is_large(transaction)) {}
 
   Task<Result<Outcome>> run(Workspaces& workspaces) {
     const uint64_t seed = context_.env.random().next();
@@ -52,6 +61,7 @@ class ShortTransaction {
                  : workspaces.amend(session_, transaction_.workspace, deadline_, edit_draft, retry_records_);
     };
     const auto commit = [&]() -> Task<Result<Timestamp>> {
+      if (is_large_) CO_TRY(co_await await_homes());
       Result<Timestamp> at = co_await commit_in_time();
       if (!std::exchange(starts_again_, false)) co_return at;
       staged_.reset();
@@ -82,6 +92,22 @@ class ShortTransaction {
   }
 
  private:
+  // Before it fetches or stages anything there. Only for one shard, since the suspicion may be out of date.
+  Task<Status> await_homes() {
+    if (transaction_.workspace != kLiveMap) {
+      const Key home = record_row(transaction_.workspace).id.home;
+      if (lacks_majority(context_.router, home)) co_return co_await await_majority(context_, home, deadline_);
+    }
+    Meter meter(context_.env);
+    for (const FeatureId id : outcome_.ids) {
+      if (meter.spent()) co_await meter.refill();
+      charge(50ns);
+      if (lacks_majority(context_.router, id.home))
+        co_return co_await await_majority(context_, id.home, deadline_);
+    }
+    co_return Done{};
+  }
+
   // Any wait can outlast a short recent window, and with it the history that staged writes rest on.
   Task<Result<Timestamp>> commit_to_the_map(ApprovalGuard& guard) {
     std::optional<RowKey> row;
@@ -162,7 +188,12 @@ class ShortTransaction {
   Task<Status> find_earlier_try(Instant deadline) {
     std::optional<Row> record;
     for (const Change& own : retry_records_) {
-      if (!record) record = CO_TRY(co_await find_retry_record(context_, own.row, deadline));
+      if (record) break;
+      if (is_large_ && lacks_majority(context_.router, own.row.id.home)) {
+        const Status led = co_await await_majority(context_, own.row.id.home, deadline);
+        if (!led) co_return Error{Errc::outcome_unknown, led.error().detail};
+      }
+      record = CO_TRY(co_await find_retry_record(context_, own.row, deadline));
     }
     if (!record) co_return Done{};
     const BytesView result = record->feature().payload();
@@ -411,6 +442,7 @@ class ShortTransaction {
   Instant deadline_;
   Reader reader_;
   Rewriter rewriter_;
+  bool is_large_;
   std::unique_ptr<StagedWrites> staged_;  // For the live map.
   std::unique_ptr<Draft> staged_draft_;   // For a workspace,
   uint64_t staged_edition_ = 0;           // and what that showed before.

@@ -1,0 +1,51 @@
+#include "coordinator/commit/stranded.h"
+
+#include "shard/protocol/messages.h"
+
+namespace varde {
+namespace {
+
+// Long enough for replicas that have restarted since they were last asked to clear themselves.
+constexpr Duration kLook = 100ms;
+
+// Whether the overdraft is taken, so that whoever finds no room has to wait.
+Task<bool> is_memory_short(const Context& context) {
+  constexpr size_t kMoreThanAnyBudget = size_t{1} << 60;
+  MemoryAccount probe(context.reply_memory);
+  co_return !co_await probe.hold(MemoryAccount::Need::input, kMoreThanAnyBudget, context.env.now());
+}
+
+// Leaves a queue that it has never joined, which changes nothing.
+Task<Status> reach_leader(const Context& context, Key key, Instant deadline) {
+  CO_TRY(co_await context.router.call(TurnRequest{.key = key, .leave = true}, deadline));
+  co_return Done{};
+}
+
+}  // namespace
+
+bool lacks_majority(const Router& router, Key key) {
+  const ShardInfo& shard = router.map().at(key).shard;
+  const auto lost = std::ranges::count_if(shard.replicas, [&](HostId host) { return router.suspects(host); });
+  return lost > 0 && 2 * lost >= std::ssize(shard.replicas);
+}
+
+Task<Status> await_majority(const Context& context, Key key, Instant deadline) {
+  Env& env = context.env;
+  Scope patient;
+  const Future<Status> reached = start(env, patient, reach_leader(context, key, deadline));
+  const auto watch = [&]() -> Task<> {
+    while (!reached.ready()) {
+      if (co_await is_memory_short(context)) {
+        // A leader that is only slow leaves this in doubt.
+        const Status tried = co_await reach_leader(context, key, env.now() + kLook);
+        if (tried.is(Errc::unavailable) && lacks_majority(context.router, key)) reached.set(tried);
+      }
+      co_await sleep(env, kLook / 2);
+    }
+  };
+  Scope watching;
+  watching.spawn(watch());
+  co_return harmless(co_await reached);
+}
+
+}  // namespace varde
