@@ -6,9 +6,10 @@ from service import delete, point, update
 
 def test_a_count_takes_the_time_that_its_filter_needs(own_map):
     """It outlasts a request's 8 s, and every third feature matches only the last term."""
-    own_map.add("roads", *(point(10, 60, n=1 + i % 3) for i in range(3000)))
+    own_map.add("roads", *(point(10, 60, n=1 + i % 3) for i in range(9000)))
     much_work = " OR ".join([*(f"n*{factor}=0" for factor in range(1, 15_000)), "n*1=3"])
-    assert own_map.get("/collections/roads/count", filter=much_work)["count"] == 1000
+    url = f"{own_map.url}/collections/roads/count"
+    assert own_map.http.get(url, params={"filter": much_work}, timeout=600).json().get("count") == 3000
 
 
 def test_a_pile_is_counted_searched_and_drawn_in_a_workspace(own_map):
