@@ -72,9 +72,9 @@ async function theirParts(root, { collection, id, base, theirs }) {
   const parts = [];
   for (const feature of await partsFollowing(base, theirs, linesAt)) {
     const isNew = !(await get(`${itemPath(root, collection, feature.id)}?track=false`).catch(unlessAbsent));
-    const isSpare = isCopy(feature, base, theirs);
-    // The workspace of an undo is younger than the split, and so has the part.
-    if (isNew || (isSpare && theirs)) parts.push({ feature, isSpare });
+    const copies = isCopy(feature, base, theirs);
+    // The workspace of an undo is younger than the split, and so has the part. But so it has an older line there.
+    if (isNew || (copies && theirs)) parts.push({ feature, isSpare: isNew && copies });
   }
   return parts;
 }

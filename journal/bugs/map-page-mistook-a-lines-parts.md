@@ -10,4 +10,7 @@
 
 **Test.** `test_*_path_along_a_rerouted_road_is_no_part_of_it` and `test_*_does_not_double_a_road_*`.
 
-**Cost.** In an undo, an older exact copy of the lost stretch that ends at the cut goes too. The card lists it.
+**Cost.** None.
+
+**Tried.** To mend the undo, an exact copy of the lost stretch was spare even if the workspace's base had it. An independent tester (a model) showed that this deleted an older road that overlapped, so it was taken out.
+`test_undoing_a_shape_does_not_double_a_road_that_was_split_since` is an expected failure.

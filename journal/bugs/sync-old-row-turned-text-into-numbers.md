@@ -11,3 +11,6 @@
 **Test.** `test_a_row_that_was_read_before_its_column_was_widened_keeps_its_value`, `test_a_row_that_differs_only_by_an_old_spelling_is_a_clash`.
 
 **Cost.** In those days, a script that mends such text along with another field of its row finds the quotes put back.
+
+**Tried.** At first any text that parsed as the same time counted as an old spelling, so a sync undid a mended `20200105`, or a zone that was added. An independent tester (a model) showed that.
+Only a value that a column of dates can hold has one now (`test_a_date_can_be_mended_in_a_column_that_was_just_widened`).

@@ -188,14 +188,15 @@ def test_keeping_mine_does_not_double_a_road_that_a_colleague_split(own_map, roa
     assert [span[:2] for span in roads(own_map)] == [(9.515, 9.525)]
 
 
-def test_undoing_a_shape_does_not_double_a_road_that_was_split_since(own_map, page):
-    (road,) = own_map.add("roads", line(HERE, FURTHER, YONDER))
-    commit = own_map.commit(reshape(road, HERE, ABOVE, FURTHER, YONDER))["commit"]
-    own_map.commit(reshape(road, HERE, ABOVE, FURTHER), insert("roads", line(FURTHER, YONDER)))
-    page.visit(own_map.url, own_map.post(f"/commits/{commit}/revert", status=201)["id"])
+def test_keeping_mine_deletes_no_older_line_on_the_lost_stretch(own_map, road, page):
+    (older,) = own_map.add("roads", line(FURTHER, YONDER, highway="track"))
+    edit = own_map.workspace()
+    edit.commit(reshape(road, HERE, ABOVE, YONDER))
+    own_map.commit(reshape(road, HERE, FURTHER))
+    page.visit(own_map.url, id_of(edit))
     page.click("#commit", then="Clashes: 1")
     land(page, "mine")
-    assert [span[:2] for span in roads(own_map)] == [(9.515, 9.525)]
+    own_map.item("roads", older)
 
 
 def test_a_line_depends_on_the_vertex_that_it_snapped_to(own_map, road, workspace, page):

@@ -7,6 +7,7 @@ from service import update
 from tablet import Tablet, by_name
 
 from .test_sync_files import needs_qgis
+from .test_sync_old_rows import save_old_row, widened_after_a_read
 from .test_sync_while_open import sync_beside_two_layers
 
 pytestmark = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
@@ -27,3 +28,10 @@ def test_a_deletion_comes_in_although_qgis_keeps_a_descriptor_for_writing(live, 
     script = "layer.commitChanges(); layer.reload(); wells.reload(); list(wells.getFeatures()); waiting()"
     tablet = sync_beside_two_layers(live, roads, tmp_path / "d.gpkg", script)
     assert not tablet.sql("SELECT 1 FROM LAYER WHERE name = 'b'")
+
+
+def test_text_that_is_edited_in_a_row_from_before_a_widening_stays_text(live, roads, tmp_path):
+    tablet, read = widened_after_a_read(live, roads, tmp_path, "12")
+    save_old_row(tablet, read, "a", odd="14", lanes=2)
+    tablet.sync("theirs")
+    assert by_name(live, roads)["a"]["properties"]["odd"] != 14

@@ -128,6 +128,16 @@ def test_a_row_that_was_read_before_its_column_was_widened_keeps_its_value(
     assert repr([(one["odd"], one["lanes"]) for one in found]) == repr([(value, 3), (value, 2), (3, 2)])
 
 
+@pytest.mark.parametrize(
+    ("value", "mended"), [("20200105", "2020-01-05"), ("2020-01-06T10:00:00", "2020-01-06T10:00:00+01:00")]
+)
+def test_a_date_can_be_mended_in_a_column_that_was_just_widened(live, roads, tmp_path, value, mended):
+    tablet, _ = widened_after_a_read(live, roads, tmp_path, value)
+    save_old_row(tablet, read_all(tablet), "a", odd=mended, lanes=2)
+    tablet.sync()
+    assert by_name(live, roads)["a"]["properties"]["odd"] == mended
+
+
 def test_a_row_that_differs_only_by_an_old_spelling_is_a_clash(live, roads, tmp_path):
     tablet, read = widened_after_a_read(live, roads, tmp_path, "12")
     save_old_row(tablet, read, "a")

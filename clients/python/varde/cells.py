@@ -8,7 +8,7 @@ from datetime import datetime
 from functools import lru_cache
 from typing import Any
 
-from .columns import Kind, as_text, json_or_text, to_json
+from .columns import Kind, as_text, json_or_text, kind_of_text, to_json
 from .values import Json
 from .wkb import from_wkb, has_heights, members, to_wkb
 
@@ -87,7 +87,13 @@ def once_showed(cell: Any, value: Any) -> bool:
     if not (isinstance(cell, str) and isinstance(value, str)):
         return False
     moment = re.sub(r"(:\d\d(\.\d+)?[-+]\d\d):?(\d\d)?$", lambda m: f"{m[1]}:{m[3] or '00'}", cell)
-    return cell == value or shows(Kind.MOMENT, moment.replace("/", "-"), value, False)
+    if cell == value or kind_of_text(value) is Kind.TEXT:
+        return cell == value
+    # A program may call a time without a zone UTC. Only a user gives it another.
+    zone = r"(Z|[-+]\d\d:\d\d)$"
+    if not re.search(zone, value) and re.search(r"[-+](?!00:00)\d\d:\d\d$", moment):
+        return False
+    return shows(Kind.MOMENT, moment.replace("/", "-"), value, False)
 
 
 def may_be_shifted(value: Any, base: Any) -> bool:

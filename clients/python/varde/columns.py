@@ -31,7 +31,7 @@ class Kind(Enum):
     JSON = auto()  # Lists, objects, and mixtures that no other kind holds.
 
 
-def _kind_of_text(text: str) -> Kind:
+def kind_of_text(text: str) -> Kind:
     kind = Kind.DATE if _DATE.fullmatch(text) else Kind.MOMENT if _MOMENT.fullmatch(text) else Kind.TEXT
     try:
         return kind if kind is Kind.TEXT or datetime.fromisoformat(text.removesuffix("Z")) else Kind.TEXT
@@ -53,7 +53,7 @@ class Column:
             if "\0" in value:  # GDAL would end the text there.
                 self.types.add(dict)
             if self.text is not Kind.TEXT:
-                found = _kind_of_text(value)
+                found = kind_of_text(value)
                 self.text = found if self.text in (None, found) else Kind.TEXT
                 self.earliest = min(self.earliest, value)
         elif kind is int and not self.least <= value <= self.most:
