@@ -11,6 +11,9 @@ The README lists every open bug that users can meet. This page has what is known
 - **A QGIS layer whose node restarts between two pages keeps only the first pages,** and "Save as" succeeds with them.
   QGIS's own cache takes a failed download for a finished one.
   Test: `test_a_layer_that_lost_a_page_is_saved_whole_or_not_at_all`.
+- **Two kinds of collection cannot return under their own names.** `find_lines` (`src/api/admin/arrivals.cc`) knows no cycle of `notCrossedBy`, and `name_of_lines` finds a tombstone only by its lineage's first number.
+  Both came with the fix that keeps that rule from being dropped silently. Test of the first: `test_collections_that_name_each_other_are_restored`.
+- **A second copy of an export can pass unnoticed.** `follow_absences` finds an addition that was made with `--allow-duplicates` only by its exact content.
 - **Tiles and searches read an invalid polygon differently.** A search takes what lies in the outline and in no hole. GEOS's repair makes an outline of a hole that lies outside, and clipping pairs the crossings of all rings.
   Test: `test_a_hole_outside_its_outline_is_drawn_as_a_search_reads_it`.
 
@@ -21,6 +24,8 @@ The README lists every open bug that users can meet. This page has what is known
 - A feed over one feature with 60,000 versions took 20 s, before look-ups by time were mended.
 - GeoJSON that is edited in QGIS drops respelled times, such as `8:00` to `08:00`.
 - By reading: GDAL within QGIS can get 409 when a workspace's first id changes its kind, which could leave a part of a layer. A GDAL layer's later values go unchecked if its types could not be recorded.
+- A new archive in an emptied folder takes the stopped one's terms, and `archive start` does not say so.
+- A count with a filter of 15,000 terms over 3,000 features at one place took 13 s, against 4.5 s before piles were counted in parts.
 - GDAL 3.6 rejects the tile matrix set, so it cannot open a collection through OGC API tiles.
 
 ## Checks that are weaker than they should be
