@@ -323,8 +323,16 @@ def test_a_repeat_has_the_first_result_and_no_effect(stage, route):
         wait_until(lambda: reply.status_code != 202 or send(key).status_code != 202)
         return send(key) if reply.status_code == 202 else reply
 
-    key = uuid4().hex
-    first = outcome(key)
+    tries = []
+
+    def has_been_taken():
+        """A replica may reach a node after that was seen empty, so a removal is sent anew."""
+        key = uuid4().hex
+        tries.append((key, outcome(key)))
+        return CASES[route] is not dismissal or tries[-1][1].status_code != 409
+
+    wait_until(has_been_taken, 120)
+    key, first = tries[-1]
     assert first.ok != (CASES[route] is landing), first.text
     next(steps, None)
     expected = first.status_code, request.look()
