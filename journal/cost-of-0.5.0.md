@@ -1,4 +1,14 @@
 # What the fixes of 0.5.0 cost on the mix
 
-`scripts/bench/ops_per_cpu.py` ran on an idle machine for 0.4.0 (`d5404c2c`) and for 0.5.0 in turn, three times each.
-The median fell from 12,668 to 11,492 operations per CPU-second. Fix attempts that met a conflict rose from 22 to 49 a run to 59 to 116. Neither has been traced.
+0.4.0 (`d5404c2c`) and 0.5.0 at `51eec3c5` ran `scripts/bench/ops_per_cpu.py` in turn, with its defaults and a plain `make build`, on an idle 32-core AMD EPYC virtual machine. No operation failed, and no checked answer was wrong.
+
+| | Operations per CPU-second | Search p99, ms | Fix p99, ms | Fix attempts that met a conflict |
+| --- | --- | --- | --- | --- |
+| 0.4.0 | 11,301; 10,366; 12,059 | 5.3; 5.7; 4.8 | 19.5; 20.5; 18.4 | 51; 63; 28 |
+| 0.5.0 | 11,575; 11,351; 12,832 | 5.2; 5.3; 4.4 | 19.5; 19.2; 17.7 | 68; 39; 45 |
+
+Each version's runs spread by 13 to 15%, so a smaller cost would not show.
+
+An earlier comparison, with about half of the fixes, had the median fall by 9%, from 12,668 to 11,492, and the conflicts rise from 22-49 a run to 59-116. Its single runs were not kept, and the difference has not been traced.
+
+The mix has three replicas. A single replica's commit now takes [a second sync](bugs/damaged-end-passed-for-a-torn-write.md).
