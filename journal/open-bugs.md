@@ -26,7 +26,9 @@ The README lists every open bug that users can meet. This page has what is known
 - By reading: GDAL within QGIS can get 409 when a workspace's first id changes its kind, which could leave a part of a layer. A GDAL layer's later values go unchecked if its types could not be recorded.
 - A new archive in an emptied folder takes the stopped one's terms, and `archive start` does not say so.
 - A count with a filter of 15,000 terms over 3,000 features at one place took 13 s, against 4.5 s before piles were counted in parts.
-- `varde-sim --indexes --seed 23002260` at 51eec3c5: a workspace's commit stood still, although no other editor had a hold.
+- `varde-sim --indexes --seed 23002260` at 51eec3c5: a workspace's commit stood still, although no other editor had a hold. Two tries of it were racing.
+  There `--rules --seed 24002035` gets 503 for a history with no fault ("the nodes' clocks keep changing"), and `--archive --seed 24003989` gets 410 for a later page by distance.
+- The limit on all long lists of grants is summed anew for each account (`api/auth/room_for_rights.cc`). A script that makes 40,000 accounts with 70 names each no longer ends in four minutes.
 - GDAL 3.6 rejects the tile matrix set, so it cannot open a collection through OGC API tiles.
 
 ## Checks that are weaker than they should be
