@@ -81,8 +81,8 @@ def test_a_lone_large_request_succeeds_in_little_memory(make_cluster):
 def test_long_grants_have_a_limit_together(make_cluster):
     root = Staff(make_cluster(nodes=1, tls=True)).root
     grant = {"role": "reader", "collections": [f"{i:03x}" for i in range(4000)]}
-    statuses = [root.call("PUT", f"/groups/g{i}", None, json=grant).status_code for i in range(245)]
-    assert statuses == [204] * 239 + [413] * 6
+    statuses = [root.call("PUT", f"/groups/g{i}", None, json=grant).status_code for i in range(1922)]
+    assert statuses == [204] * 1916 + [413] * 6
     root.call("PUT", "/accounts/long", 413, json=grant)
     root.call("PUT", "/accounts/member", 200, json={"groups": ["g1"]})
     root.call("PUT", "/groups/g1", 204, json=grant | {"role": "editor"})

@@ -3,7 +3,6 @@
 #include "api/access.h"
 #include "api/auth/callers.h"
 #include "api/auth/grants.h"
-#include "api/auth/room_for_rights.h"
 #include "api/http/json_stream.h"
 #include "api/names.h"
 #include "api/read/dates.h"
@@ -121,7 +120,7 @@ Reply issue_token(Call& call) {
           fmt::format("{} {} {}", salt, call.header("authorization").value_or(""), CO_TRY(call.retry_key())));
   const Bytes note = salt + ' ' + hex_digest(token);
   if (!call.earlier) {
-    CO_TRY(check_room_for_account(call.catalog.view(), call.id, account));
+    CO_TRY(call.callers->room().check_account(call.catalog.view(), call.id, account));
     account.digest = hash128(token);
     if (account.expires)
       account.expires = CO_TRY(co_await agreed_date(call)) + Duration(raw(*account.expires));
@@ -168,7 +167,8 @@ Reply set_group(Call& call) {
   if (call.id == kAnonymousGroup && !std::ranges::all_of(grants, only_reads))
     co_return Error{Errc::unprocessable,
                     "the group anonymous can only have the role reader, on named collections"};
-  if (!call.earlier) CO_TRY(check_room_for_group(call.catalog.view(), call.id, grants));
+  CO_TRY(check_has_accounts(call));
+  if (!call.earlier) CO_TRY(call.callers->room().check_group(call.catalog.view(), call.id, grants));
   co_return co_await change_access(call, {AccessChange::SetGroup{call.id, std::move(grants)}});
 }
 

@@ -1,6 +1,7 @@
 // From a token to whom it stands for. Each host remembers that until anyone's rights change.
 #pragma once
 
+#include "api/auth/room_for_rights.h"
 #include "api/auth/sign_on.h"
 #include "coordinator/rights.h"
 
@@ -27,6 +28,7 @@ class Callers {
   // nothing.
   Task<Status> inquire(std::string token);
   Caller of(std::string_view name, const Account& account);
+  RoomForRights& room() { return room_; }
 
  private:
   void forget_if_due();  // Once rights have changed, or too much is remembered.
@@ -35,6 +37,7 @@ class Callers {
 
   Services services_;
   SignOn sign_on_;
+  RoomForRights room_;
   uint64_t edition_ = 0;  // Of the catalogue, that the others rest on.
   ByToken<Caller> known_;
   boost::unordered_flat_map<Bytes, std::shared_ptr<const Rights>> rights_;  // By their holdings.

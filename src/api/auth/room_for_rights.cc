@@ -5,7 +5,8 @@
 namespace varde::api {
 namespace {
 
-constexpr size_t kShortBytes = 1 << 10, kMostBytes = 32 << 20;
+constexpr size_t kShortBytes = 1 << 10, kMostBytes = 256 << 20;
+constexpr size_t kMostBytesPerEdition = 512 << 10;  // 16 KB of the shortest grants count for less.
 constexpr size_t kBytesPerName = 32, kBytesPerGrant = 80;
 
 size_t bytes_of(const std::vector<std::string>& names) {
@@ -24,32 +25,40 @@ size_t counted_bytes(const Account& account) {
   return account.holdings ? counted_bytes(account.holdings->grants, bytes_of(account.holdings->groups)) : 0;
 }
 
-template <class Holders, class Holder>
-Status check_room(const CatalogView& view, const Holders& holders, const std::string& name,
-                  const Holder& wanted) {
+template <class Holders>
+size_t counted_bytes_of(const Holders& holders, const std::string& name) {
   const auto found = holders.find(name);
-  const size_t before = found == holders.end() ? 0 : counted_bytes(found->second),
-               after = counted_bytes(wanted);
-  if (after <= before) return Done{};
-  size_t all = after - before;
-  for (const auto& [each, account] : view.accounts) all += counted_bytes(account);
-  for (const auto& [each, grants] : view.access.groups) all += counted_bytes(grants);
-  charge(per_kilobyte(50ns, all) + Duration(10ns) * view.accounts.size());
-  if (all <= kMostBytes) return Done{};
-  return fail(
-      Errc::too_large,
-      "the long lists of all accounts and groups may take {} MiB together: let accounts share a group",
-      kMostBytes >> 20);
+  return found == holders.end() ? 0 : counted_bytes(found->second);
 }
 
 }  // namespace
 
-Status check_room_for_account(const CatalogView& view, const std::string& name, const Account& account) {
-  return check_room(view, view.accounts, name, account);
+Status RoomForRights::check_account(const CatalogView& view, const std::string& name,
+                                    const Account& account) {
+  return check_growth(view, counted_bytes_of(view.accounts, name), counted_bytes(account));
 }
 
-Status check_room_for_group(const CatalogView& view, const std::string& name, const AccountGrants& grants) {
-  return check_room(view, view.access.groups, name, grants);
+Status RoomForRights::check_group(const CatalogView& view, const std::string& name,
+                                  const AccountGrants& grants) {
+  return check_growth(view, counted_bytes_of(view.access.groups, name), counted_bytes(grants));
+}
+
+Status RoomForRights::check_growth(const CatalogView& view, size_t before, size_t after) {
+  if (after <= before) return Done{};
+  const size_t more = after - before;
+  if (edition_ != 0 && edition_ <= view.edition &&
+      bytes_ + (view.edition - edition_) * kMostBytesPerEdition + more <= kMostBytes)
+    return Done{};
+  edition_ = view.edition;
+  bytes_ = 0;
+  for (const auto& [name, account] : view.accounts) bytes_ += counted_bytes(account);
+  for (const auto& [name, grants] : view.access.groups) bytes_ += counted_bytes(grants);
+  charge(per_kilobyte(50ns, bytes_) + Duration(10ns) * view.accounts.size());
+  if (bytes_ + more <= kMostBytes) return Done{};
+  return fail(
+      Errc::too_large,
+      "the long lists of all accounts and groups may take {} MiB together: let accounts share a group",
+      kMostBytes >> 20);
 }
 
 }  // namespace varde::api

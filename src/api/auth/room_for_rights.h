@@ -8,7 +8,17 @@
 
 namespace varde::api {
 
-Status check_room_for_account(const CatalogView& view, const std::string& name, const Account& account);
-Status check_room_for_group(const CatalogView& view, const std::string& name, const AccountGrants& grants);
+class RoomForRights {
+ public:
+  Status check_account(const CatalogView& view, const std::string& name, const Account& account);
+  Status check_group(const CatalogView& view, const std::string& name, const AccountGrants& grants);
+
+ private:
+  Status check_growth(const CatalogView& view, size_t before, size_t after);
+
+  // The last sum. It is made anew only once the editions since could have used up the rest.
+  uint64_t edition_ = 0;
+  size_t bytes_ = 0;
+};
 
 }  // namespace varde::api
