@@ -3,6 +3,7 @@
 import math
 import random
 
+import pytest
 from cluster import wait_until
 from mvt import Tile, degrees, place_of, units
 from service import feature, point
@@ -37,3 +38,13 @@ def test_an_overview_covers_a_sea_with_many_islands(own_map):
     wet = covered(tile, water)
     assert len(wet) > len(water) / 2
     assert not covered(tile, [degrees(frame, 1800, 204), degrees(frame, 204, 1804)])
+
+
+@pytest.mark.parametrize("zoom", [8, 13, 18])
+def test_stray_holes_are_drawn_as_a_search_reads_them(own_map, zoom):
+    outside, across, over_that = (ring(x, 60, [0.006] * 8) for x in (10.03, 10.01, 10.005))
+    rings = [ring(10, 60, [0.01] * 8), outside, across, over_that]
+    own_map.add("roads", feature({"type": "Polygon", "coordinates": rings}))
+    for x, is_inside in ((9.995, True), (10.007, False), (10.014, False), (10.03, False)):
+        assert bool(own_map.ids("roads", bbox=f"{x},60,{x},60")) == is_inside
+        assert bool(covered(Tile(own_map, "roads", place_of(x, 60, zoom)), [(x, 60)])) == is_inside, x

@@ -58,6 +58,9 @@ def shapes(draw, crs):
     twisted = star(draw, *near(0.5), reach / 4, reach / 3, corners=8)
     twisted[2], twisted[3] = twisted[3], twisted[2]
     yield {"type": "Polygon", "coordinates": [twisted]}
+    middle = near(0.2)
+    stray = [star(draw, *near(0.4), reach / 8, reach / 4) for _ in range(4)]
+    yield {"type": "Polygon", "coordinates": [star(draw, *middle, reach / 3, reach / 2), *stray]}
     yield {"type": "MultiLineString", "coordinates": [[near(0.7) for _ in range(4)] for _ in range(3)]}
     yield {"type": "MultiPoint", "coordinates": [near(0.7) for _ in range(30)]}
     if crs in ("EPSG:4326", "EPSG:4258"):

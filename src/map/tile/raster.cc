@@ -20,12 +20,15 @@ class Raster {
   }
 
   void add(const Geometry& polygon) {
-    for_each_run_within(polygon.paths, grid_, [&](int row, int first, int last) {
-      spend(1ns * (last - first));
-      std::fill_n(cells_.begin() + row * width_ + first, last - first + 1, kFilled);
-    });
-    for (const Path& ring : polygon.paths) {
-      for (size_t i = 1; i < ring.size(); ++i) add_edge(ring[i - 1], ring[i]);
+    set(polygon.paths, kFilled);
+    add_edges(polygon);
+  }
+
+  void remove(const Geometry& polygon) { set(polygon.paths, kEmpty); }
+
+  void add_edges(const Geometry& part) {
+    for (const Path& path : part.paths) {
+      for (size_t i = 1; i < path.size(); ++i) add_edge(path[i - 1], path[i]);
     }
   }
 
@@ -46,6 +49,13 @@ class Raster {
 
  private:
   static constexpr int kEmpty = 0, kFilled = -1;  // Or the number of its piece.
+
+  void set(std::span<const Path> rings, int value) {
+    for_each_run_within(rings, grid_, [&](int row, int first, int last) {
+      spend(1ns * (last - first));
+      std::fill_n(cells_.begin() + row * width_ + first, last - first + 1, value);
+    });
+  }
 
   void add_edge(const Vertex& from, const Vertex& to) {
     const int steps = 1 + static_cast<int>(side_of(envelope(from, to)) / grid_.cell);
@@ -117,9 +127,70 @@ class Raster {
   std::vector<int> cells_;
 };
 
+Grid grid_around(const Box& box) {
+  constexpr double kMostCells = 1060;  // A tile with its buffer gets cells of four units.
+  const double cell = std::floor(side_of(box) / kMostCells) + 1;
+  const Vertex corner{(std::floor(box.min_x / cell) - 2) * cell, (std::floor(box.min_y / cell) - 2) * cell};
+  return {corner, cell, int((box.max_x - corner.x) / cell) + 3, int((box.max_y - corner.y) / cell) + 3};
+}
+
+int64_t cells_within(std::span<const Path> rings, const Grid& grid) {
+  int64_t count = 0;
+  for_each_run_within(rings, grid, [&](int /*row*/, int first, int last) { count += last - first + 1; });
+  return count;
+}
+
+// Each cell that lies in a stray part of a hole makes the odd count larger than the outline's less the
+// holes'.
+bool has_stray_holes(const Geometry& part, const Box& view) {
+  if (part.type != GeometryType::polygon || part.paths.size() < 2) return false;
+  std::vector<const Path*> holes;
+  std::optional<Box> reach;
+  for (const Path& hole : std::span(part.paths).subspan(1)) {
+    spend(kStep * hole.size());
+    const Box box = bounds_of(hole);
+    if (!box.touches(view)) continue;
+    holes.push_back(&hole);
+    reach = reach ? reach->merged(box) : box;
+  }
+  if (!reach) return false;
+  constexpr double kCells = 512;
+  const Box box = reach->clipped(view);
+  const double cell = std::min(view.max_x - view.min_x, view.max_y - view.min_y) / kCells;
+  const Grid grid{{box.min_x, box.min_y},
+                  cell,
+                  int((box.max_x - box.min_x) / cell) + 1,
+                  int((box.max_y - box.min_y) / cell) + 1};
+  int64_t left = cells_within({part.paths.data(), 1}, grid);
+  for (const Path* hole : holes) left -= cells_within({hole, 1}, grid);
+  return left != cells_within(part.paths, grid);
+}
+
+// Each ring by itself.
+Figure clipped(std::span<const Path> rings, GeometryType type, const Box& view) {
+  Figure figure;
+  for (const Path& ring : rings) figure.parts.push_back({type, {ring}, {}});
+  clip(figure, view);
+  return figure;
+}
+
+std::vector<Geometry> as_searches_read(std::span<const Path> rings, const Box& view) {
+  const Figure outline = clipped(rings.first(1), GeometryType::polygon, view);
+  const Figure edges = clipped(rings, GeometryType::line_string, view);
+  if (outline.empty() && edges.empty()) return {};
+  Raster raster(grid_around(outline.empty() ? edges.bounds()
+                            : edges.empty() ? outline.bounds()
+                                            : outline.bounds().merged(edges.bounds())));
+  for (const Geometry& piece : outline.parts) raster.add(piece);
+  for (const Geometry& hole : clipped(rings.subspan(1), GeometryType::polygon, view).parts)
+    raster.remove(hole);
+  for (const Geometry& line : edges.parts) raster.add_edges(line);
+  return std::move(raster).polygons();
+}
+
 }  // namespace
 
-void for_each_run_within(const std::vector<Path>& rings, const Grid& grid,
+void for_each_run_within(std::span<const Path> rings, const Grid& grid,
                          FunctionRef<void(int, int, int)> visit) {
   const auto next_middle = [&](double units, int cells) {
     return static_cast<int>(std::clamp<double>(std::ceil(units / grid.cell - 0.5), 0, cells));
@@ -155,14 +226,23 @@ void for_each_run_within(const std::vector<Path>& rings, const Grid& grid,
 }
 
 void rasterize(Figure& polygons) {
-  constexpr double kMostCells = 1060;  // A tile with its buffer gets cells of four units.
-  const Box box = polygons.bounds();
-  const double cell = std::floor(side_of(box) / kMostCells) + 1;
-  const Vertex corner{(std::floor(box.min_x / cell) - 2) * cell, (std::floor(box.min_y / cell) - 2) * cell};
-  Raster raster(
-      {corner, cell, int((box.max_x - corner.x) / cell) + 3, int((box.max_y - corner.y) / cell) + 3});
+  Raster raster(grid_around(polygons.bounds()));
   for (const Geometry& polygon : polygons.parts) raster.add(polygon);
   polygons.parts = std::move(raster).polygons();
+}
+
+bool has_stray_holes(const Figure& figure, const Box& view) {
+  return std::ranges::any_of(figure.parts, [&](const Geometry& part) { return has_stray_holes(part, view); });
+}
+
+void settle_stray_holes(Figure& figure, const Box& view) {
+  std::vector<Geometry> settled;
+  std::erase_if(figure.parts, [&](const Geometry& part) {
+    if (!has_stray_holes(part, view)) return false;
+    std::ranges::move(as_searches_read(part.paths, view), std::back_inserter(settled));
+    return true;
+  });
+  std::ranges::move(settled, std::back_inserter(figure.parts));
 }
 
 }  // namespace varde::tile

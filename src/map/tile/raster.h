@@ -2,6 +2,8 @@
 // are. These functions spend(): see allowance.h.
 #pragma once
 
+#include <span>
+
 #include "base/function_ref.h"
 #include "map/tile/figure.h"
 
@@ -14,11 +16,17 @@ struct Grid {
 };
 
 // Calls visit(row, first, last) for the cells whose middles lie within an odd number of the rings.
-void for_each_run_within(const std::vector<Path>& rings, const Grid& grid,
+void for_each_run_within(std::span<const Path> rings, const Grid& grid,
                          FunctionRef<void(int, int, int)> visit);
 
 // Replaces them with valid polygons in whole units, made of the cells that they touch. A cell is a unit, or
 // about a thousandth of their box.
 void rasterize(Figure& polygons);
+
+// A search takes what lies within the outline and in no hole. Clipping and drawing take what lies within an
+// odd number of rings, which is the same unless a hole strays: out of the outline, or into another hole.
+bool has_stray_holes(const Figure& figure, const Box& view);  // Visibly, in any units.
+// Replaces each such polygon with the cells of the view that a search would find it in.
+void settle_stray_holes(Figure& figure, const Box& view);
 
 }  // namespace varde::tile

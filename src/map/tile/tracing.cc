@@ -9,6 +9,7 @@
 #include "base/effort.h"
 #include "map/feature/lone_path.h"
 #include "map/geo/exact.h"
+#include "map/tile/raster.h"
 
 namespace varde::tile {
 namespace {
@@ -139,7 +140,8 @@ Figure Tracing::projected(const Figure& stored, int halvings) const {
     }
     if (part.type == GeometryType::polygon)
       std::erase_if(shown.paths, [&](const Path& hole) { return goes_round(hole); });
-    const Box bounds = bounds_of(shown.paths.front());
+    Box bounds = bounds_of(shown.paths.front());
+    for (const Path& hole : std::span(shown.paths).subspan(1)) bounds = bounds.merged(bounds_of(hole));
     figure.is_clipped |= !units_.contains(bounds);
     for (const double turn : turns_touching(bounds))
       for_each_vertex(figure.parts.emplace_back(shown), [&](Vertex& vertex) { vertex.x += turn; });
@@ -190,8 +192,10 @@ void Tracing::trace(Feature feature, std::vector<Figure>& figures) const {
                          inside_.min_y < box.min_y && box.max_y < inside_.max_y;
   for (Figure& figure : figures) {
     bool is_clipped = in_degrees && !is_inside;
-    if (is_clipped) clip(figure, degrees_);  // Where its edges are straight. That also spares work.
-    if (in_degrees && !has_a_long_slope(figure)) {
+    const bool is_plain = in_degrees && !has_stray_holes(figure, degrees_);
+    if (is_plain && is_clipped)
+      clip(figure, degrees_);  // Where its edges are straight. That also spares work.
+    if (is_plain && !has_a_long_slope(figure)) {
       for (Geometry& part : figure.parts) {
         for (Path& path : part.paths) {
           for (Vertex& vertex : path) vertex = units_of(vertex);
@@ -200,6 +204,7 @@ void Tracing::trace(Feature feature, std::vector<Figure>& figures) const {
     } else {
       figure = projected(figure);
       is_clipped |= figure.is_clipped;
+      if (!is_plain) settle_stray_holes(figure, units_);
       clip(figure, units_);
     }
     simplify(figure, tolerance_);
