@@ -13,6 +13,7 @@ import { isCollapsed, LEAST_VERTICES, positions } from "./geometry.js";
 import { readShape, receiptsOfSnaps } from "./grounds.js";
 import { parseTyped, refuseRounded } from "./json.js";
 import { difference, isObject } from "./patch.js";
+import { rememberSplit } from "./splits.js";
 
 // As the server makes one for a single write.
 const madeUpId = () => 2 ** 52 + Number(crypto.getRandomValues(new BigUint64Array(1))[0] >> 12n);
@@ -274,7 +275,9 @@ export class Draft {
       const id = this.id ?? json.id ?? json.ids?.[0];
       this.#stored = write.content && { id, etag: etag ?? `"${json.commit}"`, ...write.content };
       this.#unsettled = [];
-      if (write.isSplit) [this.geometry, this.#earlier] = [write.content.geometry, []];
+      if (!write.isSplit) return;
+      [this.geometry, this.#earlier] = [write.content.geometry, []];
+      if (this.#root) rememberSplit(this.#root, this.collection, id, json.ids.at(-1));
     } catch (error) {
       if (isPassing(error)) throw new Error(`Not confirmed. Try again: it will be applied only once. ${error.message}`);
       this.#unsettled = this.#unsettled.filter((one) => one !== write);

@@ -1,13 +1,14 @@
 // The parts that were split off a line that clashes. The server knows them only as new features, so they are
-// recognised by where they lie, whichever tab or program made them.
+// recognised by where they lie, whichever tab or program made them, and by what this browser or the history recalls.
 
-import { idText, itemPath, itemsPath, get, pages, same, searchFor, unlessAbsent } from "./api.js";
+import { idText, itemPath, itemsPath, get, hasMore, pages, same, searchFor, unlessAbsent } from "./api.js";
 import { coincide, edges, isLine, positions } from "./geometry.js";
 import { difference } from "./patch.js";
+import { rememberedParts } from "./splits.js";
 import * as ol from "./ol.js";
 
 const REACH_DEGREES = 5e-7; // A cut is rounded to seven decimals.
-const MOST_AT_A_JUNCTION = 100;
+const [MOST_AT_A_JUNCTION, MOST_VERSIONS] = [100, 100];
 
 const RADIANS = Math.PI / 180;
 const asStored = ([x, y]) => [x, y];
@@ -56,9 +57,20 @@ async function partsFollowing(whole, kept, linesAt) {
 }
 
 // A copy counts even if a part between has been deleted.
-async function myParts(added, { base, mine }) {
-  const following = await partsFollowing(base, mine, () => added);
-  return added.filter((feature) => following.includes(feature) || isCopy(feature, base, mine));
+async function myParts(root, added, { collection, id, base, mine }) {
+  const [following, known] = [await partsFollowing(base, mine, () => added), rememberedParts(root, collection, id)];
+  return added.filter((one) => known.has(idText(one.id)) || following.includes(one) || isCopy(one, base, mine));
+}
+
+// Whether the history shows that one commit took a stretch from the line and made `part` of it.
+async function wasSplitOff(collection, part, line) {
+  const historyOf = (id) => get(`${itemPath("", collection, id)}/history?limit=${MOST_VERSIONS}`).catch(unlessAbsent);
+  const [own, lines] = await Promise.all([historyOf(part), historyOf(line)]);
+  const first = own?.versions.at(-1);
+  if (!first?.feature || !lines || hasMore(own) || first.commit <= (own.since ?? "")) return false;
+  const cut = lines.versions.findIndex(({ commit, pick }) => commit === first.commit && pick === first.pick);
+  const whole = cut < 0 ? null : lines.versions[cut + 1]?.feature;
+  return isLine(whole?.geometry) && isCopy(first.feature, whole, lines.versions[cut].feature);
 }
 
 // Only a spare one may go.
@@ -74,7 +86,8 @@ async function theirParts(root, { collection, id, base, theirs }) {
     const isNew = !(await get(`${itemPath(root, collection, feature.id)}?track=false`).catch(unlessAbsent));
     const copies = isCopy(feature, base, theirs);
     // The workspace of an undo is younger than the split, and so has the part. But so it has an older line there.
-    if (isNew || (copies && theirs)) parts.push({ feature, isSpare: isNew && copies });
+    if (!isNew && !(copies && theirs)) continue;
+    parts.push({ feature, isSpare: copies && (isNew || (await wasSplitOff(collection, feature.id, id))) });
   }
   return parts;
 }
@@ -99,7 +112,7 @@ export async function addParts(root, clashes) {
     const { collection, base, mine, theirs, merged } = clash;
     const isMyShape = isReshaped(base, mine);
     const lines = added.filter((one) => one.collection === collection).map((one) => one.mine);
-    clash.parts = (isMyShape ? await myParts(lines, clash) : []).map((feature) => {
+    clash.parts = (isMyShape ? await myParts(root, lines, clash) : []).map((feature) => {
       return { feature, side: "mine", merged: mine && merged ? patchFor(feature, mine, merged) : {}, theirs: null };
     });
     for (const { feature, isSpare } of await theirParts(root, clash)) {

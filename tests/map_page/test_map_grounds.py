@@ -271,3 +271,23 @@ def test_a_click_during_a_split_does_not_open_the_whole_line_again(live, proxy, 
 def test_the_panel_says_what_became_of_its_feature(own_map, road, live, page, what):
     own_map.commit(update("roads", road, name="New") if what == "changed" else delete("roads", road))
     page.wait_for("#feature", f"was {what} after you opened it")
+
+
+def test_a_part_that_was_moved_away_goes_with_its_line(own_map, road, workspace, page):
+    split(page)
+    (part,) = set(workspace.ids("roads", track="false")) - {road}
+    workspace.commit(reshape(part, ABOVE, THERE))
+    own_map.commit(delete("roads", road))
+    page.click("#commit", then="Clashes: 1")
+    land(page, "theirs")
+    assert own_map.ids("roads") == []
+
+
+def test_undoing_a_shape_does_not_double_a_road_that_was_split_since(own_map, page):
+    (road,) = own_map.add("roads", line(HERE, FURTHER, YONDER))
+    commit = own_map.commit(reshape(road, HERE, ABOVE, FURTHER, YONDER))["commit"]
+    own_map.commit(reshape(road, HERE, ABOVE, FURTHER), insert("roads", line(FURTHER, YONDER)))
+    page.visit(own_map.url, own_map.post(f"/commits/{commit}/revert", status=201)["id"])
+    page.click("#commit", then="Clashes: 1")
+    land(page, "mine")
+    assert [span[:2] for span in roads(own_map)] == [(9.515, 9.525)]
