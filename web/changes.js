@@ -45,6 +45,11 @@ export class Changes {
     return this.#listing && !this.#listing.hasMore ? this.#listing.page.shown : undefined;
   }
 
+  // The proof of the listing that is on show, also if the user has not read it to its end.
+  async proof() {
+    return (await this.#listing?.lastPage())?.shown;
+  }
+
   async open() {
     this.#isWanted = true;
     await Promise.all([this.refresh(), this.layers.load()]);

@@ -93,7 +93,7 @@ export class ClashCard {
   get sequel() {
     const { collection, parts } = this.clash;
     return parts
-      .map((part) => ({ collection, feature: part.feature, properties: part[COLUMN_OF_ANSWER[this.answer]] }))
+      .map(({ feature, side, ...patches }) => ({ collection, feature, side, properties: patches[COLUMN_OF_ANSWER[this.answer]] }))
       .filter(({ properties }) => !same(properties, {}));
   }
 

@@ -29,4 +29,11 @@ export class Listing {
     signal?.throwIfAborted();
     return this;
   }
+
+  // Reads on to the end, and keeps no more entries.
+  async lastPage() {
+    let page = this.page;
+    for (let next = this.#next; next; next = nextPath(next, page)) page = await get(next);
+    return page;
+  }
 }

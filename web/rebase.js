@@ -1,17 +1,43 @@
 // A rebase, and then what its answers do to the parts of split lines. The server cannot do both at once, so the
 // browser keeps the plan until it is done. Any of its tabs finishes that before it lists clashes or commits.
 
+import { account } from "./account.js";
 import { idText, isPassing, itemPath, newRetryKey, request, same, unlessAbsent } from "./api.js";
 import { parseReply, refuseRounded } from "./json.js";
 
 const nameOf = (root) => `rebase ${root}`;
+const noteOf = (root) => `left behind ${root}`;
 
-// `sequel` has {collection, feature, properties}: a part as it was shown, and its patch, or null to delete it.
+// `sequel` has {collection, feature, side, properties}: a part as it was shown, and its patch, or null to delete it.
 export async function rebase(root, body, sequel) {
   if (sequel.length === 0) return void (await request("POST", `${root}/rebase`, { body }));
   refuseRounded(sequel.map(({ feature, properties }) => [feature.id, properties]));
+  await tryOut(sequel.filter(({ side }) => side === "theirs"));
   localStorage.setItem(nameOf(root), JSON.stringify({ body, sequel, key: newRetryKey() }));
   await finishRebase(root);
+}
+
+// A rebase cannot be taken back, and a colleague's part may lie outside the user's area. A spare workspace tells.
+async function tryOut(parts) {
+  if (parts.length === 0 || !account.name || account.admin) return;
+  const spare = `/workspaces/${(await request("POST", "/workspaces", { body: { name: "trial" } })).json.id}`;
+  try {
+    const writes = (await Promise.all(parts.map((part) => writeFor(spare, part)))).flat().filter(({ missed }) => !missed);
+    await request("POST", `${spare}/transactions`, { body: { writes } });
+  } catch (error) {
+    if (error.status === 403) error.message = `Not rebased, since that also changes their other part: ${error.message}`;
+    if (error.status !== 422) throw error; // A rule may be met once the line has followed too.
+  } finally {
+    await request("DELETE", spare);
+  }
+}
+
+// False if parts have not followed a rebase, and the user will not commit without them.
+export function acceptsPartsLeft(root) {
+  const note = localStorage.getItem(noteOf(root));
+  if (note && !confirm(`${note}\n\nUnless you have mended that, a stretch may be doubled. Commit?`)) return false;
+  localStorage.removeItem(noteOf(root));
+  return true;
 }
 
 async function writeFor(root, { collection, feature: { id, geometry, properties: shown }, properties }) {
@@ -39,11 +65,13 @@ export async function finishRebase(root) {
     const mayPass = isPassing(error) || (error.isAtTheDoor && error.status !== 410);
     if (!mayPass) localStorage.removeItem(nameOf(root));
     if (plan.writes) error.message = `Rebased, but the parts of a split line have not followed: ${error.message}`;
+    if (plan.writes && !mayPass) localStorage.setItem(noteOf(root), error.message);
     throw error;
   }
   localStorage.removeItem(nameOf(root));
   const missed = plan.writes.flatMap((write) => write.missed ?? []).join(", ");
   if (!missed) return true;
   const error = new Error(`Rebased, but ${missed} had changed since the card was shown, and is left as it is.`);
+  localStorage.setItem(noteOf(root), error.message);
   throw Object.assign(error, { status: 412 });
 }

@@ -7,6 +7,7 @@ import { get, isPassing, newRetryKey, request, unlessAbsent } from "./api.js";
 import { byId, onClick, reporting, say } from "./dom.js";
 import { OwnEdits } from "./own-edits.js";
 import { persistent } from "./persistent.js";
+import { acceptsPartsLeft } from "./rebase.js";
 
 export class Workspaces {
   onEnter = () => {};
@@ -164,8 +165,9 @@ export class Workspaces {
     const id = this.#id;
     const { root, ownEdits } = this.layers;
     await this.clashes.finishRebase();
+    if (!acceptsPartsLeft(root)) return;
     const edits = await OwnEdits.of(root).catch(() => []); // They are only to be drawn.
-    const { shown } = this.changes;
+    const shown = await this.changes.proof().catch((error) => (error.status === 410 ? this.#refuseUnlisted(id) : unlessAbsent(error)));
     if (await this.changes.check().catch(unlessAbsent)) await this.#refuseUnlisted(id);
     try {
       await this.refusals.of(request("POST", `${root}/commit`, { body: { shown } }), this, "Not committed");
