@@ -7,7 +7,7 @@ import pytest
 from gis import gdal_layer, qgis_layer
 from service import point
 
-from gis_clients.test_profiles import BOTH
+from gis_clients.test_profiles import BOTH, at_another_node
 
 NO_CACHE = {"Cache-Control": "no-cache"}
 
@@ -56,6 +56,26 @@ def test_only_gdal_is_refused_a_value_that_it_cannot_hold(
     assert len(open_layer(place, roads).get("/items", limit=100, bbox="0,0,3,3")["features"]) == 2
 
 
+@pytest.mark.parametrize("in_workspace", [False, True])
+@pytest.mark.parametrize("limit", [1, 3, 100])
+@pytest.mark.parametrize(
+    ("old", "new", "status"), [(3, 2.75, 409), (0.5, "12B", 409), (3, 5_000_000_000, 200), (True, [1], 200)]
+)
+def test_qgis_gets_every_feature_and_then_hears_of_a_value_that_it_cannot_hold(
+    live, roads, in_workspace, limit, old, new, status
+):
+    live.add(roads, point(1, 1, width=old), point(3, 3, width=old))
+    place = live.workspace() if in_workspace else live
+    layer = described_qgis_layer(place, roads)
+    place.add(roads, point(2, 2, width=new))
+    for reader, last_status in (layer, status), (described_qgis_layer(place, roads), 200):
+        url, count = f"/items?limit={limit}", 0
+        while url and (reply := reader.call("GET", url, None, headers=NO_CACHE)).ok:
+            count += len(reply.json()["features"])
+            url = next((link["href"] for link in reply.json()["links"] if link["rel"] == "next"), None)
+        assert (count, reply.status_code) == (3, last_status)
+
+
 @pytest.mark.parametrize("ogr2ogr", BOTH)
 def test_gdal_finds_the_rows_of_a_filter(live, roads, ogr2ogr):
     live.add(
@@ -77,8 +97,24 @@ def test_gdal_finds_the_rows_of_a_filter(live, roads, ogr2ogr):
         assert sorted(row["n"] for row in csv.DictReader(done.stdout.splitlines())) == rows.split(), where
 
 
-def test_gdal_is_refused_a_workspace_whose_first_id_has_changed_its_kind(live):
-    roads, edit = live.collection(ids="client"), live.workspace()
+@pytest.mark.parametrize("in_workspace", [False, True])
+def test_gdal_keeps_ids_as_text_when_the_first_has_become_an_integer(cluster, live, in_workspace):
+    roads, place = live.collection(ids="client"), live.workspace() if in_workspace else live
+    place.add(roads, {**point(1, 1), "id": "B"})
+    layer = gdal_layer(place, roads)
+    place.add(roads, {**point(2, 2), "id": 7})
+    place.call("DELETE", f"/collections/{roads}/items/B", 204)
+    session = {
+        "Varde-Session": place.call("GET", f"/collections/{roads}/items/7", 200).headers["Varde-Session"]
+    }
+    for reader in (layer, at_another_node(cluster, layer)):
+        page = reader.call("GET", "/items?limit=100&bbox=0,0,3,3", 200, headers=session).json()
+        assert [one["id"] for one in page["features"]] == ["7"]
+
+
+@pytest.mark.parametrize("in_workspace", [False, True])
+def test_gdal_is_refused_a_first_id_that_has_become_text(live, in_workspace):
+    roads, edit = live.collection(ids="client"), live.workspace() if in_workspace else live
     edit.add(roads, {**point(1, 1), "id": 7})
     layer = gdal_layer(edit, roads)
     assert layer.get("/items", limit=100, bbox="0,0,3,3")["features"][0]["id"] == 7

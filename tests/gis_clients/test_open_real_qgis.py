@@ -52,13 +52,13 @@ def test_a_layer_with_a_limit_counts_no_further(own_map, tmp_path, request):
 
 
 def test_an_open_layer_shows_a_colleagues_fraction_or_nothing(own_map, tmp_path, request):
-    own_map.add("roads", point(10, 60, name="old", width=3, house=7))
+    own_map.add("roads", point(10, 60, name="old", width=3, house=7, ref=5))
     steps = f"""
 assert list(layer.getFeatures())
-{add_step(own_map, point(10, 61, name="new", width=2.75, house="12B"))}
+{add_step(own_map, point(10, 61, name="new", width=2.75, house="12B", ref=5_000_000_000))}
 layer.reload()
-result = [[road["width"], road["house"]] for road in layer.getFeatures() if road["name"] == "new"]
+result = [[road["width"], road["house"], road["ref"]] for road in layer.getFeatures() if road["name"] == "new"]
 """
     shown = in_qgis(tmp_path, own_map.url, "roads", steps)
     fails_from_here(request, "its fields keep their types, and a refused page would cost it other features")
-    assert shown in ([], [[2.75, "12B"]])
+    assert shown in ([], [[2.75, "12B", 5_000_000_000]])

@@ -1,5 +1,8 @@
 """Layers of editors with an area, and of guests."""
 
+import re
+import time
+
 import pytest
 from gis import GDAL, QGIS, linked
 from service import feature, line, point
@@ -72,3 +75,39 @@ def test_guests_notes_have_a_quota_and_their_reads_go_on(make_cluster):
     assert is_noted("")
     assert not all(is_noted("") for _ in range(300))
     assert is_noted(staff.guest.secret)
+
+
+def test_guests_notes_take_few_bytes_and_their_later_values_are_still_checked(make_cluster):
+    staff = Staff(make_cluster(nodes=1, tls=True))
+    wells = staff.root.collection(ids="client")
+    staff.root.add(wells, point(10, 60, **{f"depth {n} of the well": n for n in range(100)}) | {"id": 1})
+    staff.root.run("group", "set", "anonymous", "--role=reader", "--collections", wells)
+
+    def logged():
+        metrics = staff.root.call("GET", "/metrics", 200).text
+        return int(re.search(r"^varde_log_bytes (\d+)", metrics, re.MULTILINE)[1])
+
+    def open_layers(token):
+        gdal, qgis = staff.bearer(token, 0), staff.bearer(token, 0)
+        gdal.http.headers.update(GDAL)
+        qgis.http.headers.update(QGIS)
+        qgis.get(f"{linked(qgis.get('/'), 'data')}/{wells}")
+        items = linked(gdal.get(f"/collections/{wells}"), "items")
+        gdal.get(items.replace("/items", "/schema"), profile="geojson")
+        gdal.get(items, limit=1)
+        return gdal, items
+
+    def cost(token, times):
+        before = logged()
+        for _ in range(times):
+            open_layers(token)
+        return logged() - before
+
+    start = time.monotonic()
+    stored = cost("", 200)
+    notes = 2 * (60 + time.monotonic() - start)  # Two a second, and a minute's worth at once.
+    assert 0 < stored <= 2048 * notes  # A small one takes about 1 KB of the log.
+
+    gdal, items = open_layers("")
+    staff.root.add(wells, point(10, 60, **{"depth 1 of the well": 0.5}) | {"id": 2})
+    gdal.get(items, 409, limit=5)

@@ -72,3 +72,29 @@ assert list(layer.getFeatures())  # It opens the source anew for its first read.
     steps += add_step(own_map, point(11.4, 60, width=2.5))
     steps += "result = len(list(layer.getFeatures()))"
     assert in_qgis(tmp_path, own_map.url, "roads", steps, "pageSize='500'") == 1501
+
+
+@pytest.mark.parametrize(
+    ("values", "told"), [({"width": 2.75}, True), ({"width": "12B"}, True), ({"width": 5_000_000_000}, False)]
+)
+def test_an_open_layer_shows_a_colleagues_value_or_says_why_not(own_map, tmp_path, values, told):
+    own_map.add("roads", *(point(10 + n / 1e3, 60, name="old", width=3) for n in range(30)))
+    steps = f"""
+errors = []
+layer.dataProvider().raiseError.connect(errors.append)
+assert list(layer.getFeatures())
+{add_step(own_map, point(10.01, 60, name="new", **values))}
+layer.reload()
+roads = list(layer.getFeatures())
+application.processEvents()
+options = QgsCoordinateTransformContext(), QgsVectorFileWriter.SaveVectorOptions()
+QgsVectorFileWriter.writeAsVectorFormatV3(layer, "{tmp_path}/copy.gpkg", *options)
+assert QgsVectorLayer("{tmp_path}/copy.gpkg").featureCount() == len(roads)
+result = len(roads), [road["width"] for road in roads if road["name"] == "new"], errors
+"""
+    count, shown, errors = in_qgis(tmp_path, own_map.url, "roads", steps, "pageSize='10'")
+    assert count == 31
+    if told:
+        assert "add the layer again" in errors[0]
+    else:
+        assert (shown, errors) == ([values["width"]], [])

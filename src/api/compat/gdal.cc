@@ -5,7 +5,9 @@
 #include "api/compat/choice.h"
 #include "api/compat/gdal_filters.h"
 #include "api/compat/gdal_pages.h"
+#include "api/compat/gdal_sample.h"
 #include "api/compat/given_types.h"
+#include "api/compat/last_links.h"
 #include "api/routes.h"
 #include "api/service/service.h"
 #include "coordinator/workspace/keys.h"
@@ -129,13 +131,17 @@ class Gdal final : public Profile {
     if (call.parameter("datetime"))
       co_return Error{Errc::invalid,
                       "GDAL does not say which field a date is for; test the field with -where"};
-    co_return co_await first_rows(call, call.session, search);
+    Search plain = CO_TRY(follow_last_links(search));
+    co_return co_await first_rows(call, call.session, std::move(plain));
   }
 
   Task<Status> show(Call& call, const Dataset& dataset, Page& page) const override {
     CO_TRY(co_await check_fields_were_given(call, dataset.id, page));
-    // QGIS would take the pages before a refusal for the whole layer.
-    if (release_of_qgis(call) == 0) CO_TRY(co_await check_given_types(call, page));
+    if (release_of_qgis(call) == 0) {
+      CO_TRY(co_await check_given_types(call, dataset.id, page));
+    } else {
+      CO_TRY(co_await check_given_types_at_the_end(call, dataset.id, page));
+    }
     const bool has_schema = call.opening && CO_TRY(co_await end_of_step(call, kSchema));
     // A client without a name shows that it is GDAL by fetching the schema that only GDAL reads.
     if (!has_schema && call.profile_root.empty() && name_of_client(call).empty() &&
@@ -146,10 +152,12 @@ class Gdal final : public Profile {
     CO_TRY(co_await spell_for_gdal(call, dataset, page));
     if (!has_schema) co_return Done{};
     // Before 3.7 it asks for its first page just as for its sample.
-    if (step_of(call) != kSample || CO_TRY(co_await end_of_step(call, kSample)))
+    if (step_of(call) != kSample || CO_TRY(co_await end_of_step(call, kSample))) {
+      CO_TRY(co_await keep_ids_out_of_numbers(call, page));
       co_return co_await keep_text_for_gdal(call, page);
-    if (call.catalog.format() >= kStepsFormat) co_await type_text_for_gdal(call.env, page);
-    co_return Done{};
+    }
+    if (call.catalog.format() < kStepsFormat) co_return Done{};
+    co_return co_await make_sample_for_gdal(call, dataset.id, page);
   }
 };
 

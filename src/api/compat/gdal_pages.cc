@@ -76,10 +76,6 @@ Bytes with_member(Feature feature, const json::Member& changed) {
   return with_properties(feature, properties.finish());
 }
 
-bool has_text_id(Feature feature) {
-  return feature.client_id().empty() || feature.client_id().starts_with('"');
-}
-
 bool has_negative_id(BytesView rows) {
   while (!rows.empty()) {
     if (take_row(rows).first.client_id().starts_with('-')) return true;
@@ -92,20 +88,25 @@ Error unreadable_id(Feature feature) {
               feature.client_id());
 }
 
-// A workspace has no snapshot at which all pages could find the same first feature.
-Task<Status> check_kind_of_ids_stays(Call& call, bool as_text) {
+// A layer keeps the kind of ids that it was first given, whatever the first feature is by now.
+Task<Result<bool>> takes_ids_as_text(Call& call, bool first_is_text) {
+  if (!call.opening) co_return first_is_text;
   const auto fact = [&](bool text) {
     return fmt::format("{} {} has ids as text: {}", call.opening->token, call.collection, text);
   };
-  if (call.recent_steps->find(fact(as_text))) co_return Done{};
+  for (const bool text : {first_is_text, !first_is_text}) {
+    if (call.recent_steps->find(fact(text))) co_return text;
+  }
   Keys& keys = call.database.keys();
-  if (call.recent_steps->find(fact(!as_text)) ||
-      CO_TRY(co_await keys.is_noted(fact(!as_text), call.opening->home(), call.deadline())))
-    co_return Error{Errc::conflict,
-                    "GDAL would lose ids, since the first has changed its kind; open the layer again"};
+  const bool has_notes = !is_in_an_outage(call);
+  bool has_changed = false;
+  if (has_notes)
+    has_changed = CO_TRY(co_await keys.is_noted(fact(!first_is_text), call.opening->home(), call.deadline()));
+  const bool as_text = first_is_text != has_changed;
   call.recent_steps->record(fact(as_text), Done{});
-  std::ignore = co_await keys.note(fact(as_text), call.opening->home(), call.env.now() + kRefreshPatience);
-  co_return Done{};
+  if (has_notes && !has_changed && may_store_note(call))
+    std::ignore = co_await keys.note(fact(as_text), call.opening->home(), call.env.now() + kRefreshPatience);
+  co_return as_text;
 }
 
 // The collection's first feature decides whether ids are FIDs or text. On a page with a negative id, GDAL
@@ -126,9 +127,8 @@ Task<Status> spell_ids(Call& call, const Dataset& dataset, Page& page) {
   BytesView first = start.count > 0 ? start.rows : page.rows;
   // A feature that is read by itself cannot have a negative FID.
   const bool in_property = call.id.empty() && (has_negative_id(first) || has_negative_id(page.rows));
-  const bool as_text = has_text_id(take_row(first).first);
-  if (call.opening && call.workspace != kLiveMap && !is_in_an_outage(call))
-    CO_TRY(co_await check_kind_of_ids_stays(call, as_text));
+  const bool first_is_text = has_text_id(take_row(first).first);
+  const bool as_text = CO_TRY(co_await takes_ids_as_text(call, first_is_text));
   std::optional<Error> failure;
   co_await rewrite_rows(call.env, page, [&](Feature feature) {
     const BytesView id = feature.client_id();
@@ -139,6 +139,9 @@ Task<Status> spell_ids(Call& call, const Dataset& dataset, Page& page) {
       failure = unreadable_id(feature);
     return in_property ? with_member(feature, {kId, id}) : Bytes(feature.bytes());
   });
+  if (failure && first_is_text)
+    co_return Error{Errc::conflict,
+                    "GDAL would lose ids, since the first has changed its kind; open the layer again"};
   if (failure) co_return *failure;
   co_return Done{};
 }
@@ -167,6 +170,10 @@ Task<Status> check_no_namesake(Call& call, BytesView key) {
 // values.
 bool gdal_must_sample(BytesView key) {
   return key.find('/') != BytesView::npos || key == R"("")" || key == kId;
+}
+
+bool has_text_id(Feature feature) {
+  return feature.client_id().empty() || feature.client_id().starts_with('"');
 }
 
 bool is_sample_for_gdal(const Call& call) {
@@ -235,15 +242,6 @@ Task<Status> spell_for_gdal(Call& call, const Dataset& dataset, Page& page) {
   };
   co_await rewrite_rows(call.env, page, [&](Feature feature) { return respelt(feature, spell); });
   co_return Done{};
-}
-
-Task<> type_text_for_gdal(Env& env, Page& sample) {
-  const auto spell = [](const json::Member& member) {
-    const bool misleads =
-        gdal_must_sample(member.key) && kind_of(member.value) == text && looks_like_a_date(member.value);
-    return Bytes(misleads ? kAnyText : member.value);
-  };
-  co_await rewrite_rows(env, sample, [&](Feature feature) { return respelt(feature, spell); });
 }
 
 // GDAL knows GeoCouch's form of a feature, whose properties lie one level deeper. What the first feature has

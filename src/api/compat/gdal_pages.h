@@ -8,6 +8,7 @@
 namespace varde::api {
 
 bool gdal_must_sample(BytesView key);  // The key has its quotes.
+bool has_text_id(Feature feature);
 bool is_sample_for_gdal(const Call& call);
 
 // Spells a few values otherwise, such as 2 as 2.0. Fails if no spelling would do.
@@ -19,7 +20,5 @@ Task<Status> spell_for_gdal(Call& call, const Dataset& dataset, Page& page);
 // It also types each later page by itself, and would give the text 1-2-3 as 2001/02/03. This prevents that.
 // It is not for the sample, to which it would add fields.
 Task<Status> keep_text_for_gdal(Call& call, Page& page);
-// Likewise for the fields that the sample types. GDAL gives out none of the sample's values.
-Task<> type_text_for_gdal(Env& env, Page& sample);
 
 }  // namespace varde::api

@@ -66,7 +66,7 @@ Reply feature_schema(Call& call) {
     if (definition) properties.add({key, *definition});
     given[key] = held_by_gdal(kinds, definition);
   }
-  if (is_gdal) co_await record_given_types(call, std::move(given));
+  if (is_gdal) co_await record_given_types(call, collection.id, std::move(given));
   const JsonText nested =
       JsonText::object({{"type", "object"}, {"properties", JsonText::raw(properties.finish())}});
   co_return schema_document(call, "/schema?profile=geojson", JsonText::object({{"properties", nested}}));

@@ -3,6 +3,8 @@
 #include "api/compat/choice.h"
 #include "api/compat/escaped_ids.h"
 #include "api/compat/gdal.h"
+#include "api/compat/given_types.h"
+#include "api/compat/last_links.h"
 #include "api/compat/page_values.h"
 #include "api/compat/qgis_digits.h"
 #include "api/compat/qgis_fields.h"
@@ -111,7 +113,7 @@ class Qgis final : public Profile {
 
   // It takes an empty page for the end, and would show a part of the answer as all of it.
   Task<Result<Page>> search(Call& call, const Search& asked) const override {
-    Search search = asked;
+    Search search = CO_TRY(follow_last_links(asked));
     CO_TRY(mend_filter_from_qgis(call, search.query));
     CO_TRY(co_await add_field_parameters(call, search.query));
     Page page = CO_TRY(co_await first_rows(call, call.session, search));
@@ -142,11 +144,11 @@ class Qgis final : public Profile {
     co_return std::optional<uint64_t>(counted->count);
   }
 
-  // No value has a page refused, as it has for GDAL: QGIS would take the earlier pages for the whole layer.
   Task<Status> show(Call& call, const Dataset& dataset, Page& page) const override {
     co_await escape_ids(call.env, dataset, page);
     if (!call.opening) co_return Done{};
     if (call.id.empty()) {
+      CO_TRY(co_await check_given_types_at_the_end(call, dataset.id, page));
       co_await spell_for_qgis(call, page);
     } else if (page.count > 0) {
       if (!call.is_stranger) co_await InsertTries(call).note_arrival(dataset.feature_id(call.id));

@@ -3,6 +3,7 @@
 #include "api/collection/dataset.h"
 #include "api/collection/field_types.h"
 #include "api/collection/schema.h"
+#include "api/compat/given_types.h"
 #include "api/compat/qgis_filters.h"
 #include "api/routes.h"
 #include "api/service/service.h"
@@ -26,6 +27,13 @@ Bytes definition_for_qgis(uint32_t kinds, BytesView declared, size_t place) {
   const Type* stated = declared_type(declared);
   const bool of_dates = stated != nullptr && stated->holds == bits_of(date) && within(kinds, bits_of(date));
   return write(of_dates ? nullptr : &type_for_qgis(kinds | declared_kinds(declared)), declared, place);
+}
+
+GivenTypes given_to_qgis(const Schema& schema) {
+  GivenTypes given;
+  for (const auto& [key, kinds, declared] : schema.fields)
+    given[key] = kinds | declared_type(definition_for_qgis(kinds, declared, 0))->holds;
+  return given;
 }
 
 // A value that leads it to the same type.
@@ -94,6 +102,8 @@ Reply get_collection_for_qgis(Call& call) {
                                                        call.env.now() + kRefreshPatience);
     }
   }
+  if (schema && schema->fields.size() <= kMostFields)
+    co_await record_given_types(call, collection.id, given_to_qgis(*schema));
   if (schema ? schema->fields.size() <= kMostFields : !schema.is(Errc::too_large))
     co_return std::move(description);
   co_return fail(Errc::too_large,

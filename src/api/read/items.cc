@@ -194,16 +194,17 @@ Reply feature_collection(Call& call, const Dataset& dataset, Page page, EtagMemb
   } else if (!call.profile->is_plain()) {
     matched = CO_TRY(co_await call.profile->number_matched(call, dataset));
   }
+  const uint32_t returned = page.count;
+  if (!call.profile->is_plain()) CO_TRY(co_await call.profile->show(call, dataset, page));
   const JsonText next = page.next.empty() ? JsonText() : link("next", kGeoJson, call.page_url(page.next));
   const bool features_first = call.profile->habits().needs_features_first;
   JsonText rest =
       JsonText::object({{"type", features_first ? JsonText() : "FeatureCollection"},
                         {"snapshot", page.snapshot},
                         {"receipt", page.receipt},
-                        {"numberReturned", page.count},
+                        {"numberReturned", returned},
                         {"numberMatched", matched ? JsonText(*matched) : JsonText()},
                         {"links", JsonText::array({link("self", kGeoJson, call.page_url(cursor)), next})}});
-  if (!call.profile->is_plain()) CO_TRY(co_await call.profile->show(call, dataset, page));
   const uint32_t count = page.count;
   const auto rows = std::make_shared<RowsAsGeoJson>(std::move(page), etags);
   LongTexts long_texts = co_await rows->write_long_rows(call.env, count);
