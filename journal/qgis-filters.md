@@ -46,3 +46,6 @@ Only `string` and `integer` are offered: for `number` QGIS writes a double with 
 although its own `=` ignores case. The parameters therefore stand behind a JSON pointer with an empty step, which QGIS follows and GDAL does not.
 
 That offer was withdrawn after 0.4.0: see [the bug](bugs/qgis-garbles-joined-parameters.md).
+
+A second reading of QGIS's downloader found no safe part of it. With one offered field of six or more letters, the joined request could be mended. But QGIS reads past the end of a list whenever
+a selection has more offered tests than the layer's filter, which `a = 1 AND a = 2` does with one field. That is a crash before any request.

@@ -47,3 +47,15 @@ if making one told every shard, as a `PATCH` does. A shard that shrinks to one r
 
 **Names alone.** With the two tests of headers taken out, the documented command of Debian 12's GDAL failed four of six earlier bugs' scripts, each with exit status 0: 12 rows for 2, 10 of 30 ids lost, 2.6 read as 2, and features without their fields.
 So the test for a nameless GDAL stays. It respells nothing by itself. GDAL within QGIS has the very name of a plugin, whose writes GDAL's links would refuse, so that test stays too.
+
+## A third look at the GIS clients
+
+GDAL's rows fell to [one idea](gdal-sample.md). QGIS's were read again against its source, and their tests still fail with 3.44.7.
+
+| Row | Weighed, and not built |
+| --- | --- |
+| Two cuts across an area's border | Refusing every cut whose piece leaves the area would refuse one cut that works today. Storing the outer piece needs a commit with more rights than its author has |
+| A merge that keeps the other's key | Deleting the holder if the new shape covers it is still a guess: merging with a pasted copy sends the same two requests, and means to keep the original |
+| `B#1` from OWSLib | Even after a scan for such ids, `B` would need another spelling to stay reachable, and `requests` turns `%42` back into `B` |
+| A filtered layer's count | With a filter QGIS asks for no count, and reports what its own read of 1,001 gave, also if that fails. No answer makes it say "unknown" |
+| A lost page | The node is away, so nothing answers. One long page would leave an empty layer, which "Save as" takes just as well |

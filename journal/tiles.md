@@ -53,7 +53,7 @@ The last gained nothing, and stayed since it is shorter. Properties are still tw
   A keeper is now chosen by lot among the hosts that answer.
 - **That background threads keep out of the way.** On 3 million features at 15,000 operations a second, a round took 30% of the cores for four seconds, and search p99 was 2.9 s. A round now sweeps the map over up to 15 s.
 - **That GEOS should keep a picture's polygons valid at each level.** It was slow, and left gaps in narrow rivers, where it drops what has collapsed. A narrow area now marks cells, and the rest is repaired once, when a tile is written.
-- **That GDAL 3.6 needed only the members of the first standard for tile matrices.** With them it still failed to open a collection, without a message. The cause was not found, and they were taken out.
+- **That GDAL 3.6 needed only the members of the first standard for tile matrices.** With them it still failed to open a collection, without a message. They were taken out. A later disassembly of Debian's 3.6.2 found the cause: after parsing the set, the driver goes straight to raster tiles. Its code for vector tiles is not in the build, so no answer can help.
 - **That projecting the vertices is enough.** A tester (a model) found a Pacific polygon drawn the long way round the world, a polar one missing, and edges that jumped by 25 km between zooms. Edges are now followed as searches follow them.
   The same tester got an overview of a deleted collection, since that path asked no shard, and waited 32 s for four polygons with saws for edges, which GEOS was given to repair whole.
 - **That a tile answers in time because each of its steps does.** Once the simulator's clients read tiles, 4 of 150 seeds had one unanswered after 10 s: the call to a keeper and the search each had a deadline of their own.

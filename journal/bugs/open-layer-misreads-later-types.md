@@ -10,4 +10,4 @@
 
 **Test.** `test_only_gdal_is_refused_a_value_that_it_cannot_hold`. For QGIS it is [still open](qgis-saved-a-part-after-a-fraction.md): `test_an_open_layer_shows_a_colleagues_fraction_or_nothing`.
 
-**Cost.** A small commit for each opened layer, and a read for each page with newer rows. A layer whose record could not be written within a second, or was past the guests' quota, is not checked: refusing it would stop reads whenever writes stop.
+**Cost.** A small commit for each opened layer, and a read for each page with newer rows. A layer whose record could not be written within a second, or was past the guests' quota, is checked only at the host that opened it, which keeps the last 256 such: refusing it would stop reads whenever writes stop.

@@ -15,3 +15,4 @@
 **Tried.** A layer with a filter still counts to 1,000: QGIS then asks the server for no count.
 
 **Left.** A layer with `maxNumFeatures` now has the collection's count (`test_a_layer_with_a_limit_counts_no_further`). No request names that limit: in a download it looks like a page size. A wrong count in every large layer was worse.
+Leaving collections of up to 1,000 to QGIS's own count would mend only those. By its source it counts once for each reload, and then misses the features that it adds.

@@ -11,3 +11,5 @@
 **Test.** `test_a_colleagues_fraction_costs_an_open_layer_no_feature`.
 
 **Cost.** [The older bug](open-layer-misreads-later-types.md) is open again for QGIS. Refusing already the first page would leave it an empty layer or view, just as silently.
+
+**Later.** QGIS now gets the refusal [after its last page](qgis-not-told-of-a-retyped-field.md).
