@@ -7,4 +7,4 @@
 - **Test:** `tests/gis_clients/test_gis_pages.py`.
 - **Cost:** A page with lists is rewritten.
 - **What failed:** Text that looks like a date is still respelled if its page has no other: no spelling was found that GDAL leaves alone, and a refusal would also stop those who have set `OGR_GEOJSON_DATE_AS_STRING`, which does not show.
-- **Later:** In a workspace the kind of ids was still chosen for each page. The first choice is now noted under the opening, and a page that would need the other gets 409 (`test_gdal_is_refused_a_workspace_whose_first_id_has_changed_its_kind`).
+- **Later:** In a workspace the kind of ids was still chosen for each page. The first choice is now noted under the opening, and a page that would need the other gets 409 (`test_gdal_is_refused_a_first_id_that_has_become_text`).

@@ -57,7 +57,7 @@ def test_an_open_layer_shows_a_colleagues_fraction_or_nothing(own_map, tmp_path,
 assert list(layer.getFeatures())
 {add_step(own_map, point(10, 61, name="new", width=2.75, house="12B", ref=5_000_000_000))}
 layer.reload()
-result = [[road["width"], road["house"], road["ref"]] for road in layer.getFeatures() if road["name"] == "new"]
+result = [[one["width"], one["house"], one["ref"]] for one in layer.getFeatures() if one["name"] == "new"]
 """
     shown = in_qgis(tmp_path, own_map.url, "roads", steps)
     fails_from_here(request, "its fields keep their types, and a refused page would cost it other features")
