@@ -37,6 +37,7 @@ struct Session {
   std::shared_ptr<Duration> more_time;        // If set: what the request has earned. See api/time_limit.h.
   std::shared_ptr<MemoryAccount> memory;      // Null for the node's own work.
   bool is_barred = false;  // A keyed request has been forbidden, and its key does not record that.
+  Duration headway{};      // Of `more_time`, what long steps have earned. See coordinator/search/headway.h.
 
   using Need = MemoryAccount::Need;
   [[nodiscard]] bool try_hold(Need need, size_t bytes) const {
@@ -244,6 +245,7 @@ struct FeedPage {
   Authors authors;
   Timestamp up_to{};  // This page and those before it hold every commit up to here, whole.
   std::string next;
+  std::optional<Timestamp> continued;  // A commit that the last page cut, if none of `changes` is of it.
 };
 
 // Where a pin keeps history.

@@ -26,6 +26,8 @@ RequestTrace& trace_of(const Session* session) {
   return session ? session->trace : unread;
 }
 
+Duration headway_of(const Session* session) { return session ? session->headway : 0s; }
+
 Duration cost_to_free(std::span<const std::shared_ptr<const Part>> parts) {
   size_t premises = 0;
   for (const auto& part : parts) premises += part->premises.size();
@@ -164,7 +166,7 @@ Task<Result<Vote>> Committer::attempt(const Planner& planner, std::optional<Vote
                                       Standing& standing, Parts& parts) {
   using enum Vote::Kind;
   Env& env = context_.env;
-  const Instant deadline = standing.deadline;
+  const Instant& deadline = standing.deadline;
   // Other commits have used up most of its time, so if the rest runs out, that is no sign of a fault.
   const bool hurried = standing.crowded && env.now() + kRequestTime / 2 > deadline;
   const uint64_t revision = context_.catalog.view().definitions.revision;
@@ -174,7 +176,11 @@ Task<Result<Vote>> Committer::attempt(const Planner& planner, std::optional<Vote
   Timestamp after{};
   {
     const StageTimer timer(env, trace.planning);
+    const Duration headway = headway_of(standing.session);
     Result<Plan> plan = co_await planner(refusal);
+    const Duration earned = headway_of(standing.session) - headway;
+    standing.deadline += earned;
+    if (standing.unkeyed) standing.unkeyed->extend(earned);
     if (!plan) {
       const bool only_late = hurried || (standing.crowded && context_.router.outages() == outages);
       const bool cut_short = plan.is(Errc::unavailable) || plan.is(Errc::outcome_unknown);

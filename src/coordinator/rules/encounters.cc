@@ -54,8 +54,8 @@ void Encounters::start_batch() {
 
 Task<Status> Encounters::await_all_but(size_t batches) {
   for (; batches_.size() > batches; batches_.pop_front()) {
-    const Clashes clashes =
-        CO_TRY(co_await within(context_.env, deadline_ - context_.env.now(), batches_.front(), too_slow()));
+    const Clashes clashes = CO_TRY(
+        co_await within(context_.env, leeway_.deadline() - context_.env.now(), batches_.front(), too_slow()));
     for (const Clash& clash : clashes) note(clash);
   }
   co_return Done{};
@@ -65,10 +65,12 @@ bool Encounters::needs_a_pause() { return pairs_.size() >= kPairsInABatch || met
 
 Task<Status> Encounters::pause() {
   co_await meter_.pace();
-  if (context_.env.now() >= deadline_) co_return too_slow();
+  if (context_.env.now() >= leeway_.deadline()) co_return too_slow();
   if (pairs_.size() < kPairsInABatch) co_return Done{};
   start_batch();
-  co_return co_await await_all_but(kBatchesAtOnce - 1);
+  CO_TRY(co_await await_all_but(kBatchesAtOnce - 1));
+  leeway_.note_progress();
+  co_return Done{};
 }
 
 Task<Result<Violations>> Encounters::finish() {

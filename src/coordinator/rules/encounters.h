@@ -15,7 +15,7 @@ struct FeatureKeyHash {
 
 class Encounters {
  public:
-  Encounters(const Context& context, Instant deadline) : context_(context), deadline_(deadline) {}
+  Encounters(const Context& context, Leeway leeway) : context_(context), leeway_(leeway) {}
 
   // By the rules of `written`. It adds nothing if none of them concerns the other's collection.
   void add(const SharedSuspect& written, const SharedSuspect& other);
@@ -44,7 +44,7 @@ class Encounters {
   void note(const Clash& clash);
 
   const Context& context_;
-  Instant deadline_;
+  Leeway leeway_;
   Meter meter_{context_.env};
   boost::unordered_flat_set<FeatureKey, FeatureKeyHash> seen_;
   std::vector<Pair> pairs_;

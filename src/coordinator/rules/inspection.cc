@@ -118,26 +118,26 @@ Task<Status> Inspection::add_edits_of(const Draft& draft, std::span<const Item> 
   co_return co_await add(merged, deadline);
 }
 
-Task<Result<Violations>> Inspection::look_around(bool fresh, Instant deadline) {
+Task<Result<Violations>> Inspection::look_around(bool fresh, Leeway leeway) {
   Neighbourhood& around = *neighbourhood_;
   const Timestamp at =
-      fresh ? CO_TRY(co_await Reader(context_, deadline).fresh_time(around.extent())) : context_.clock.now();
+      fresh ? CO_TRY(co_await Reader(context_, leeway).fresh_time(around.extent())) : context_.clock.now();
   Result<Violations> found = Error{Errc::history_gone};
   if (around.size() > kFewGeometries && cleared_ && cleared_->edition == edition_ &&
       cleared_->digest == around.digest())
-    found = co_await around.check_changes(cleared_->at, at, deadline);
-  if (found.is(Errc::history_gone)) found = co_await around.check(at, deadline);
+    found = co_await around.check_changes(cleared_->at, at, leeway);
+  if (found.is(Errc::history_gone)) found = co_await around.check(at, leeway);
   if (found && found->empty()) cleared_ = {edition_, around.digest(), at};
   co_return found;
 }
 
 // The votes check a reading that leads to a commit. One that leads to a refusal has to be fresh.
-Task<Status> Inspection::look_until_current(Instant deadline) {
+Task<Status> Inspection::look_until_current(Leeway leeway) {
   const bool few = neighbourhood_->size() <= kFewGeometries;
   Duration last_look = Duration::max();
   for (bool fresh = !few;; fresh = true) {
     const Instant began = context_.env.now();
-    Result<Violations> found = co_await look_around(fresh, deadline);
+    Result<Violations> found = co_await look_around(fresh, leeway);
     if (!fresh && (found ? !found->empty() : found.is(Errc::history_gone))) continue;
     violations_ = CO_TRY(std::move(found));
     const Duration took = context_.env.now() - began;
@@ -157,13 +157,13 @@ Task<Status> Inspection::hold(Duration lease, Instant deadline) {
 }
 
 // As with neighbours, a reading that leads to a refusal has to be fresh.
-Task<Status> Inspection::check_keys(Plan& plan, Instant deadline) {
+Task<Status> Inspection::check_keys(Plan& plan, Leeway leeway) {
   context_.clock.observe(plan.after);
   Timestamp at = context_.clock.now();
-  Result<Violations> found = co_await keys_->check(at, deadline);
+  Result<Violations> found = co_await keys_->check(at, leeway);
   if (found ? !found->empty() : found.is(Errc::history_gone)) {
-    at = CO_TRY(co_await Reader(context_, deadline).fresh_time({kEverywhere}));
-    found = co_await keys_->check(at, deadline);
+    at = CO_TRY(co_await Reader(context_, leeway).fresh_time({kEverywhere}));
+    found = co_await keys_->check(at, leeway);
   }
   violations_ = CO_TRY(std::move(found));
   if (enforced("keys-are-premises")) keys_->add_premises(at, plan.premises);
@@ -171,19 +171,19 @@ Task<Status> Inspection::check_keys(Plan& plan, Instant deadline) {
   co_return Done{};
 }
 
-Task<Status> Inspection::check_neighbours(Plan& plan, Instant deadline) {
+Task<Status> Inspection::check_neighbours(Plan& plan, Leeway leeway) {
   if (reach_ == Reach::neighbours && keys_ && keys_->takes_any() && violations_.empty())
-    CO_TRY(co_await check_keys(plan, deadline));
+    CO_TRY(co_await check_keys(plan, leeway));
   if (!neighbourhood_ || !violations_.empty()) co_return verdict();
   co_await neighbourhood_->prepare();
   if (neighbourhood_->extent().empty()) co_return Done{};
   context_.clock.observe(plan.after);
-  CO_TRY(co_await look_until_current(deadline));
+  CO_TRY(co_await look_until_current(leeway));
   // A fix is as quick as its rivals, and can also commit just before them.
   if (++attempts_ > kAttemptsWithoutHold && (plan.landing || neighbourhood_->size() > kFewGeometries)) {
-    CO_TRY(co_await hold(kLease, deadline));
-    const Status looked = co_await look_until_current(deadline);
-    if (!looked) std::ignore = co_await hold(0s, deadline);
+    CO_TRY(co_await hold(kLease, leeway.deadline()));
+    const Status looked = co_await look_until_current(leeway);
+    if (!looked) std::ignore = co_await hold(0s, leeway.deadline());
     CO_TRY(looked);
     plan.holder = hold_.holder;
   }

@@ -44,7 +44,7 @@ class Inspection {
   }
   // Once all are added and obey. If their neighbours, and those with the same keys, allow them, the plan is
   // made to rest on that.
-  Task<Status> check_neighbours(Plan& plan, Instant deadline);
+  Task<Status> check_neighbours(Plan& plan, Leeway leeway);
 
   [[nodiscard]] const Violations& violations() const { return violations_; }
   [[nodiscard]] Status verdict() const {
@@ -59,9 +59,9 @@ class Inspection {
     uint64_t edition = 0, digest = 0;
     Timestamp at{};
   };
-  Task<Result<Violations>> look_around(bool fresh, Instant deadline);
-  Task<Status> look_until_current(Instant deadline);
-  Task<Status> check_keys(Plan& plan, Instant deadline);
+  Task<Result<Violations>> look_around(bool fresh, Leeway leeway);
+  Task<Status> look_until_current(Leeway leeway);
+  Task<Status> check_keys(Plan& plan, Leeway leeway);
   Task<Status> hold(Duration lease, Instant deadline);
 
   const Context& context_;

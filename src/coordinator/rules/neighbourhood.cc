@@ -158,15 +158,16 @@ void Neighbourhood::meet(CollectionId collection, Feature neighbour, Encounters&
   }
 }
 
-Task<Result<Violations>> Neighbourhood::check(Timestamp at, Instant deadline) {
-  Encounters encounters(context_, deadline);
+Task<Result<Violations>> Neighbourhood::check(Timestamp at, Leeway leeway) {
+  Encounters encounters(context_, leeway);
   // The live map first, while that time is recent.
   std::deque<std::pair<const Zone*, Position>> unread;
   for (const Zone& zone : zones_) unread.emplace_back(&zone, Position());
   while (!unread.empty() && !encounters.has_enough()) {
     std::vector<Task<Result<Answer>>> reads;
     for (const auto& [zone, from] : unread | std::views::take(kZonesAtOnce))
-      reads.push_back(read_page(context_, search_of(zone->collection, zone->box), at, from, deadline));
+      reads.push_back(
+          read_page(context_, search_of(zone->collection, zone->box), at, from, leeway.deadline()));
     for (Result<Answer>& read : co_await all(context_.env, std::move(reads))) {
       const Answer page = CO_TRY(std::move(read));
       const Zone* zone = unread.front().first;
@@ -177,7 +178,9 @@ Task<Result<Violations>> Neighbourhood::check(Timestamp at, Instant deadline) {
         if (encounters.needs_a_pause()) CO_TRY(co_await encounters.pause());
       }
     }
-    if (!unread.empty()) CO_TRY(co_await Reader(context_, deadline).pause());
+    if (unread.empty()) break;
+    leeway.note_progress();
+    CO_TRY(co_await Reader(context_, leeway).pause());
   }
   for (size_t later = 1; later < subjects_.size() && !encounters.has_enough(); ++later) {
     for (const uint32_t earlier : near(subjects_[later]->feature(), later))
@@ -187,7 +190,7 @@ Task<Result<Violations>> Neighbourhood::check(Timestamp at, Instant deadline) {
   co_return co_await encounters.finish();
 }
 
-Task<Result<Violations>> Neighbourhood::check_changes(Timestamp since, Timestamp at, Instant deadline) {
+Task<Result<Violations>> Neighbourhood::check_changes(Timestamp since, Timestamp at, Leeway leeway) {
   std::map<CollectionId, GridBox> bounds;
   for (const Zone& zone : locked_) {
     GridBox& box = bounds.try_emplace(zone.collection, zone.box).first->second;
@@ -195,16 +198,17 @@ Task<Result<Violations>> Neighbourhood::check_changes(Timestamp since, Timestamp
   }
   Feed feed{.since = since, .until = at, .net = true, .limit = kRowsInAPage};
   for (const auto& [collection, box] : bounds) feed.queries.push_back(search_of(collection, box));
-  Encounters encounters(context_, deadline);
+  Encounters encounters(context_, leeway);
   do {
     Session session;
     FeedPage page =
-        CO_TRY(co_await Reader(context_, deadline).while_wanted(read_feed(context_, session, feed)));
+        CO_TRY(co_await Reader(context_, leeway).while_wanted(read_feed(context_, session, feed)));
     for (const FeedEntry& change : page.changes) {
       if (change.kind == FeedEntry::Kind::put) meet(change.collection, Feature(change.feature), encounters);
       if (encounters.needs_a_pause()) CO_TRY(co_await encounters.pause());
     }
     feed.cursor = std::move(page.next);
+    if (!feed.cursor.empty()) leeway.note_progress();
   } while (!feed.cursor.empty() && !encounters.has_enough());
   co_return co_await encounters.finish();
 }

@@ -27,9 +27,9 @@ class Neighbourhood {
   // After the last change, and before any of the calls below.
   Task<> prepare();
   [[nodiscard]] std::vector<GridBox> extent() const;
-  Task<Result<Violations>> check(Timestamp at, Instant deadline);
+  Task<Result<Violations>> check(Timestamp at, Leeway leeway);
   // For one that had no violation at `since`, it looks only at what has changed.
-  Task<Result<Violations>> check_changes(Timestamp since, Timestamp at, Instant deadline);
+  Task<Result<Violations>> check_changes(Timestamp since, Timestamp at, Leeway leeway);
   void add_premises(Timestamp at, std::vector<Premise>& premises) const;
   [[nodiscard]] std::map<CollectionId, std::vector<GridBox>> outline() const;  // A few boxes around those.
 

@@ -122,7 +122,7 @@ void UniqueKeys::replace(const FeatureKey& key, const Ruling& ruling, std::optio
   }
 }
 
-Task<Status> UniqueKeys::check_index(const Name& name, const Claims& claims, Timestamp at, Instant deadline,
+Task<Status> UniqueKeys::check_index(const Name& name, const Claims& claims, Timestamp at, Leeway leeway,
                                      Violations& violations) {
   const auto& [collection, fields] = name;
   const auto report = [&](const Claim& claim, Violation::Culprit other) {
@@ -148,7 +148,7 @@ Task<Status> UniqueKeys::check_index(const Name& name, const Claims& claims, Tim
     taken.erase(claim.given_up);
   }
 
-  Reader reader(context_, deadline);
+  Reader reader(context_, leeway);
   for (auto next = taken.begin(); next != taken.end() && violations.size() < kMostViolations;) {
     SearchText text(fields);
     for (; next != taken.end() && !text.is_full(); ++next) {
@@ -170,17 +170,19 @@ Task<Status> UniqueKeys::check_index(const Name& name, const Claims& claims, Tim
                culprit_of(context_.catalog.view(), {{collection, live.id()}, Bytes(live.bytes())}));
       }
       from = page.next;
-      if (from || next != taken.end()) CO_TRY(co_await reader.pause());
+      if (!from && next == taken.end()) break;
+      reader.note_progress();
+      CO_TRY(co_await reader.pause());
     }
   }
   co_return Done{};
 }
 
-Task<Result<Violations>> UniqueKeys::check(Timestamp at, Instant deadline) {
+Task<Result<Violations>> UniqueKeys::check(Timestamp at, Leeway leeway) {
   searches_.clear();
   Violations violations;
   for (const auto& [name, claims] : indexes_)
-    CO_TRY(co_await check_index(name, claims, at, deadline, violations));
+    CO_TRY(co_await check_index(name, claims, at, leeway, violations));
   co_return violations;
 }
 

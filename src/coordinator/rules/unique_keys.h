@@ -19,7 +19,7 @@ class UniqueKeys {
                const SharedSuspect& after, Violations& violations);
   [[nodiscard]] bool takes_any() const { return taken_ > 0; }
 
-  Task<Result<Violations>> check(Timestamp at, Instant deadline);
+  Task<Result<Violations>> check(Timestamp at, Leeway leeway);
   void add_premises(Timestamp at, std::vector<Premise>& premises) const;  // Of the last check.
 
  private:
@@ -32,7 +32,7 @@ class UniqueKeys {
   using Name = std::pair<CollectionId, std::vector<std::string>>;  // Of an index.
   using Claims = std::map<FeatureId, Claim>;  // The live versions of these features no longer count.
 
-  Task<Status> check_index(const Name& name, const Claims& claims, Timestamp at, Instant deadline,
+  Task<Status> check_index(const Name& name, const Claims& claims, Timestamp at, Leeway leeway,
                            Violations& violations);
 
   const Context& context_;

@@ -46,10 +46,10 @@ inline constexpr std::array kAllKeys{KeyRange{}};
 
 // Sends the request to every shard that touches the areas. A reply's `end` says how far its shard reaches,
 // so an outdated map leaves no gap, though a shard may be asked twice. It leaves out keys that are not in
-// `only`.
-template <class Request, class Reply = typename Request::Reply>
-Task<Result<std::vector<Reply>>> sweep(const Context& context, std::vector<GridBox> areas, Request request,
-                                       Instant deadline, std::span<const KeyRange> only = kAllKeys) {
+// `only`. call(request) asks one shard.
+template <class Request, class Call, class Reply = typename Request::Reply>
+Task<Result<std::vector<Reply>>> sweep_with(const Context& context, std::vector<GridBox> areas,
+                                            Request request, std::span<const KeyRange> only, Call call) {
   constexpr size_t kWave = 512;
   std::map<Key, Key> firsts;  // By the end of their cells.
   const auto plan = [&](KeyRange keys) {
@@ -71,7 +71,7 @@ Task<Result<std::vector<Reply>>> sweep(const Context& context, std::vector<GridB
       const auto cell = firsts.extract(firsts.begin());
       ends.push_back(cell.key());
       request.key = cell.mapped();
-      calls.push_back(context.router.call(request, deadline));
+      calls.push_back(call(request));
     }
     std::vector<Result<Reply>> answers = co_await all(context.env, std::move(calls));
     for (size_t i = 0; i < answers.size(); ++i) {
@@ -80,6 +80,14 @@ Task<Result<std::vector<Reply>>> sweep(const Context& context, std::vector<GridB
     }
   }
   co_return replies;
+}
+
+// Likewise, with one call to each leader.
+template <class Request, class Reply = typename Request::Reply>
+Task<Result<std::vector<Reply>>> sweep(const Context& context, std::vector<GridBox> areas, Request request,
+                                       Instant deadline, std::span<const KeyRange> only = kAllKeys) {
+  return sweep_with(context, std::move(areas), std::move(request), only,
+                    [&context, deadline](const Request& one) { return context.router.call(one, deadline); });
 }
 
 }  // namespace varde

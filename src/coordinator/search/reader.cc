@@ -429,6 +429,12 @@ void Reader::put_off(Duration more) {
   if (session_ != nullptr) session_->allow(more);
 }
 
+void Reader::note_progress() {
+  if (!leeway_) return;
+  leeway_->note_progress();
+  page_ends_ = deadline_ = std::max(deadline_, leeway_->deadline());
+}
+
 void Reader::allow_time_for(const Predicate& read) {
   if (read.query().id) return;
   put_off(time_for_shards(context_, read.area(), kWidestWave / widest_wave(read.query(), kWidestWave)));
@@ -494,7 +500,9 @@ Task<Status> Reader::in_batches(size_t items, FunctionRef<Task<Result<bool>>(siz
     }
     first = CO_TRY(going) ? first + count : items;
     batch = std::clamp<size_t>(kBatchBytes * count / fetched_bytes_, 1, std::min(2 * batch, kBatch));
-    if (first < items) CO_TRY(co_await pause());
+    if (first == items) break;
+    note_progress();
+    CO_TRY(co_await pause());
   }
   co_return Done{};
 }

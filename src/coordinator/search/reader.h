@@ -1,6 +1,7 @@
 // Reads across shards. Every answer is from one timestamp.
 #pragma once
 
+#include "coordinator/search/headway.h"
 #include "coordinator/search/page_room.h"
 #include "shard/protocol/evaluator.h"
 #include "shard/protocol/messages.h"
@@ -69,6 +70,9 @@ class Reader {
   // With a session, long reads end when its client has gone.
   Reader(const Context& context, Instant deadline, const Session* session = nullptr)
       : context_(context), deadline_(deadline), session_(session) {}
+  // Its deadline moves with the leeway's, and in_batches() notes progress.
+  Reader(const Context& context, Leeway leeway, const Session* session = nullptr)
+      : context_(context), deadline_(leeway.deadline()), session_(session), leeway_(leeway) {}
 
   [[nodiscard]] Env& env() const { return context_.env; }
   [[nodiscard]] const Context& context() const { return context_; }
@@ -85,6 +89,7 @@ class Reader {
   void go_on() { page_ends_ = std::min(deadline_, env().now() + kRequestTime); }
   // For a read that cannot end early, and has just got further.
   void allow_more_time() { put_off(std::max<Duration>(env().now() + kRequestTime - deadline_, 0s)); }
+  void note_progress();  // As in Leeway.
   // These may wait for another thread, but no longer than the request has.
   Soon<Result<Predicate>> compile(const Query& query);
   Task<Result<std::shared_ptr<const QuerySet>>> index(std::vector<Query> queries);
@@ -157,6 +162,7 @@ class Reader {
   Instant deadline_;
   Instant page_ends_ = deadline_;
   const Session* session_;
+  std::optional<Leeway> leeway_;
   size_t whole_batch_ = 8;
   bool in_batch_ = false;  // Of several items, so that a fetch can be repeated with fewer.
   bool for_mending_ = false;

@@ -41,14 +41,14 @@ std::vector<GridBox> reach_of(const WorkspaceRecord& record, const Session& sess
 }
 
 // As Lander::compare(). The account of `charged`, if any, pays for what the visits keep.
-Task<Status> compare_with(const Context& context, Instant deadline, const Draft& draft, Timestamp up_to,
+Task<Status> compare_with(const Context& context, Leeway leeway, const Draft& draft, Timestamp up_to,
                           std::span<const Finding> findings,
                           FunctionRef<Result<bool>(const Finding&, const Lander::Own&, const Lookup&)> visit,
                           const Session* charged) {
   constexpr size_t kBytesPerFinding = 256;
   const std::vector<FeatureKey> keys = keys_of(findings);
   const View own = draft.view();
-  Reader reader(context, deadline);
+  Reader reader(context, leeway);
   size_t bytes = 0;
   const auto take = [&](size_t first, size_t count) -> Task<Result<bool>> {
     const auto batch = std::span(keys).subspan(first, count);
@@ -59,7 +59,7 @@ Task<Status> compare_with(const Context& context, Instant deadline, const Draft&
         bytes += *row ? (*row)->bytes.size() : 0;
       bytes += kBytesPerFinding + (theirs.found[i].base ? theirs.found[i].base->bytes.size() : 0);
     }
-    if (charged != nullptr) CO_TRY(co_await charged->hold(Session::Need::kept, 2 * bytes, deadline));
+    if (charged != nullptr) CO_TRY(co_await charged->hold(Session::Need::kept, 2 * bytes, reader.deadline()));
     for (size_t i = 0; i < count; ++i) {
       if (!CO_TRY(visit(findings[first + i], own_version(std::move(mine.found[i])), theirs.found[i])))
         co_return false;
@@ -71,6 +71,11 @@ Task<Status> compare_with(const Context& context, Instant deadline, const Draft&
 
 }  // namespace
 
+void Lander::count_attempt() {
+  constexpr int kAttemptsThatEarnTime = 6;
+  if (++attempts_ > kAttemptsThatEarnTime) headway_.stop();
+}
+
 void Lander::allow_time_for(const WorkspaceRecord& record) {
   if (std::exchange(has_more_time_, true)) return;
   const Duration more = kTimePerRow * record.rows + time_for_shards(context_, reach_of(record, session_));
@@ -81,7 +86,7 @@ void Lander::allow_time_for(const WorkspaceRecord& record) {
 
 Task<Status> Lander::compare(const Draft& draft, Timestamp up_to, std::span<const Finding> findings,
                              Visit visit) {
-  return compare_with(context_, deadline_, draft, up_to, findings, visit, &session_);
+  return compare_with(context_, leeway(), draft, up_to, findings, visit, &session_);
 }
 
 Task<Result<Conflicts>> Lander::describe(const Draft& draft, Timestamp up_to,
@@ -137,8 +142,8 @@ Task<Result<Conflicts>> Lander::list(Listing listing, uint32_t limit, bool pin) 
                        is_pinned_for(view, id_, listing.up_to);
   Recent<Findings>::Kept clashes = is_kept ? context_.listings.find(id_, listing.up_to) : nullptr;
   if (!clashes) {
-    Findings findings = CO_TRY(co_await review_changes(context_, draft, draft.record.about.base,
-                                                       listing.up_to, deadline_, &session_));
+    Findings findings = CO_TRY(co_await review_changes(
+        context_, draft, draft.record.about.base, listing.up_to, leeway(), session_, /*while_wanted=*/true));
     if (pin) CO_TRY(co_await pin_review(draft, listing.up_to, findings));
     std::erase_if(findings, [](const Finding& finding) { return !finding.clash; });
     clashes = std::make_shared<Findings>(std::move(findings));

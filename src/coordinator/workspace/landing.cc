@@ -11,7 +11,6 @@
 namespace varde {
 namespace {
 
-constexpr Format kNamedLandingsFormat = 5;
 constexpr int kMostReviews = 4;
 constexpr int kMergesWithoutHold = 2;  // Each leaves less for the next, so the hold is short.
 
@@ -80,13 +79,14 @@ Task<Status> Lander::inspect(const Draft& draft, std::span<const Merge> merges, 
   for (const Merge& merge : merges)
     merged.push_back({merge.key, merge.theirs.feature(), std::optional<Feature>(merge.image)});
   CO_TRY(co_await inspection_.add_edits_of(draft, merged, deadline_));
-  co_return co_await inspection_.check_neighbours(plan, deadline_);
+  co_return co_await inspection_.check_neighbours(plan, leeway());
 }
 
 // They land on top of the workspace. A later attempt stages only those that have changed again.
 Task<Status> Lander::stage(std::vector<Merge> merges, Plan& plan) {
   if (staging_ && !staging_->lapsed()) {
     staging_->revise();
+    staging_->allow_time_until(deadline_);
   } else {
     staging_.emplace(context_, committer_, kLiveMap, deadline_);
     staged_.clear();
@@ -127,6 +127,7 @@ void Lander::credit(WorkspaceRecord record, Plan& plan) const {
 // Its owner's clients still show the old base, so a refusal must leave that. The commit therefore takes each
 // merged feature out of the overlay, and writes it to the live map itself, or stages it if there are many.
 Task<Result<Plan>> Lander::plan_landing() {
+  count_attempt();
   refused_.reset();
   denied_.reset();
   Draft draft = CO_TRY(co_await Draft::read({context_, deadline_}, session_, id_, present_for(session_)));

@@ -42,10 +42,13 @@ class Lander {
     std::optional<Bytes> image;  // Absent where a revert deletes it.
   };
 
+  Leeway leeway() { return Leeway(headway_); }  // For a step that begins now.
+
   // conflicts.cc
+  void count_attempt();  // Only the first few earn time, or a commit that is always outrun would never end.
   void allow_time_for(const WorkspaceRecord& record);  // For its rows and its shards, once.
   Task<Result<Findings>> review(const Draft& draft, Timestamp since, Timestamp up_to) {
-    return review_changes(context_, draft, since, up_to, deadline_);
+    return review_changes(context_, draft, since, up_to, leeway(), session_, /*while_wanted=*/false);
   }
   // Calls visit(finding, as the draft has it, as the live map has it at `up_to`) until that returns false.
   using Visit = FunctionRef<Result<bool>(const Finding&, const Own&, const Lookup&)>;
@@ -100,6 +103,8 @@ class Lander {
   Session& session_;
   WorkspaceId id_;
   Instant deadline_;
+  Headway headway_{context_.env, session_, deadline_};
+  int attempts_ = 0;
   Timestamp permitted_{};  // The revision whose edits the session has been found to have the rights to.
   bool has_more_time_ = false;
 

@@ -231,6 +231,7 @@ Task<Result<Outcome>> Lander::rebase(Rebase rebase) {
   const uint64_t digest = digest_of(rebase);
   Outcome outcome;
   const auto edit = [&](Draft& draft) -> Task<Status> {
+    count_attempt();
     WorkspaceRecord& record = draft.record;
     outcome = {std::max(record.about.base, listing.up_to)};
     if (outcome.at == record.about.base) {

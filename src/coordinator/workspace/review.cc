@@ -11,6 +11,7 @@ namespace varde {
 namespace {
 
 constexpr Duration kFinding = 200ns;
+constexpr size_t kFindingsInAPart = 4096, kBytesPerFinding = 160;
 
 using Clashes = std::map<FeatureKey, bool>;
 
@@ -69,14 +70,14 @@ bool alters_a_search(Evaluator& evaluator, const std::shared_ptr<const QuerySet>
 // The workspace's searches saw an edited feature with its own fields laid over the base, perhaps in
 // another place. A change to the remaining fields clashes if it would have altered what they saw.
 Task<Status> check_merges(const Context& context, Reader& reader, const Draft& draft, Timestamp up_to,
-                          Instant deadline, Clashes& clashes) {
+                          Clashes& clashes) {
   std::vector<FeatureKey> merges;
   for (const auto& [key, clash] : clashes) {
     if (!clash) merges.push_back(key);
   }
   if (merges.empty() || !enforced("merged-reads")) co_return Done{};
 
-  std::map<RowKey, Query> reads = CO_TRY(co_await draft.reads(context, deadline));
+  std::map<RowKey, Query> reads = CO_TRY(co_await draft.reads(context, reader.deadline()));
   std::vector<Query> queries;
   for (auto& [note, query] : reads) {
     if (!query.id) queries.push_back(std::move(query));
@@ -103,56 +104,98 @@ Task<Status> check_merges(const Context& context, Reader& reader, const Draft& d
 
 using Replies = std::vector<ReviewRequest::Reply>;
 
-Task<Result<Replies>> review_wide_read(const Context& context, ReviewRequest request, Instant deadline) {
-  const Query& search = *request.search;
-  const std::vector<KeyRange> changed =
-      co_await keys_changed_under(context, search, request.since, request.up_to);
-  co_return co_await sweep(context, {Predicate::area_of(search)}, request, deadline, changed);
-}
+// Asks the shards for their reviews, each part by part.
+class ShardReviews {
+ public:
+  explicit ShardReviews(Reader& reader) : reader_(reader), context_(reader.context()) {}
 
-Task<Result<Replies>> ask_shards(const Context& context, const WorkspaceRecord& record, ReviewRequest request,
-                                 Instant deadline) {
-  std::vector<Task<Result<Replies>>> sweeps;
-  sweeps.push_back(sweep(context, record.extent, request, deadline));
-  for (const auto& [row, search] : record.wide_reads) {
-    request.search = search;
-    if (!context.catalog.view().definitions.is_deleted(search.collection))
-      sweeps.push_back(review_wide_read(context, request, deadline));
+  Task<Result<Replies>> ask_all(const WorkspaceRecord& record, ReviewRequest request) {
+    std::vector<Task<Result<Replies>>> sweeps;
+    sweeps.push_back(ask_in(record.extent, request, kAllKeys));
+    for (const auto& [row, search] : record.wide_reads) {
+      request.search = search;
+      if (!context_.catalog.view().definitions.is_deleted(search.collection))
+        sweeps.push_back(ask_for_wide_read(request));
+    }
+    Replies replies;
+    for (Result<Replies>& swept : co_await all(context_.env, std::move(sweeps)))
+      std::ranges::move(CO_TRY(std::move(swept)), std::back_inserter(replies));
+    std::ranges::move(earlier_parts_, std::back_inserter(replies));
+    co_return replies;
   }
-  Replies replies;
-  for (Result<Replies>& swept : co_await all(context.env, std::move(sweeps)))
-    std::ranges::move(CO_TRY(std::move(swept)), std::back_inserter(replies));
-  co_return replies;
-}
+
+ private:
+  Task<Result<Replies>> ask_for_wide_read(ReviewRequest request) {
+    const Query& search = *request.search;
+    const std::vector<KeyRange> changed =
+        co_await keys_changed_under(context_, search, request.since, request.up_to);
+    co_return co_await ask_in({Predicate::area_of(search)}, request, changed);
+  }
+
+  Task<Result<Replies>> ask_in(std::vector<GridBox> areas, ReviewRequest request,
+                               std::span<const KeyRange> only) {
+    return sweep_with(context_, std::move(areas), std::move(request), only,
+                      [this](const ReviewRequest& one) { return ask_one(one); });
+  }
+
+  // Gives the last part. If the shard has split or merged meanwhile, it begins again, so the parts since then
+  // speak for all the keys that it has now.
+  Task<Result<ReviewRequest::Reply>> ask_one(ReviewRequest request) {
+    while (true) {
+      Result<ReviewRequest::Reply> part = co_await context_.router.call(request, reader_.deadline());
+      if (!part && !failure_) failure_ = part.error();
+      if (!part || !part->next) co_return std::move(part);
+      if (failure_) co_return *failure_;
+      request.from = part->next;
+      earlier_parts_.push_back(*std::move(part));
+      reader_.note_progress();
+    }
+  }
+
+  Reader& reader_;
+  const Context& context_;
+  Replies earlier_parts_;
+  std::optional<Error> failure_;
+};
 
 }  // namespace
 
 Task<Result<Findings>> review_changes(const Context& context, const Draft& draft, Timestamp since,
-                                      Timestamp up_to, Instant deadline, const Session* session) {
-  const ReviewRequest request{
-      0, draft.id(), draft.at(), since, up_to, draft.record.older_edits && since == draft.record.about.base};
-  Reader reader(context, deadline, session);
+                                      Timestamp up_to, Leeway leeway, const Session& session,
+                                      bool while_wanted) {
+  ReviewRequest request{0,     draft.id(), draft.at(),
+                        since, up_to,      draft.record.older_edits && since == draft.record.about.base};
+  request.in_parts = context.catalog.format() >= ReviewRequest::kPartsFormat;
+  Reader reader(context, leeway, while_wanted ? &session : nullptr);
   // Its length depends on the workspace, and the router does not time a leader on this host.
-  const auto replies =
-      CO_TRY(co_await reader.while_wanted(ask_shards(context, draft.record, request, deadline)));
+  ShardReviews reviews(reader);
+  const auto replies = CO_TRY(co_await reader.while_wanted(reviews.ask_all(draft.record, request)));
+  size_t found = 0;
+  for (const ReviewRequest::Reply& reply : replies) found += reply.findings.size() + reply.doubts.size();
+  CO_TRY(co_await session.hold(Session::Need::kept, kBytesPerFinding * found, reader.deadline()));
   Clashes clashes;
   Meter meter(context.env);
+  size_t handled = 0;
+  const auto count = [&](Duration cost) {
+    charge(cost);
+    if (++handled % kFindingsInAPart == 0) reader.note_progress();
+  };
   for (const ReviewRequest::Reply& reply : replies) {
     for (const Finding& finding : reply.findings) {
       if (meter.spent()) co_await meter.refill();
-      charge(kFinding);
+      count(kFinding);
       if (!context.catalog.view().definitions.is_deleted(finding.collection))
         clashes[key_of(finding)] |= finding.clash;
     }
   }
   CO_TRY(co_await settle_doubts(reader, context.catalog.view().definitions, replies, since, up_to, clashes));
-  CO_TRY(co_await check_merges(context, reader, draft, up_to, deadline, clashes));
+  CO_TRY(co_await check_merges(context, reader, draft, up_to, clashes));
 
   Findings findings;
   findings.reserve(clashes.size());
   for (; !clashes.empty(); clashes.erase(clashes.begin())) {
     if (meter.spent()) co_await meter.refill();
-    charge(kFinding / 2);
+    count(kFinding / 2);
     const auto& [key, clash] = *clashes.begin();
     findings.push_back({key.collection, key.id, clash});
   }

@@ -5,12 +5,15 @@
 
 namespace varde {
 
+inline constexpr Format kNamedLandingsFormat = 5;  // See Landing::written.
+
 using Findings = std::vector<Finding>;  // In order, each feature once.
 
 // The shards compare what they can see whole. What takes rows from several shards is decided here.
-// With a session, it ends when that client has gone.
+// The session's account pays for the findings. If `while_wanted`, it ends when that client has gone.
 Task<Result<Findings>> review_changes(const Context& context, const Draft& draft, Timestamp since,
-                                      Timestamp up_to, Instant deadline, const Session* session = nullptr);
+                                      Timestamp up_to, Leeway leeway, const Session& session,
+                                      bool while_wanted);
 
 // Whether a review that took this long, after one that took `before`, should be the last before the votes. A
 // quick one leaves so little that nobody notices their pause. Those that have stopped getting quicker are all

@@ -301,7 +301,9 @@ Task<Result<Timestamp>> Workspaces::revise(Session& session, WorkspaceId id, Ins
     if (staged && staged_on == revision && refusal != Vote::Kind::clashed) co_return *staged;
     staged.reset();
     note_unknown_authors(draft.record, context_.catalog.view());
+    const Duration headway = session.headway;
     CO_TRY(co_await edit(draft));
+    deadline += session.headway - headway;
     const Workspace about = draft.record.about;
     Plan plan = CO_TRY(co_await std::move(draft).finish(context_, committer_, deadline));
     add_record(plan, session, about);

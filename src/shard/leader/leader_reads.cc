@@ -17,6 +17,9 @@ constexpr Duration kReadPatience = 1s;   // Then the router looks for another le
 constexpr size_t kFetchBytes = 1 << 20;  // The row that passes this is a reply's last.
 constexpr size_t kFetchAhead = 32;
 constexpr Duration kRecentTime = 1s;
+// A review ends early after both. One that was only held up has few slices, and so earns no time.
+constexpr Duration kPartOfAReview = 1s;
+constexpr int kSlicesInAPart = 2;
 
 Error history_gone() {
   return {Errc::history_gone, "the versions of that time are no longer kept for this area"};
@@ -298,14 +301,25 @@ Task<Result<ReviewRequest::Reply>> Leader::serve(const ReviewRequest& request) {
     co_return co_await hear_of_collections(env_, catalog_);
   Evaluator evaluator(env_, SIZE_MAX);
   Review review(concurrency_.tools(evaluator), ledger().keys, request);
-  while (true) {
+  if (request.from && request.from->keys == ledger().keys && request.from->epoch == epoch)
+    review.go_on_from(*request.from);
+  const Instant ends = env_.now() + kPartOfAReview;
+  for (int slices = 0;;) {
     CO_TRY(co_await next_slice(request.key, evaluator));
     if (ledger().epoch != epoch) co_return Error{Errc::moved, "it split or merged"};
     CO_TRY(check_open(request.space));
     for (const Timestamp at : {request.since, request.up_to, request.overlay_at}) {
       CO_TRY(check_history_of(request.space, at));
     }
+    const uint64_t examined = review.examined();
     if (review.step()) co_return std::move(review).reply();
+    slices += review.examined() > examined ? 1 : 0;
+    if (!request.in_parts || slices < kSlicesInAPart || env_.now() < ends) continue;
+    ReviewPlace next = review.place();
+    next.epoch = epoch;
+    ReviewRequest::Reply part = std::move(review).reply();
+    part.next = next;
+    co_return part;
   }
 }
 

@@ -242,21 +242,38 @@ struct Doubt {
   std::vector<Query> reads;
 };
 
+// Where a review goes on. It holds only for the shard as it was in that epoch, whoever leads it.
+struct ReviewPlace {
+  KeyRange keys;
+  uint64_t epoch = 0;
+  bool among_edits = false;  // Which come after all the changes.
+  CollectionId collection = 0;
+  GridBox area;  // Positions depend on it, and another leader may reckon it otherwise.
+  Position position;
+  Timestamp version{};
+};
+
 // Compares the live map at `since` and at `up_to`, for the overlay as it was at `overlay_at`.
 struct ReviewRequest {
   static constexpr Verb kVerb = 70;
+  static constexpr Format kPartsFormat = 5;
   static constexpr bool kCancellable = true;
   struct Reply {
     std::vector<Finding> findings;
     std::vector<Doubt> doubts;
     Key end = 0;
+    std::optional<ReviewPlace> next;  // If it is not complete. It has then got further.
+    static constexpr std::tuple kAdded{Added{kPartsFormat, &Reply::next}};
   };
   Key key = 0;
   WorkspaceId space = kLiveMap;
   Timestamp overlay_at{}, since{}, up_to{};
   bool older_edits = false;     // Edits that rest on something older than the base clash too.
   std::optional<Query> search;  // Only what touches this dependency, which has no notes.
-  static constexpr std::tuple kAdded{Added{2, &ReviewRequest::older_edits}, Added{4, &ReviewRequest::search}};
+  bool in_parts = false;        // A long review may end early.
+  std::optional<ReviewPlace> from;
+  static constexpr std::tuple kAdded{Added{2, &ReviewRequest::older_edits}, Added{4, &ReviewRequest::search},
+                                     Added{kPartsFormat, &ReviewRequest::in_parts}};
 };
 
 struct DependenciesRequest {

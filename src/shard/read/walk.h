@@ -36,14 +36,16 @@ class Walk {
             std::initializer_list<Lifetimes> selections, Duration cost_each,
             FunctionRef<bool(const Version&)> visit);
 
+  using Place = std::pair<Position, Timestamp>;
   [[nodiscard]] bool begun() const { return begun_; }
-  [[nodiscard]] KeyRange keys_at_hand() const;  // During a visit: those of the rest of the step.
+  [[nodiscard]] const GridBox& area() const { return area_; }
+  [[nodiscard]] const Place& next() const { return from_; }  // Between steps: all before it are visited.
+  [[nodiscard]] KeyRange keys_at_hand() const;               // During a visit: those of the rest of the step.
   [[nodiscard]] Position position() const {
     return batch_.back().place.first;
   }  // During a visit: that of its row.
 
  private:
-  using Place = std::pair<Position, Timestamp>;
   struct Row {
     Place place;
     Version version;  // Good only during the step that found it.

@@ -9,6 +9,7 @@ Review::Review(Tools tools, KeyRange keys, const ReviewRequest& request)
       up_to_(request.up_to),
       overlay_at_(request.overlay_at),
       effects_(tools, request.space, request.overlay_at),
+      space_(request.space),
       reply_{.end = keys.end} {
   if (request.search) {
     effects_.assume(*request.search);
@@ -19,6 +20,29 @@ Review::Review(Tools tools, KeyRange keys, const ReviewRequest& request)
   for (const CollectionId collection : overlay.collections()) {
     if (const std::optional<GridBox> area = overlay.reach(collection)) walks_.emplace_back(collection, *area);
     if (request.older_edits) edits_.emplace_back(edit_layer(request.space, collection), Walk(kEverywhere));
+  }
+}
+
+ReviewPlace Review::place() const {
+  const bool among_edits = walks_.empty();
+  const Walk& walk = among_edits ? edits_.back().second : walks_.back().second;
+  return {.keys = keys_,
+          .among_edits = among_edits,
+          .collection = among_edits ? edits_.back().first.collection : walks_.back().first,
+          .area = walk.area(),
+          .position = walk.next().first,
+          .version = walk.next().second};
+}
+
+void Review::go_on_from(const ReviewPlace& place) {
+  Walk walk(place.area, place.position, kEndKey, place.version);
+  if (place.among_edits) {
+    walks_.clear();
+    std::erase_if(edits_, [&](const auto& edits) { return edits.first.collection >= place.collection; });
+    edits_.emplace_back(edit_layer(space_, place.collection), std::move(walk));
+  } else {
+    std::erase_if(walks_, [&](const auto& changes) { return changes.first >= place.collection; });
+    walks_.emplace_back(place.collection, std::move(walk));
   }
 }
 
@@ -52,6 +76,7 @@ bool Review::step() {
     const CollectionId collection = walks_.back().first;
     const auto visit = [&](const Version& version) {
       examine(collection, version);
+      examined_ += tools_.evaluator.missed() ? 0 : 1;
       return true;
     };
     if (!walks_.back().second.step(tools_.store, tools_.evaluator, live_layer(collection), {begun, ended},
@@ -71,6 +96,7 @@ bool Review::find_older_edits() {
       charge(100ns + per_kilobyte(200ns, note.feature.bytes().size()));
       if (keys_.contains(id.home) && decode_trusted<Edit>(note.feature.payload()).older)
         reply_.findings.push_back({layer.collection, id, true});
+      ++examined_;
       return true;
     };
     if (tools_.evaluator.meter().spent() ||

@@ -1,5 +1,4 @@
 // A colleague writes between a merging commit's review and its votes.
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "replication/protocol.h"
@@ -159,26 +158,6 @@ TEST(LargeRebase, HasTimeForALargeImportIntoWhatItRead) {
 
   stage.for_each_env([](SimEnv& env) { env.send_delay = 100ms; });
   EXPECT_EQ(rebase(), 200);
-}
-
-// A review has the request's time, however much others have changed.
-TEST(OpenLargeRebase, HasTimeToFindTheChangesOfALargeImport) {
-  Stage stage({.nodes = 1});
-  const std::string root = stage.open_workspace();
-  ASSERT_EQ(stage.ask(1, check::get(root + check::items_target({.area = town(1)}, 10))).status, 200);
-  const auto list_slowly = [&] {
-    stage.world.costs = CpuCosts{.turn = 50ms};  // A slow processor stands in for millions of features.
-    const Result<HttpResponse> reply =
-        *stage.cluster.run(stage.cluster.send(0, check::get(root + "/conflicts?limit=1"), 2min));
-    stage.world.costs.reset();
-    return *reply;
-  };
-  ASSERT_EQ(stage.commit(1, {house_in(town(1))}).status, 200);
-  ASSERT_EQ(list_slowly().status, 200);
-  for (int batch = 0; batch < 6; ++batch)
-    ASSERT_EQ(stage.commit(1, std::vector(8000, house_in(town(1)))).status, 200);
-  const HttpResponse listing = list_slowly();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(listing.status, 200) << listing.body, "503");
 }
 
 TEST(OldListing, IsNotKeptByThePinOfAFeedElsewhere) {

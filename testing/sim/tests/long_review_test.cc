@@ -1,0 +1,148 @@
+// A workspace whose review or whose rules take longer than a request has. A slow processor, or slow messages,
+// stand in for millions of features.
+#include <fmt/ranges.h>
+#include <gtest/gtest.h>
+
+#include "sim/stage.h"
+
+namespace varde::sim {
+namespace {
+
+constexpr size_t kImported = 48'000;
+
+class LongReview : public testing::Test {
+ protected:
+  explicit LongReview(uint32_t nodes = 1) : stage_({.nodes = nodes}), root_(stage_.open_workspace()) {}
+
+  void read(const std::string& more_query = {}) {
+    ASSERT_EQ(
+        stage_.ask(1, check::get(root_ + check::items_target({.area = town(1)}, 10) + more_query)).status,
+        200);
+  }
+  void insert_into(const std::string& definition, int count, FunctionRef<std::string(int)> feature) {
+    ASSERT_EQ(stage_.ask(1, check::post("/collections", definition)).status, 201);
+    std::vector<std::string> writes;
+    for (int i = 0; i < count; ++i)
+      writes.push_back(fmt::format(R"({{"op":"insert","collection":"plots","feature":{}}})", feature(i)));
+    const std::string body = fmt::format(R"({{"writes":[{}]}})", fmt::join(writes, ","));
+    ASSERT_EQ(stage_.ask(1, check::post(root_ + "/transactions", body)).status, 200);
+  }
+  // Over the whole town.
+  void import() {
+    for (int32_t y = 0; y < 6; ++y) {
+      std::vector<check::Write> houses;
+      for (size_t i = 0; i < kImported / 6; ++i)
+        houses.push_back(house_in({town(1).west + static_cast<int32_t>(i % 6), y}));
+      ASSERT_EQ(stage_.commit(1, houses).status, 200);
+    }
+  }
+  Answered ask_slowly(const HttpRequest& request) {
+    stage_.world.costs = CpuCosts{.turn = 50ms};
+    const Duration began = stage_.world.now();
+    const HttpResponse reply = **stage_.cluster.run(stage_.cluster.send(0, request, 10min));
+    stage_.world.costs.reset();
+    EXPECT_GT(stage_.world.now() - began, 10s);
+    return {reply.status, *check::parse_document(reply.body), reply.body};
+  }
+
+  Stage stage_;
+  std::string root_;
+};
+
+TEST_F(LongReview, ListsAndRebases) {
+  read();
+  import();
+  const Answered listing = ask_slowly(check::get(root_ + "/conflicts?limit=1"));
+  ASSERT_EQ(listing.status, 200) << listing.body;
+  const Answered rebased =
+      ask_slowly(check::post(root_ + "/rebase", check::rebase_body(listing.document.up_to, {}, "mine")));
+  EXPECT_EQ(rebased.status, 200) << rebased.body;
+  EXPECT_EQ(stage_.ask(1, check::post(root_ + "/commit")).status, 200);
+}
+
+TEST_F(LongReview, LandsIfNothingClashes) {
+  read("&filter=a%3D7");
+  ASSERT_EQ(stage_.ask(1, check::single_write(root_, house_in(town(0)))).status, 201);
+  import();
+  const Answered landed = ask_slowly(check::post(root_ + "/commit"));
+  EXPECT_EQ(landed.status, 200) << landed.body;
+  EXPECT_EQ(stage_.search(1, town(0)).document.features.size(), 1);
+}
+
+TEST_F(LongReview, LandsPolygonsWhoseBoxesAllMeet) {
+  insert_into(R"({"id":"plots","enforce":true,"noOverlap":true})", 800, [](int i) {
+    return fmt::format(
+        R"({{"type":"Feature","properties":{{}},"geometry":{{"type":"Polygon","coordinates":)"
+        "[[[10.{0:04}0,60],[10.{0:04}5,60],[11.{0:04}5,61],[11.{0:04}0,61],[10.{0:04}0,60]]]}}}}",
+        i);
+  });
+  const Answered landed = ask_slowly(check::post(root_ + "/commit"));
+  EXPECT_EQ(landed.status, 200) << landed.body;
+}
+
+enum class Upset { nothing, split, failover };
+
+class LongReviewOnThreeNodes : public LongReview {
+ protected:
+  LongReviewOnThreeNodes() : LongReview(3) {}
+};
+
+class LongReviewInParts : public LongReviewOnThreeNodes, public testing::WithParamInterface<Upset> {};
+
+TEST_P(LongReviewInParts, MissesNoClash) {
+  read();
+  import();
+  const NodeId leader = stage_.shard_of(1).leader, asked = leader % 3 + 1;
+  Scope scope;
+  stage_.world.costs = CpuCosts{.turn = 25ms};
+  const auto first =
+      start(stage_.cluster.clients(), scope,
+            stage_.cluster.send(asked - 1, check::get(root_ + "/conflicts?limit=1000"), 10min));
+  stage_.world.run_for(2500ms);
+  ASSERT_FALSE(first.ready());
+  if (GetParam() == Upset::split) stage_.split_at(town(1).west + 3, 3);
+  if (GetParam() == Upset::failover) stage_.cluster.node(leader).crash(Crash::process);
+  const HttpResponse reply = **stage_.world.run(first);
+  ASSERT_EQ(reply.status, 200) << reply.body;
+  stage_.world.costs.reset();
+
+  // The later pages come from the first one's review, which that node has kept.
+  check::Document page = *check::parse_document(reply.body);
+  size_t clashes = page.conflicts.size();
+  while (!page.next.empty())
+    clashes += (page = stage_.ask(asked, check::get(page.next)).document).conflicts.size();
+  EXPECT_EQ(clashes, kImported);
+}
+
+INSTANTIATE_TEST_SUITE_P(, LongReviewInParts, testing::Values(Upset::nothing, Upset::split, Upset::failover));
+
+TEST_F(LongReviewOnThreeNodes, EndsSoonIfItsShardIsLost) {
+  read();
+  import();
+  const NodeId leader = stage_.shard_of(1).leader, asked = leader % 3 + 1;
+  Scope scope;
+  stage_.world.costs = CpuCosts{.turn = 25ms};
+  const auto listing = start(stage_.cluster.clients(), scope,
+                             stage_.cluster.send(asked - 1, check::get(root_ + "/conflicts"), 10min));
+  stage_.world.run_for(2500ms);
+  for (const NodeId node : {leader, asked % 3 + 1}) stage_.cluster.node(node).crash(Crash::process);
+  stage_.world.run_for(10s);
+  ASSERT_TRUE(listing.ready());
+  EXPECT_EQ((*stage_.world.run(listing))->status, 503);
+}
+
+// Long keys fill a search with fewer of them.
+TEST_F(LongReviewOnThreeNodes, LandsKeysThatTakeManySearches) {
+  insert_into(R"({"id":"plots","indexes":[{"fields":["code"],"unique":true}]})", 2000, [](int i) {
+    return fmt::format(R"({{"type":"Feature","geometry":null,"properties":{{"code":"{:01000}"}}}})", i);
+  });
+  stage_.for_each_env([](SimEnv& env) { env.send_delay = 100ms; });
+  const Duration began = stage_.world.now();
+  const HttpResponse landed =
+      **stage_.cluster.run(stage_.cluster.send(0, check::post(root_ + "/commit"), 10min));
+  EXPECT_EQ(landed.status, 200) << landed.body;
+  EXPECT_GT(stage_.world.now() - began, 10s);
+}
+
+}  // namespace
+}  // namespace varde::sim
