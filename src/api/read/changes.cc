@@ -74,21 +74,24 @@ Bytes describe(const FeedEntry& change, const Followed& collection) {
   return is_put ? text + R"(,"feature":)" : text;
 }
 
+// Open-ended, for its changes to follow.
+void begin_commit(FeedPage& page, Timestamp commit, Bytes& text) {
+  const People& people = page.authors[commit];
+  text += JsonText::object({{"commit", commit},
+                            {"complete", commit <= page.up_to},
+                            {"authors", JsonText::array_of(people.authors, std::identity())},
+                            {"approvers", approvers_in(people)},
+                            {"message", message_in(people)}})
+              .text();
+  text.pop_back();
+  text += R"(,"changes":[)";
+}
+
 // One change of a page, with the beginning of its commit if it is the first.
 void begin_change(FeedPage& page, const Request& request, size_t index, Bytes& text) {
   const FeedEntry& change = page.changes[index];
-  if (index > 0) text += ',';
-  if (index == 0 || page.changes[index - 1].commit != change.commit) {
-    const People& people = page.authors[change.commit];
-    text += JsonText::object({{"commit", change.commit},
-                              {"complete", change.commit <= page.up_to},
-                              {"authors", JsonText::array_of(people.authors, std::identity())},
-                              {"approvers", approvers_in(people)},
-                              {"message", message_in(people)}})
-                .text();
-    text.pop_back();
-    text += R"(,"changes":[)";
-  }
+  if (index > 0 || page.continued) text += ',';
+  if (index == 0 || page.changes[index - 1].commit != change.commit) begin_commit(page, change.commit, text);
   text += describe(change, request.collections.at(change.collection));
   if (!change.feature.empty()) append_geojson(text, Feature(change.feature));
 }
@@ -125,9 +128,15 @@ Reply list_changes(Call& call) {
   JsonText rest = JsonText::object({{"upTo", page.up_to},
                                     {"resume", resume_token(call.catalog, page.up_to)},
                                     {"links", JsonText::array({next})}});
+  const size_t steps = std::max<size_t>(2 * count, page.continued ? 1 : 0);
   co_return respond_with_list(
-      kJson, std::move(rest), "commits", 2 * count,
+      kJson, std::move(rest), "commits", steps,
       [page = std::move(page), request = std::move(request)](size_t step, Bytes& text) mutable {
+        if (step == 0 && page.continued) {
+          begin_commit(page, *page.continued, text);
+          text += "]}";
+        }
+        if (page.changes.empty()) return;
         step % 2 == 0 ? begin_change(page, request, step / 2, text) : end_change(page, step / 2, text);
       },
       std::move(long_texts));

@@ -204,9 +204,10 @@ Task<Result<std::vector<FeedEntry>>> fetch_changes(Reader& reader, const Reads& 
   co_return std::move(changes);
 }
 
-// A shard that has only a stub marks a feature that may never have matched. Its home knows, if it still has
-// that history. Gives the places of such changes.
+// A shard that has only a stub marks a feature that may never have matched. Its home knows: whatever keeps
+// the history of the areas keeps each version that touches them, there too. Gives the places of such changes.
 Task<Result<std::set<size_t>>> find_passers_by(Reader& reader, const Reads& reads, const Feed& feed,
+                                               const std::vector<GridBox>& areas,
                                                std::span<const FeedEntry> changes) {
   std::vector<size_t> gone;
   for (size_t i = 0; i < changes.size(); ++i) {
@@ -215,30 +216,36 @@ Task<Result<std::set<size_t>>> find_passers_by(Reader& reader, const Reads& read
         (read.area() != kEverywhere || !read.query().filter.empty()))
       gone.push_back(i);
   }
+  const auto before = [&](size_t i) { return feed.net ? feed.since : changes[i].commit - 1ns; };
   std::set<size_t> passers;
+  std::optional<size_t> first_unknown;
   const auto check = [&](size_t first, size_t count) -> Task<Result<bool>> {
     const auto batch = std::span(gone).subspan(first, count);
     std::vector<FetchRequest::Wanted> wanted;
     for (const size_t i : batch)
-      wanted.push_back({{live_layer(changes[i].collection), changes[i].id},
-                        feed.net ? feed.since : changes[i].commit - 1ns});
+      wanted.push_back({{live_layer(changes[i].collection), changes[i].id}, before(i)});
     const FetchRequest::Reply reply =
         CO_TRY(co_await reader.fetch(std::move(wanted), ReadTime::exactly(changes.back().commit)));
     Evaluator evaluator(reader.env());
     for (size_t i = 0; i < count; ++i) {
       const FetchRequest::Found& was = reply.found[i];
-      bool may_have_matched = was.unknown;
+      if (was.unknown && !first_unknown) first_unknown = batch[i];
+      bool matched = false;
       if (was.row) {
         CO_TRY(co_await reader.settle(evaluator, [&] {
-          may_have_matched = evaluator.matches(*reads.at(changes[batch[i]].collection), was.row->feature());
+          matched = evaluator.matches(*reads.at(changes[batch[i]].collection), was.row->feature());
         }));
       }
-      if (!may_have_matched) passers.insert(batch[i]);
+      if (!matched) passers.insert(batch[i]);
     }
     co_return true;
   };
-  const Status checked = co_await reader.in_batches(gone.size(), check);
-  if (!checked.is(Errc::history_gone)) CO_TRY(checked);
+  CO_TRY(co_await reader.in_batches(gone.size(), check));
+  // After the look-ups, since the marks may be much older.
+  if (first_unknown) {
+    CO_TRY(co_await reader.while_wanted(vouch_for(reader.context(), feed, areas, before(*first_unknown),
+                                                  before(gone.back()), reader.deadline())));
+  }
   co_return passers;
 }
 
@@ -290,14 +297,15 @@ Task<Result<FeedPage>> read_feed(const Context& context, Session& session, Feed 
   }
   if (!feed.net) CO_TRY(co_await add_authors(context, page, areas, !session.user.empty(), deadline));
   advance(session, cursor.until);
-  std::set<size_t> passers = CO_TRY(co_await find_passers_by(reader, reads, feed, page.changes));
-  // A commit that the last page cut needs a change, to be told as complete.
-  if (!feed.cursor.empty() && !cursor.between_commits) passers.erase(0);
+  const std::set<size_t> passers = CO_TRY(co_await find_passers_by(reader, reads, feed, areas, page.changes));
+  const bool was_cut = !feed.cursor.empty() && !cursor.between_commits;
   const auto without_passers = [&] {
     std::vector<FeedEntry> all = std::exchange(page.changes, {});
     for (size_t i = 0; i < all.size(); ++i) {
       if (!passers.contains(i)) page.changes.push_back(std::move(all[i]));
     }
+    if (was_cut && passers.contains(0) && (page.changes.empty() || page.changes[0].commit != all[0].commit))
+      page.continued = all[0].commit;
     return std::move(page);
   };
   if (page.changes.size() == marks.size()) co_return without_passers();
