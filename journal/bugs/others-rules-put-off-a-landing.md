@@ -10,4 +10,4 @@
 
 **Test.** `Rules.OfAnotherCollectionDoNotPutOffALongEdit`, `Rules.NewTitlesOfAnotherCollectionDoNotPutOffADistantLanding`. `Rules.OfItsOwnCollectionBindALandingThatHasBegun` guards the fence.
 
-**Cost.** A few bytes in each part of a landing. Frequent changes to its own collections still put it off, and any do so to a staged transaction and the start of a backup.
+**Cost.** A few bytes in each part of a landing. Frequent changes to its own collections still put it off, and any do so to a huge write within a workspace and to the start of a backup. A [huge transaction](others-rules-put-off-a-huge-transaction.md) was mended later.

@@ -48,6 +48,9 @@ Task<Status> StagedWrites::add_to(Plan& plan) {
     CO_TRY(co_await rewriter_.run_again({ReadTime::exactly(read_at_)}, changed, take));
   }
   plan.landing = Landing{staging_->space(), read_at_};
+  // Or else any collection's new definition would refuse it, and its hold would keep others waiting
+  // meanwhile.
+  if (context_.catalog.format() >= kNamedLandingsFormat) plan.landing->written = rewriter_.collections();
   co_return Done{};
 }
 

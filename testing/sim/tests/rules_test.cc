@@ -295,6 +295,43 @@ TEST(Rules, NewTitlesOfAnotherCollectionDoNotPutOffADistantLanding) {
   EXPECT_EQ(stage.ask(1, check::post(root + "/commit")).status, 200);
 }
 
+// Or its hold would keep others waiting for as long as it is refused.
+TEST(Rules, NewTitlesOfAnotherCollectionDoNotPutOffAStagedTransaction) {
+  Stage stage({.nodes = 5, .largest_commit = 50});
+  ASSERT_EQ(stage.ask(1, check::post("/collections", R"({"id":"wells"})")).status, 201);
+  ASSERT_EQ(stage.ask(1, patch(kNoOverlap)).status, 200);  // Each attempt then takes more rounds.
+  std::vector<Write> plots;
+  for (int32_t index = 0; index < 100; ++index) plots.push_back(plot(index % 20 * 4, index / 20 * 2));
+  stage.for_each_env([](SimEnv& env) { env.send_delay = 30ms; });
+  int title = 0;
+  const auto keep_retitling = [&]() -> Task<> {
+    while (true) {
+      const std::string body = fmt::format(R"({{"title":"{}"}})", ++title);
+      std::ignore = co_await stage.cluster.send(2, {"PATCH", "/collections/wells", {}, body}, 11s);
+    }
+  };
+  Scope retitling;
+  for (int client = 0; client < 8; ++client) {
+    retitling.spawn(keep_retitling());
+    stage.world.run_for(45ms);
+  }
+  EXPECT_EQ(stage.commit(1, plots).status, 200);
+}
+
+TEST(Rules, OfItsOwnCollectionBindAStagedTransactionThatHasBegun) {
+  for (Duration delay{}; delay < 600ms; delay += 40ms) {
+    Stage stage({.largest_commit = 2});
+    stage.for_each_env([](SimEnv& env) { env.send_delay = 20ms; });
+    const HttpRequest overlapping =
+        check::post("/transactions", check::transaction_body({}, {plot(0, 0), plot(0, 0), plot(20, 0)}));
+    Scope scope;
+    const auto written = start(stage.cluster.clients(), scope, stage.cluster.send(2, overlapping, 1min));
+    stage.world.run_for(delay);
+    const int ruled = stage.ask(1, patch(kNoOverlap)).status;
+    EXPECT_NE(ruled == 200, (*stage.world.run(written))->status == 200) << delay / 1ms;
+  }
+}
+
 // The rule comes while the landing's check is under way, or just before its votes.
 TEST(Rules, OfItsOwnCollectionBindALandingThatHasBegun) {
   for (Duration delay{}; delay < 400ms; delay += 40ms) {
