@@ -15,7 +15,7 @@
 namespace varde {
 namespace {
 
-constexpr Duration kPatienceForFarShards = 2s;
+constexpr Duration kPatienceForFarShards = 2s, kPatienceAfterThePage = 250ms;
 
 // An old overlay is no collection's history.
 Pin pin_of(const Context& context, const Predicate& read, const Cursor& cursor, uint64_t owner) {
@@ -246,6 +246,7 @@ Task<Result<Page>> find_page(const Context& context, Workspaces& workspaces, Ses
 
   bool may_start_over = view.time.mode != ReadTime::Mode::exact;
   bool unsure_of_time = may_start_over && !context.catalog.has_answered();
+  std::optional<Timestamp> late_time;  // For all pages, found only after a first try at this one.
   bool unsure_of_clock = view.time.mode == ReadTime::Mode::current;
   Answer answer;
   Receipt receipt{read.query()};
@@ -258,7 +259,10 @@ Task<Result<Page>> find_page(const Context& context, Workspaces& workspaces, Ses
       draft = CO_TRY(co_await Draft::read_open(reader, session, search.workspace, time));
       if (search.cursor.empty() || cursor.overlay->edition == draft->record.edition) view = draft->view();
     }
-    if (is_fresh && read.query().near && enforced("fresh-later-pages")) {
+    if (late_time) {
+      view.time = ReadTime::exactly(*late_time);
+      began.reset();
+    } else if (is_fresh && read.query().near && enforced("fresh-later-pages")) {
       const Result<Timestamp> at = co_await time_for_all_pages(reader, read.area());
       view.time = at ? ReadTime::exactly(*at) : ReadTime{ReadTime::Mode::fresh};
       began = at ? std::nullopt : std::optional(beginning());
@@ -267,6 +271,7 @@ Task<Result<Page>> find_page(const Context& context, Workspaces& workspaces, Ses
     choose_source(context, search, read.area(), view);
     PageRoom room(context, session);
     room.begin();
+    const Instant asked = context.env.now();
     Result<Answer> found = co_await read_page(reader, read, view, cursor.from, search.limit, room);
     while (found && !room.keep(found->rows.size())) {
       found = Answer{};
@@ -283,6 +288,15 @@ Task<Result<Page>> find_page(const Context& context, Workspaces& workspaces, Ses
     // If it was behind, the time that it chose for several shards may lie beneath commits that are long
     // acknowledged.
     if (std::exchange(unsure_of_clock, false) && context.clock.last_leap().to > answer.at) again = true;
+    // The page may have waited out the very fault that kept it from a time for all pages.
+    if (!again && is_fresh && search.cursor.empty() && began && answer.next &&
+        !reader.is_short_of_time(asked)) {
+      const Result<Timestamp> at =
+          co_await within(context.env, kPatienceAfterThePage, time_for_all_pages(reader, read.area()),
+                          Error{Errc::unavailable});
+      if (at) late_time = *at;
+      again = late_time.has_value();
+    }
     if (again) continue;
     if (covered.near) {
       covered = nearer_than(read, edge_as_shown(answer, search.limit, cursor.edge.value_or(cursor.from)));

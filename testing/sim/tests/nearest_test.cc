@@ -72,6 +72,21 @@ TEST_F(NearestAcross, ALaterPageDoesNotLackACommitFromBehindACut) {
   EXPECT_EQ(last_page_after(first).status, 410);
 }
 
+TEST_F(NearestAcross, LaterPagesOutlastWritesIfTheFirstWaitedOutAFault) {
+  const int32_t x = town(0).west + 1;
+  ASSERT_EQ(stage_.commit(1, {house_at(x), house_at(x + 2), house_at(x + 4)}).status, 200);
+  const NodeId asked = stage_.shard_of(0).leader % 6 + 1;
+  for (NodeId other = 1; other <= 6; ++other) {
+    if (other != asked) stage_.world.cut(other, asked);
+  }
+  stage_.world.after(3s, [&] { stage_.world.heal(); });
+  Answered page = nearest(asked, x, 1);
+  ASSERT_THAT(page.document.features, SizeIs(1)) << page.body;
+  ASSERT_EQ(stage_.commit(1, {house_at(x + 1)}).status, 200);
+  while (!page.document.next.empty()) page = stage_.ask(asked, check::get(page.document.next));
+  EXPECT_EQ(page.status, 200) << page.body;
+}
+
 TEST(LongSearchByDistance, OutlastsALeapEarlyOrLate) {
   for (const int leap_after : {0, 15}) {
     Stage stage({.settings = {.recent_window = 30s}});
