@@ -7,4 +7,6 @@
   stops it, since the vote's review has only the stubs.
 - **Test:** `test_a_hold_delays_only_the_fixes_to_a_large_feature_that_clash`.
 - **Cost:** The coordinator compares the two versions of a large feature that has copies.
-- **Left:** A change to over 16 fields of such a feature, or one that lands from a workspace or a huge transaction, still waits.
+- **From a workspace** the change waited too. Its part names no rows, but the edit's note lies beside the stub and names the fields, so the shard now reads that:
+  `test_a_hold_delays_only_the_workspaces_whose_change_to_a_large_feature_clashes`.
+- **Left:** A fix to over 16 fields of such a feature, or a change that lands with staged rows, still waits.

@@ -1,11 +1,8 @@
 """Known issues of workspaces, receipts and history. Only `pytest.fail` is excused, not a failed set-up."""
 
-import time
-
 import pytest
 from history_helpers import outlast_window
-from service import Service, line, point, update
-from upgrade.test_old_reads import key_at
+from service import Service, point, update
 
 from workspaces.test_workspace_tracking import UTM, clashes
 
@@ -44,18 +41,3 @@ def test_an_old_receipt_stands_after_a_field_is_cleared_and_set_back(own_map):
     reply = live.commit(update("roads", road, lanes=2), reads=[page["receipt"]], status=None)
     assert "commit" in reply or reply["status"] == 409
     demand("commit" in reply, "the same answer clashes")
-
-
-@known("a landing does not say which fields of a stub it changes")
-def test_a_hold_does_not_delay_a_workspaces_harmless_change_to_a_large_feature(live):
-    rivers = live.collection(ids="client")
-    live.call("POST", "/cluster/splits", 204, json={"keys": [key_at(11, 60), key_at(12, 60)]})
-    vertices = ((10 + n * 1e-4, 60 + n * n % 997 * 1e-6) for n in range(30_000))
-    live.add(rivers, line(*vertices, name="old", width=1) | {"id": 1})
-    holder, other = live.workspace(track={"fields": ["width"]}), live.workspace()
-    assert holder.ids(rivers, bbox="9,59,14,61") == [1]
-    other.commit(update(rivers, 1, name="new"))
-    began = time.monotonic()
-    seconds = holder.post("/hold")["seconds"]
-    other.post("/commit")
-    demand(time.monotonic() - began < seconds - 0.5, "it waited out the hold")

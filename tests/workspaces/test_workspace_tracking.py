@@ -5,6 +5,7 @@ from concurrent.futures import ThreadPoolExecutor, wait
 import pytest
 from cluster import wait_until
 from service import Service, feature, line, point, update
+from upgrade.test_old_reads import key_at
 
 UTM = "http://www.opengis.net/def/crs/EPSG/0/25833"
 AROUND = {"type": "Polygon", "coordinates": [[[3, 58], [8, 58], [8, 63], [3, 63], [3, 58]]]}
@@ -82,6 +83,29 @@ def test_a_hold_delays_only_the_fixes_to_a_large_feature_that_clash(live):
         clashing = pool.submit(Service(live.url).commit, update(rivers, 1, width=2))
         assert not wait([clashing], timeout=0.3).done  # So the first did not wait out the hold.
         commit = edit.post("/commit")["commit"]
+        assert clashing.result()["commit"] > commit
+
+
+def test_a_hold_delays_only_the_workspaces_whose_change_to_a_large_feature_clashes(live):
+    rivers = live.collection(ids="client")
+    live.call("POST", "/cluster/splits", 204, json={"keys": [key_at(11, 60), key_at(12, 60)]})
+    vertices = ((10 + n * 1e-4, 60 + n * n % 997 * 1e-6) for n in range(30_000))
+    live.add(rivers, line(*vertices, name="old", width=1) | {"id": 1})
+    holder, harmless, harmful = (
+        live.workspace(track={"fields": ["width"]}),
+        live.workspace(),
+        live.workspace(),
+    )
+    assert holder.ids(rivers, bbox="11.4,59,11.6,61") == [1]
+    harmless.commit(update(rivers, 1, name="new"))
+    for fields in ({"width": 2}, {"depth": 3}):
+        harmful.commit(update(rivers, 1, **fields))
+    holder.post("/hold")
+    harmless.post("/commit")
+    with ThreadPoolExecutor() as pool:
+        clashing = pool.submit(harmful.post, "/commit")
+        assert not wait([clashing], timeout=0.3).done  # So the first did not wait out the hold.
+        commit = holder.post("/commit")["commit"]
         assert clashing.result()["commit"] > commit
 
 

@@ -7,6 +7,20 @@ namespace {
 
 constexpr Duration kIdleLifetime = 10s;
 
+// The fields that a part changes of a feature that is only a stub here, if it says so and keeps the shape.
+std::optional<FieldSet> altered_fields(const Store& store, const Part& part, CollectionId collection,
+                                       Feature after) {
+  if (const auto named = part.altered.find({live_layer(collection), after.id()}); named != part.altered.end())
+    return named->second;
+  if (!part.landing || part.staged || !after.is_stub() || part.keys.contains(after.id().home))
+    return std::nullopt;
+  const std::optional<Version> note = store.find(edit_layer(part.landing->space, collection), after.id());
+  if (!note || note->feature.is_stub()) return std::nullopt;
+  Edit edit = decode_trusted<Edit>(note->feature.payload());
+  if (!edit.mergeable || edit.fields.all || edit.fields.geometry) return std::nullopt;
+  return std::move(edit.fields);
+}
+
 }  // namespace
 
 std::optional<Deferred<QuerySet>> Dependencies::of(const Store& store, Layer layer, Timestamp at,
@@ -170,10 +184,10 @@ void Impact::consider(CollectionId collection, FeatureId id, std::optional<Featu
     effect = Effect::doubtful_merge;
   if (effect == Effect::clash && before && after && before->is_stub() && after->is_stub())
     effect = Effect::doubtful_merge;
-  if (const auto altered = part_.altered.find({live_layer(collection), id});
-      effect != Effect::none && altered != part_.altered.end() && after &&
-      !effects_.reads_any(collection, *after, altered->second))
-    effect = Effect::unclear;
+  if (effect != Effect::none && after) {
+    const std::optional<FieldSet> altered = altered_fields(tools_.store, part_, collection, *after);
+    if (altered && !effects_.reads_any(collection, *after, *altered)) effect = Effect::unclear;
+  }
   if (!tools_.evaluator.missed()) worst_ = std::max(worst_, effect);
 }
 
