@@ -38,11 +38,17 @@ void ShardState::find_unfolded() {
 }
 
 void ShardState::fold(const RowKey& row) {
-  if (row.layer == live_layer(row.layer.collection)) return fold_landed(row);
-  if (ledger_.deliveries.empty()) return;
-  // Whoever finds an edit expects its image.
-  deliver({image_layer(row.layer.space, row.layer.collection), row.id});
-  deliver({edit_layer(row.layer.space, row.layer.collection), row.id});
+  check_whole();
+  try {
+    if (row.layer == live_layer(row.layer.collection)) return fold_landed(row);
+    if (ledger_.deliveries.empty()) return;
+    // Whoever finds an edit expects its image.
+    deliver({image_layer(row.layer.space, row.layer.collection), row.id});
+    deliver({edit_layer(row.layer.space, row.layer.collection), row.id});
+  } catch (const Damaged& damage) {
+    torn_ = damage;
+    throw;
+  }
 }
 
 void ShardState::fold_landed(const RowKey& row) {
@@ -85,7 +91,7 @@ bool ShardState::fold_some(CollectionId collection, const GridBox& area) {
   std::vector<RowKey> rows;
   size_t bytes = 0;
   const auto has_room = [&] { return rows.size() < kNearbyFoldsAtOnce && bytes < kBytesListedAtOnce; };
-  for (const auto& [at, space] : folding_) {
+  for (const auto& [at, space] : unfolded()) {
     Overlay(*store_, space).for_each_write(collection, area, [&](Feature row) {
       rows.push_back({live_layer(collection), row.id()});
       bytes += row.bytes().size();
@@ -149,6 +155,7 @@ bool ShardState::fold_some_for(const Command& command) {
 
 bool ShardState::fold_some() {
   if (!folding()) return true;
+  check_whole();
   if (to_fold_.empty()) list_rows_to_fold();
   fold_slice(to_fold_);
   return !folding();

@@ -44,7 +44,10 @@ class ShardState {
   [[nodiscard]] bool has_landed(WorkspaceId space) const;
   [[nodiscard]] bool folding() const { return !folding_.empty() || !ledger_.deliveries.empty(); }
   // In the order of their landing.
-  [[nodiscard]] const std::vector<std::pair<Timestamp, WorkspaceId>>& unfolded() const { return folding_; }
+  [[nodiscard]] const std::vector<std::pair<Timestamp, WorkspaceId>>& unfolded() const {
+    check_whole();
+    return folding_;
+  }
   void fold(const RowKey& row);
   // These do under a millisecond of work, and return whether that was all.
   bool fold_some(CollectionId collection, const GridBox& area);
@@ -56,6 +59,9 @@ class ShardState {
   void commit(const Part& part, Timestamp at, const command::AllReplaced& replaced = {},
               Timestamp retries_horizon = kForever);
   [[nodiscard]] bool may_have(const RowWrite& write, Timestamp retries_horizon) const;
+  void check_whole() const {
+    if (torn_) throw Damaged(*torn_);
+  }
   void find_unfolded();
   void fold_landed(const RowKey& row);
   void deliver(const RowKey& row);
@@ -66,6 +72,8 @@ class ShardState {
   std::unique_ptr<Store> store_;
   std::vector<std::pair<Timestamp, WorkspaceId>> folding_;  // Those of ledger_.landed with rows left to fold.
   std::vector<RowKey> to_fold_;                             // Some rows that the first in line writes.
+  // A fold met this, so its row may be in neither place. Whoever would fold or read through meets it too.
+  std::optional<Damaged> torn_;
 };
 
 // After an override, a shard may have a copy that the row's home does not know of, and so no note removes.

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "shard/protocol/overlay.h"
 #include "store/tests/test_host.h"
 
 namespace varde {
@@ -91,6 +92,33 @@ TEST_F(DroppedRows, AreRememberedByEveryHeirOfTheKeys) {
     EXPECT_EQ(lower.split({kMiddle}).ledger().dropped_horizon, kHorizon);
     EXPECT_EQ(lower.ledger().dropped_horizon, kHorizon);
   }
+}
+
+class Folding : public testing::Test, protected TestHost {};
+
+// The edit has left the overlay when the look-up of the live row fails. Others' reads come in the same turn.
+TEST_F(Folding, ARowThatABadBlockStoppedHalfwayIsNeverRead) {
+  constexpr WorkspaceId kSpace = 9;
+  constexpr CollectionId kWells = 1;
+  const RowKey row{live_layer(kWells), {1, 2}};
+  const Bytes note = make_note(row.id, box_of(row.id.home), "old");
+  Store first(context());
+  first.insert(row.layer, Feature(note), Timestamp{10});
+  const Checkpoint saved = *checkpoint(first);
+  cache = make_block_cache(env, 64 << 10);
+  std::unique_ptr<Store> store = restore(saved);
+  store->insert(edit_layer(kSpace, kWells), Feature(note), Timestamp{20});
+  ShardState state({.keys = {0, kMiddle}, .landed = {{Timestamp{30}, kSpace}}}, std::move(store));
+
+  env.disk().faults.data_unreadable = true;
+  EXPECT_THROW(state.fold(row), Damaged);
+  env.disk().faults.data_unreadable = false;
+  ASSERT_FALSE(state.store().find(edit_layer(kSpace, kWells), row.id));
+  ASSERT_TRUE(state.store().find(row.layer, row.id));
+  EXPECT_THROW(state.fold(row), Damaged);
+  EXPECT_THROW(state.fold_some(), Damaged);
+  EXPECT_THROW(state.fold_some(kWells, kEverywhere), Damaged);
+  EXPECT_THROW(std::ignore = state.unfolded(), Damaged);
 }
 
 class RetryRecords : public testing::Test, protected TestHost {};
