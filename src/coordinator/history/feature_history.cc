@@ -67,6 +67,12 @@ Task<Result<HistoryPage>> read_history(const Context& context, Session& session,
   for (const PastVersion& version : reply.versions)
     CO_TRY(
         check_untorn(context.catalog.view().history.tears, {kLiveMap, collection, version.commit}, id.home));
+  for (const Tear& tear : context.catalog.view().history.tears) {
+    if (tear.from != kNever || tear.collection != collection || !tear.homes.contains(id.home)) continue;
+    if (reply.versions.empty() && cursor.empty())
+      CO_TRY(check_untorn({&tear, 1}, {kLiveMap, collection, reply.since}, id.home));
+    reply.since = std::max(reply.since, tear.until);  // Its earlier versions may have been lost.
+  }
   advance(session, reply.at);
   HistoryPage page{std::move(reply.versions), reply.since};
   if (reply.more) page.next = sign(context, HistoryCursor{collection, id, page.versions.back().commit});

@@ -81,6 +81,16 @@ bool is_whole(const CatalogView& view, const CommitTrace& trace, Timestamp at) {
          });
 }
 
+// Nothing tells where a commit's features lay, so any commit from before the loss of an area may lack some.
+Status check_nothing_lost(const CatalogView& view, Timestamp at, const CommitTrace* trace) {
+  const auto may_have_a_part = [&](const Tear& tear) {
+    return tear.from == kNever && at < tear.until && (!trace || trace->collections.contains(tear.collection));
+  };
+  if (std::ranges::none_of(view.history.tears, may_have_a_part)) return Done{};
+  return Error{Errc::history_gone,
+               "an area has been lost since that time, and with it perhaps a part of the commit"};
+}
+
 // A restore from format 2 has no tombstones.
 bool may_have_lost_a_collection_since(const CatalogView& view, Timestamp at) {
   if (view.restore && at <= view.restore->at) return true;
@@ -177,6 +187,7 @@ class Reverter {
     if (commits.empty() && at_ <= view.horizon) co_return gone();
     if (commits.empty() && lost > 0)
       co_return Error{Errc::history_gone, "that commit is from before the cluster's upgrade, or just after"};
+    if (commits.empty()) CO_TRY(check_nothing_lost(view, at_, nullptr));
     if (commits.empty())
       co_return Error{Errc::not_found,
                       pick ? "no commit at that time has that id" : "no commit changed the map at that time"};
@@ -184,6 +195,7 @@ class Reverter {
                   may_hide_another(view, commits.begin()->second, at_)))
       co_return std::move(commits);
     std::tie(commit_, trace_) = *commits.begin();
+    CO_TRY(check_nothing_lost(view, at_, &trace_));
     if (trace_.first && *trace_.first <= at_) {
       co_return fail(
           Errc::unprocessable,
@@ -209,6 +221,7 @@ class Reverter {
       for (const GridBox& area : homes) draft.revive(collection, area);
     }
     CO_TRY(harmless(co_await context_.catalog.refresh(deadline_)));
+    CO_TRY(check_nothing_lost(context_.catalog.view(), at_, &trace_));
     co_return is_whole(context_.catalog.view(), trace_, at_) ? Status(Done{}) : gone();
   }
 
