@@ -28,6 +28,7 @@ async function inTurn(read) {
 
 // The last request that changes something, for as long as its outcome is unknown.
 let unsettled = null;
+const textOf = (method, path, { body, headers }) => JSON.stringify([method, path, body, headers]);
 
 let learning;
 
@@ -45,7 +46,7 @@ export async function request(method, path, options = {}) {
     const read = () => send(method, path, options);
     return options.isUrgent ? read() : inTurn(read);
   }
-  const text = JSON.stringify([method, path, options.body, options.headers]);
+  const text = textOf(method, path, options);
   const isRepeat = unsettled?.text === text;
   const own = (unsettled = isRepeat ? unsettled : { text, key: newRetryKey() });
   const settle = () => own === unsettled && (unsettled = null);
@@ -60,6 +61,13 @@ export async function request(method, path, options = {}) {
     if (!isPassing(error)) settle();
     throw error;
   }
+}
+
+// For a change that says how things shall be. A repeat gets its first try's result, whatever has happened since.
+export async function ensure(method, path, options = {}) {
+  const isRepeat = unsettled?.text === textOf(method, path, options);
+  const reply = await request(method, path, options);
+  return isRepeat ? request(method, path, options) : reply;
 }
 
 async function send(method, path, options) {

@@ -104,8 +104,15 @@ export class Clashes {
     this.map.show(Object.keys(VERSIONS).map((name) => clash[name]?.geometry));
   }
 
+  async #yieldToEarlierRebase() {
+    if (!(await this.finishRebase())) return false;
+    await this.load();
+    say(`The earlier Rebase had gone through, with the answers that you gave then. ${byId("message").textContent}`);
+    return true;
+  }
+
   async #rebase() {
-    if (await this.finishRebase()) return this.load();
+    if (await this.#yieldToEarlierRebase()) return;
     if (this.#outdated) throw new Error("Wait until the clashes show your last change.");
     const resolve = this.#cards.map((card) => card.resolution);
     if (resolve.some(({ keep }) => !keep)) throw new Error("Choose what to keep for every clash first.");
@@ -117,6 +124,7 @@ export class Clashes {
       () => null,
       (error) => error,
     );
+    if (root === this.layers.root && refusal?.status === 409 && (await this.#yieldToEarlierRebase())) return;
     if (root === this.layers.root && !(refusal && isPassing(refusal))) {
       if (!refusal) this.clear();
       await Promise.all([this.layers.load(), this.onRebase()]);

@@ -2,19 +2,28 @@
 // browser keeps the plan until it is done. Any of its tabs finishes that before it lists clashes or commits.
 
 import { account } from "./account.js";
-import { idText, isPassing, itemPath, newRetryKey, request, same, unlessAbsent } from "./api.js";
+import { get, idText, isPassing, itemPath, newRetryKey, request, same, unlessAbsent } from "./api.js";
 import { parseReply, refuseRounded } from "./json.js";
 
 const nameOf = (root) => `rebase ${root}`;
 const noteOf = (root) => `left behind ${root}`;
+const baseOf = async (root) => (await get(root, { isUrgent: true })).base;
 
 // `sequel` has {collection, feature, side, properties}: a part as it was shown, and its patch, or null to delete it.
 export async function rebase(root, body, sequel) {
-  if (sequel.length === 0) return void (await request("POST", `${root}/rebase`, { body }));
+  if (sequel.length === 0) {
+    await request("POST", `${root}/rebase`, { body });
+    return localStorage.removeItem(nameOf(root));
+  }
   refuseRounded(sequel.map(({ feature, properties }) => [feature.id, properties]));
   await tryOut(sequel.filter(({ side }) => side === "theirs"));
-  localStorage.setItem(nameOf(root), JSON.stringify({ body, sequel, key: newRetryKey() }));
-  await finishRebase(root);
+  const base = await baseOf(root);
+  const [earlier, plan] = [localStorage.getItem(nameOf(root)), { body, sequel, base, key: newRetryKey() }];
+  localStorage.setItem(nameOf(root), JSON.stringify(plan));
+  await carryOut(root, plan).catch((error) => {
+    if (earlier && !plan.writes && error.status === 409) localStorage.setItem(nameOf(root), earlier); // It may have won.
+    throw error;
+  });
 }
 
 // A rebase cannot be taken back, and a colleague's part may lie outside the user's area. A spare workspace tells.
@@ -47,11 +56,22 @@ async function writeFor(root, { collection, feature: { id, geometry, properties:
   return [{ collection, id, ifMatch: etag, ...(properties ? { op: "update", patch: { properties } } : { op: "delete" }) }];
 }
 
-// False if there was none to finish.
+// False if there was none to finish. Answers that never arrived are not sent again: the user may have changed them.
 export async function finishRebase(root) {
   const kept = localStorage.getItem(nameOf(root));
   if (!kept) return false;
   const plan = parseReply(kept);
+  if (!plan.writes && [plan.base, undefined].includes(await baseOf(root).catch(unlessAbsent))) return false;
+  try {
+    await carryOut(root, plan);
+  } catch (error) {
+    if (plan.writes || localStorage.getItem(nameOf(root))) throw error;
+    return false; // Another rebase has moved the base.
+  }
+  return true;
+}
+
+async function carryOut(root, plan) {
   const post = (path, body) =>
     request("POST", `${root}/${path}`, { body, headers: { "Idempotency-Key": `${plan.key}-${path}` } });
   try {
@@ -70,7 +90,7 @@ export async function finishRebase(root) {
   }
   localStorage.removeItem(nameOf(root));
   const missed = plan.writes.flatMap((write) => write.missed ?? []).join(", ");
-  if (!missed) return true;
+  if (!missed) return;
   const error = new Error(`Rebased, but ${missed} had changed since the card was shown, and is left as it is.`);
   localStorage.setItem(noteOf(root), error.message);
   throw Object.assign(error, { status: 412 });

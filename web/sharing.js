@@ -1,7 +1,7 @@
 // Who may look at a workspace, and who has approved it. Both need a cluster with accounts.
 
 import { account } from "./account.js";
-import { get, request } from "./api.js";
+import { ensure, get, request } from "./api.js";
 import { byId, onClick, reporting, say } from "./dom.js";
 
 const audience = (reviewers) => (reviewers.includes("*") ? "every account" : reviewers.join(", "));
@@ -30,7 +30,7 @@ export class Sharing {
     });
     onClick("approve", () => this.#approve());
     onClick("withdraw", async () => {
-      await request("DELETE", `/workspaces/${workspaces.id}/approval`);
+      await ensure("DELETE", `/workspaces/${workspaces.id}/approval`);
       await workspaces.list();
       say("The approval is withdrawn.");
     });
@@ -81,7 +81,7 @@ export class Sharing {
     const reviewers = byId("reviewers")
       .value.split(/[\s,]+/)
       .filter(Boolean);
-    const { json } = await request("PATCH", `/workspaces/${this.workspaces.id}`, { body: { reviewers } });
+    const { json } = await ensure("PATCH", `/workspaces/${this.workspaces.id}`, { body: { reviewers } });
     await this.workspaces.list();
     say(
       reviewers.length

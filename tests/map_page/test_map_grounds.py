@@ -1,5 +1,7 @@
 """An edit on the map page depends on all that it was made from, and a split line's parts follow its clash."""
 
+import json
+
 import pytest
 from cluster import wait_until
 from service import delete, insert, line, update
@@ -133,6 +135,38 @@ def test_the_parts_follow_a_rebase_that_was_cut_short(own_map, road, workspace, 
     page.wait_for("#shown", "feature")
     page.click("#commit", then="Committed")
     assert roads(own_map) == []
+
+
+@pytest.mark.parametrize("how", ["refuse", "delay", "lose"])
+def test_only_an_answer_that_arrived_outlasts_a_change_of_mind(own_map, road, page, proxy, how):  # noqa: F811
+    edit = own_map.workspace()
+    edit.commit(reshape(road, HERE, ABOVE, YONDER))
+    split_live(own_map, road, highway="track")
+    page.visit(proxy.url, id_of(edit))
+    page.click("#commit", then="Clashes: 1")
+    page.click("#all-mine")
+    proxy.fault = Fault("POST", "/rebase", "lose" if how == "lose" else "refuse")
+    page.click("#rebase", then="did not answer")
+    proxy.fault = None
+    page.click("#all-theirs")
+    if how == "delay":  # The first try arrives just before the second.
+        first = json.loads(
+            page.browser.execute_script(
+                "return localStorage[arguments[0]]", f"rebase /workspaces/{id_of(edit)}"
+            )
+        )
+        proxy.hits, proxy.fault = 0, Fault("POST", "/rebase", "delay")
+        page.click("#rebase")
+        wait_until(lambda: proxy.hits)
+        edit.post("/rebase", first["body"], headers={"Idempotency-Key": first["key"] + "-rebase"})
+        proxy.release.set()
+        page.wait_for("#message", "earlier Rebase had gone through")
+    else:
+        page.click("#rebase", then="earlier Rebase had gone through" if how == "lose" else "No clashes")
+    page.click("#commit", then="Committed")
+    assert [span[:2] for span in roads(own_map)] == (
+        [(9.515, 9.523), (9.523, 9.525)] if how == "refuse" else [(9.515, 9.525)]
+    )
 
 
 def test_an_answer_deletes_no_part_with_a_colleagues_values(own_map, road, workspace, page):

@@ -130,6 +130,22 @@ def test_sharing_on_a_tls_cluster(office, page):
     assert page.value("#workspace") == ""
 
 
+def test_a_wish_is_not_taken_for_the_repeat_of_an_old_one(office, page):
+    client, sign_in = office
+    workspace = client("kari").post("/workspaces", {"name": "w"}, status=201)["id"]
+    drafted = client("kari", workspace)
+    sign_in("kari", workspace)
+    page.lose_reply("PATCH", workspace)
+    page.find("#reviewers").send_keys("\n")
+    page.wait_for("#message", "did not answer")
+    drafted.call("PATCH", "", 200, json={"reviewers": ["per"]})
+    page.wait_for("#shared", "per")
+    page.find("#reviewers").clear()
+    page.find("#reviewers").send_keys("\n")
+    page.wait_for("#message", "No longer shared")
+    assert drafted.get("")["reviewers"] == []
+
+
 def test_approving_on_a_tls_cluster(office, page):
     client, sign_in = office
     client("root").collection(id="paths", requireApproval=True)
