@@ -9,5 +9,6 @@
 - **Cost.** A request that needs longer than its first try is begun twice.
 - **A second try at the frozen node** took two minutes, or an hour for a change. A command now sends its long try only on a connection that has just answered a health check, and gives each of six
   connections 5 s for that (`test_a_change_is_made_although_a_balancer_gives_two_connections_to_a_frozen_node`). A change's first try had two minutes, so one of over 20 s is now begun twice.
-- **Left.** The long wait remains if a node freezes during that second try, or a balancer parts the requests of one connection (`test_a_command_leaves_a_node_that_freezes_during_its_repeat_behind_a_balancer`).
-  Only the node could tell its work from a freeze, by interim replies on that connection. That was not tried.
+- **A freeze during that second try** still took an hour. A change's tries now get 20 s, 2 min, 12 min and an hour, each only after the one before has run out
+  (`test_a_command_leaves_a_node_that_freezes_during_its_repeat_behind_a_balancer`). So a change of over two minutes is begun three times, and one of over twelve four times.
+- **Left.** A freeze costs the rest of the try that it meets. Only the node could tell its work from a freeze, by interim replies on that connection. That was not tried.

@@ -9,7 +9,7 @@ from socketserver import BaseRequestHandler, ThreadingTCPServer
 from urllib.parse import urlsplit
 
 from cluster import varde
-from relay import relay_to
+from relay import LOSE, relay_to
 from service import Service
 
 
@@ -62,4 +62,12 @@ def test_a_change_is_made_although_a_balancer_gives_two_connections_to_a_frozen_
     cluster = make_cluster(nodes=1)
     with balancer_before(cluster.url, frozen=2) as url:
         pin = json.loads(varde("snapshot", "pin", "--url", url, timeout=100).stdout)
+    assert [one["id"] for one in Service(cluster.url).get("/snapshots")["snapshots"]] == [pin["id"]]
+
+
+def test_a_command_leaves_a_node_that_freezes_during_its_repeat_behind_a_balancer(make_cluster):
+    cluster = make_cluster(nodes=1)
+    with relay_to(cluster.url) as balancer:
+        balancer.script, balancer.stalls = [LOSE], [0, 3600]
+        pin = json.loads(varde("snapshot", "pin", "--url", balancer.url, timeout=100).stdout)
     assert [one["id"] for one in Service(cluster.url).get("/snapshots")["snapshots"]] == [pin["id"]]

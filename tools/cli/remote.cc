@@ -8,18 +8,21 @@ namespace varde {
 namespace {
 
 // A large commit, revert or count takes its time. A node that fails its health check is left sooner. But
-// behind a balancer that check may reach another node, so a first try is shorter.
+// behind a balancer that check may reach another node, so a try gets long only after a shorter has run out.
 constexpr Duration kFirstTry = 20s, kLongestRead = 2min, kLongestChange = 1h;
+constexpr int kGrowthOfTries = 6;
 constexpr Duration kTimeToFindOut = 30s, kPause = 500ms;
 constexpr Duration kTimeToOutlast = 2min;  // A first try that was left may still be in the way of the next.
 constexpr Duration kTimeToGreet = 5s, kTimeForOverload = 30s;
 constexpr int kMostGreetings = 6;
 
 // A balancer keeps a connection with one node, so a long try goes only where a node has just answered.
-Async<Result<HttpResponse>> try_at_length(Client& client, const HttpRequest& request, Duration limit) {
+Async<Result<HttpResponse>> try_at_length(Client& client, const HttpRequest& request, Duration limit,
+                                          Instant& began) {
   const HttpRequest greeting{.method = "GET", .target = "/health"};
   for (int greetings = 1;; ++greetings) {
     const Result<HttpResponse> health = co_await client.send(greeting, {.timeout = kTimeToGreet});
+    began = std::chrono::steady_clock::now();
     if (!health.is(Errc::outcome_unknown)) co_return co_await client.send(request, {.timeout = limit});
     if (greetings == kMostGreetings) co_return health;
   }
@@ -81,13 +84,21 @@ Result<HttpResponse> Remote::send(HttpRequest& request) const {
     reply = block_on(io, client.send(request, {.timeout = kFirstTry}));
   }
   const bool ran_out = !reply && std::chrono::steady_clock::now() >= began + kFirstTry;
-  if (reads) return ran_out ? block_on(io, try_at_length(client, request, kLongestRead)) : std::move(reply);
+  if (reads)
+    return ran_out ? block_on(io, try_at_length(client, request, kLongestRead, began)) : std::move(reply);
   if (!reply.is(Errc::outcome_unknown)) return reply;
   const Error doubt = reply.error();
-  for (const Instant until = std::chrono::steady_clock::now() + (ran_out ? kTimeToOutlast : kTimeToFindOut);
-       !reply && !reply.is(Errc::invalid) && std::chrono::steady_clock::now() < until;
-       reply = block_on(io, try_at_length(client, request, kLongestChange)))
+  Duration limit = ran_out ? kFirstTry * kGrowthOfTries : kFirstTry;
+  for (Instant until = std::chrono::steady_clock::now() + (ran_out ? kTimeToOutlast : kTimeToFindOut);
+       !reply && !reply.is(Errc::invalid) && std::chrono::steady_clock::now() < until;) {
     std::this_thread::sleep_for(kPause);
+    reply = block_on(io, try_at_length(client, request, limit, began));
+    if (const Instant now = std::chrono::steady_clock::now();
+        now >= began + limit && limit < kLongestChange) {
+      limit = std::min(limit * kGrowthOfTries, kLongestChange);
+      until = now + kTimeToOutlast;
+    }
+  }
   if (reply && was_let_in(*reply)) return reply;
   return fail(Errc::outcome_unknown, "it is unknown whether this has been done: {}", doubt.detail);
 }
