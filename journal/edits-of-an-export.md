@@ -21,4 +21,23 @@ They share the merge, the columns' kinds and one model of what a user did (`test
 A checkout's is Python, which must run without the program, and sees typed cells. An export's is C++, and sees JSON from formats that round.
 Their rules differ on purpose: an export forgives 15 digits, and a checkout must not.
 
-In 14 seeds for a checkout and for each of seven formats, that model found no fault. It lets one thing pass: a copy in an export is stored as the file has it, so with its lists as text if the format has none.
+In 14 seeds for a checkout and for each of seven formats, that model found no fault.
+
+## What a cell stands for
+
+One step is the same for both, and was written four times: reading a cell whose column lacks the type of its values. `clients/python/varde/spellings.py` now has it, for the client and the converter.
+A column has recorded *spellings*, such as "list" or "number", and a cell counts as JSON only in one of those. A checkout's column of JSON has all. An export's has those that its values had and none of its text mimicked.
+So exports gained what checkouts had: a copy, a split part or an edited cell keeps its type.
+
+| Still apart | Why |
+| --- | --- |
+| Writing such a cell | A checkout quotes text that looks like JSON, and loses nothing. An export is mostly read by other programs, which would show the quotes |
+| Rounding | A GeoPackage holds every bit, so in a checkout a change in the 16th digit is an edit. GeoJSON and CSV come back from QGIS with 15 |
+| A dropped column | It changes nothing in either. But a sync must put it back, since the file goes on as the map's copy, and import never writes the file |
+| A copy | A checkout's triggers and fids tell it from its original. Two rows of an export with one id are alike, so both are refused |
+| Which fields changed | Both end in the cluster's `merge_changes`. The client's `differences.py` repeats its notion of a change, since it must run without the program |
+
+## Two copies that edit one field
+
+If the second copy changes all that the first did, its bytes are those of a second round in the first, which must land. So nothing in the file or the base can tell them apart.
+A mark that import writes into the file would not reach the tablet that the file was copied from, so that tablet's next round would clash. Inodes and times of files change with every way of saving and copying.

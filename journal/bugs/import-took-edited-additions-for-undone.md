@@ -10,4 +10,4 @@
 
 **Test.** `test_additions_that_a_colleague_has_edited_are_not_taken_for_undone`.
 
-**Cost.** An undo of such additions goes unnoticed again, as does one that has left the history: `test_additions_with_duplicates_allowed_can_be_repeated_after_their_undo`. Doubling was worse.
+**Cost.** An undo of such additions went unnoticed again, until [the base had their ids](import-did-not-know-its-additions.md).

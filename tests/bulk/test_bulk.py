@@ -37,6 +37,7 @@ def exported(cluster, collection, *options):
     ]
     for feature in features:
         del feature["etag"]
+        feature.pop("etagOf", None)
     return sorted(features, key=lambda feature: str(feature["id"]))
 
 

@@ -172,6 +172,33 @@ def test_what_gdal_retypes_in_geojson_is_no_edit_unless_the_user_types_it(wells_
     assert wells.send().returncode == 0 and "2020-01-02" in wells.text()
 
 
+@pytest.mark.parametrize(
+    ("given", "other", "typed"), [("8:00", "08:00-16:00", "08:00"), ("2020/1/2", "unknown", "2020-01-02")]
+)
+def test_a_time_that_is_respelled_in_a_column_of_text_is_an_edit(
+    cluster, live, roads, tmp_path, given, other, typed
+):
+    [id, _] = live.add(roads, *(line((1, 1), (2, 2), opens=value) for value in (given, other)))
+    export(cluster, roads, path := tmp_path / "shops.geojson")
+    source = ogr.Open(str(path), 1)
+    layer = source.GetLayer(0)
+    [shop] = [one for one in layer if one["opens"] == given]
+    shop["opens"] = typed
+    layer.SetFeature(shop)
+    del layer, source
+    load(cluster, roads, path, "--upsert")
+    assert live.item(roads, id)["properties"]["opens"] == typed
+
+
+@pytest.mark.parametrize("value", ["8:00 to 16:00", "1/2/3", "2020-01-02 10:00 by Ola"])
+def test_text_that_gdal_takes_for_a_time_is_never_stored_as_one(wells_in, value):
+    wells = wells_in("geojson", first={"note": value})
+    wells.rename_in_gdal()
+    done = wells.send()
+    assert f'"note": "{value}"' in wells.text()
+    assert done.returncode == 0 or '"note" has become a date or a time' in done.stderr
+
+
 def test_a_geopackage_has_no_columns_that_qgis_spoils(wells_in):
     wells = wells_in("gpkg", first=AWKWARD)
     source = ogr.Open(str(wells.path), 1)

@@ -9,6 +9,11 @@
 
 namespace varde {
 
+// Where the server would put the home of a new feature with that tag.
+inline FeatureId id_with_tag(Feature feature, uint64_t tag) {
+  return {feature.has_geometry() ? feature.birthplace() : off_map_key(tag), tag};
+}
+
 class ContentIds {
  public:
   // In the input's order. Equal features of one input get different ids, by how many have come before.

@@ -14,7 +14,7 @@ namespace {
 
 using Landing = ExportBase::Landing;
 
-bool is_stand_in(FeatureId id) { return id == stand_in_id(id.tag); }
+bool has_unknown_id(Feature added) { return is_stand_in(added.id()) && id_on_map(added) == FeatureId{}; }
 
 // The map as it is, where the features that the file has added may have other ids than in the base.
 class LiveMap {
@@ -24,8 +24,9 @@ class LiveMap {
     ContentIds content_ids;
     for (const FeatureId id : base.added()) {
       if (!is_stand_in(id)) continue;
-      const Bytes bare = with_id(base.find(id)->last_sent(), {}, {});
-      names_[id] = format_id(content_ids.next(Feature(bare)));
+      const Feature sent = base.find(id)->last_sent();
+      const Bytes bare = with_id(sent, {}, {});
+      names_[id] = format_id(has_unknown_id(sent) ? content_ids.next(Feature(bare)) : id_on_map(sent));
     }
   }
 
@@ -36,8 +37,8 @@ class LiveMap {
   Async<Result<bool>> has(Feature added) {
     const Result<EditOrigin> present = co_await read(added);
     if (!present) co_return present.error();
-    if (present->feature || !is_stand_in(added.id())) co_return present->feature.has_value();
-    // With --allow-duplicates, the server has made its id.
+    if (present->feature || !has_unknown_id(added)) co_return present->feature.has_value();
+    // If that import had --allow-duplicates, the server has made its id.
     const Bytes bare = with_id(added, {}, {});
     RepeatFinder finder(client_, {}, collection_);
     finder.add(1, Feature(bare));
@@ -61,7 +62,7 @@ class LiveMap {
 
   // Of an addition that has() does not find. One whose id the server has made may only have been edited.
   Async<Result<bool>> is_surely_gone(Feature added) {
-    if (!is_stand_in(added.id())) co_return true;
+    if (!has_unknown_id(added)) co_return true;
     co_return co_await shows_deletion(added, base_.find(added.id())->sent_after);
   }
 
@@ -97,12 +98,15 @@ Async<Result<Fate>> fate_of(Landing edit, LiveMap& map) {
                                                                           : Fate::overtaken;
 }
 
+bool is_lone_addition(const std::vector<Landing>& round) {
+  return round.size() == 1 && round.front().before.empty();
+}
+
 // The edits that have been taken back, if no other stands. One that a later round has built on does.
 Async<Result<std::vector<Landing>>> undone_of(const std::vector<Landing>& round,
                                               const std::set<FeatureId>& built_on, LiveMap& map) {
   std::vector<Landing> undone;
-  // Deleting one feature is everyday work.
-  if (round.size() == 1 && round.front().before.empty()) co_return undone;
+  if (is_lone_addition(round)) co_return undone;
   if (std::ranges::any_of(round,
                           [&](const Landing& edit) { return built_on.contains(Feature(edit.after).id()); }))
     co_return undone;
@@ -138,7 +142,7 @@ Async<Status> follow_restore(ExportBase& base, Client& client, std::string colle
   co_return base.doubt_what_has_landed(std::move(has_addition));
 }
 
-Async<Status> follow_undos(ExportBase& base, Client& client, std::string collection) {
+Async<Result<std::optional<Landing>>> follow_undos(ExportBase& base, Client& client, std::string collection) {
   LiveMap map(base, client, std::move(collection));
   std::vector<Landing> undone;
   std::set<FeatureId> built_on;
@@ -149,7 +153,15 @@ Async<Status> follow_undos(ExportBase& base, Client& client, std::string collect
     if (!own->empty()) continue;
     for (const Landing& edit : round) built_on.insert(Feature(edit.after).id());
   }
-  co_return base.doubt_undone(undone);
+  std::optional<Landing> gone;
+  const auto latest_first = std::views::reverse(base.rounds());
+  const auto last = std::ranges::find_if(latest_first, [](const auto& round) { return !round.empty(); });
+  if (last != latest_first.end() && is_lone_addition(*last)) {
+    const Result<Fate> fate = co_await fate_of(last->front(), map);
+    if (CO_TRY(fate) == Fate::taken_back) gone = last->front();
+  }
+  CO_TRY(base.doubt_undone(undone));
+  co_return gone;
 }
 
 Async<Status> follow_additions(ExportBase& base, Client& client, std::string collection, bool is_resumed) {
@@ -185,7 +197,9 @@ Async<Status> follow_absences(FileEdits& edits, Client& client, std::string coll
   LiveMap map(*edits.base(), client, std::move(collection));
   for (const Feature added : absent) {
     const Result<bool> is_there = co_await map.has(added);
-    if (!CO_TRY(is_there)) continue;
+    Result<bool> is_gone = false;
+    if (!CO_TRY(is_there)) is_gone = co_await map.is_surely_gone(added);
+    if (CO_TRY(is_gone)) continue;
     edits.suspect_a_copy();
     break;
   }

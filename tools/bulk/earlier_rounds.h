@@ -13,8 +13,10 @@ Async<Result<bool>> has_state(Client& client, std::string workspace, std::string
 // Tells the base which of the features that earlier imports added a restored collection has. In the export's
 // own cluster, as after an undeletion, one that its history shows as deleted has not been lost.
 Async<Status> follow_restore(ExportBase& base, Client& client, std::string collection, bool is_own_cluster);
-// Puts the edits of an earlier import in doubt if the map has none of them, as after its undo.
-Async<Status> follow_undos(ExportBase& base, Client& client, std::string collection);
+// Puts the edits of an earlier import in doubt if the map has none of them, as after its undo. One addition
+// alone is more likely to have been deleted. It is the result, if it is all that the last import stored.
+Async<Result<std::optional<ExportBase::Landing>>> follow_undos(ExportBase& base, Client& client,
+                                                               std::string collection);
 // Marks the additions in doubt that the map lacks, unless it is sure that they never landed. A resumed import
 // repeats the requests of a killed run, and so needs no answer about those.
 Async<Status> follow_additions(ExportBase& base, Client& client, std::string collection, bool is_resumed);

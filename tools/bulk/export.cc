@@ -147,7 +147,7 @@ class Export {
     for_each_row(everything_.in_order(page.rows), [&](Feature feature, Timestamp version) {
       append_geojson(text_.append(separator_), feature);
       text_.back() = ',';
-      append_etag(text_, version, etag_form_);
+      append_etag(text_, feature, version, etag_form_);
       text_ += '}';
       separator_ = options_.by_line ? "\n" : ",\n";
     });
@@ -171,6 +171,7 @@ class Export {
   Status note_change_by_format(Feature told) {
     if (told.client_id().empty()) {
       names_ = json::find(told.properties(), R"("names")");
+      spelt_ = json::find(told.properties(), R"("spelt")");
       columns_ = json::find(told.properties(), R"("columns")");
       return Done{};
     }
@@ -183,10 +184,10 @@ class Export {
 
   [[nodiscard]] Bytes about() const {
     return fmt::format(
-        R"({{"cluster":{},"collection":{},"crs":{},"snapshot":{},"bbox":{},"filter":{},"workspace":{},"names":{},"columns":{}}})",
+        R"({{"cluster":{},"collection":{},"crs":{},"snapshot":{},"bbox":{},"filter":{},"workspace":{},"names":{},"columns":{},"spelt":{}}})",
         json::quote(cluster_name_), json::quote(collection_.name), json::quote(collection_.crs),
         json::quote(snapshot_), json::quote(options_.bbox), json::quote(options_.filter),
-        json::quote(options_.workspace), names_, columns_);
+        json::quote(options_.workspace), names_, columns_, spelt_);
   }
 
   Status report() {
@@ -202,7 +203,7 @@ class Export {
   CollectionShape collection_;
   std::string cluster_name_, snapshot_;
   std::optional<ExportBaseWriter> base_;
-  Bytes text_, names_ = "{}", columns_ = "{}";
+  Bytes text_, names_ = "{}", columns_ = "{}", spelt_ = "{}";
   std::string_view separator_;  // Empty before the first feature.
 };
 

@@ -202,6 +202,8 @@ Status ExportBase::index(char kind, BytesView rows, Timestamp sent_after, BytesV
       may_be_lost = entry.is_missing = !has_addition_->at(feature.id());
     if (undone_.contains(bytes.data())) {
       may_be_lost = entry.is_undone = true;
+      if (entry.exported.empty() && entry.as_in_file == bytes)
+        entry.stored = entry.as_in_file = {};  // Added anew.
       entry.is_missing = entry.stored.empty();
     }
     switch (may_be_lost ? kInDoubt : kind) {
@@ -235,7 +237,9 @@ void ExportBase::land(Feature in_file, Timestamp version, Timestamp sent_after) 
     after.stored = kept_.emplace_back(before->edited_to(in_file.bytes()));
     after.exported = before->exported;
   }
-  rounds_.back().push_back({in_file.bytes(), before != nullptr ? before->stored : "", after.stored});
+  const bool is_added =
+      before == nullptr || (before->exported.empty() && before->as_in_file == in_file.bytes());
+  rounds_.back().push_back({in_file.bytes(), is_added ? "" : before->stored, after.stored});
   entries_[in_file.id()] = after;
 }
 

@@ -7,8 +7,8 @@
 //   f  Rows as the export's format gives them back, only where that differs.
 //   a  A JSON object, which ends the export. `cluster`, `collection`, `crs`, `snapshot`, `bbox`,
 //      `filter` and `workspace` say what it was of. `names` gives the properties that the format has renamed,
-//      and `columns` the type of each of a table's columns, as the converter names it. 0.4.0 wrote no
-//      `columns`.
+//      and `columns` the type of each of a table's columns, as the converter names it. `spelt` has the
+//      types of value that a column holds in another, such as lists as text. 0.4.0 wrote neither.
 //
 // Imports append rows as the file had them, with the version that was exported:
 //

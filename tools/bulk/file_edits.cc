@@ -3,7 +3,9 @@
 #include <fmt/compile.h>
 #include <fmt/format.h>
 
+#include "base/hash.h"
 #include "base/numbers.h"
+#include "bulk/content_ids.h"
 #include "map/feature/geojson.h"
 #include "map/feature/json.h"
 #include "map/feature/merge.h"
@@ -35,6 +37,22 @@ Result<std::optional<Timestamp>> version_in(simdjson::dom::element etag) {
   return Error{Errc::invalid, "its etag is not one that an export wrote; --overwrite-all ignores it"};
 }
 
+uint32_t hash_of_id(FeatureId id) { return static_cast<uint32_t>(id.tag ^ id.home); }
+
+// All the features of a commit have one version, so an etag vouches for no other id than it came with.
+Status check_etag_is_own(Feature in_file, BytesView geojson) {
+  if (id_named_by(in_file) == FeatureId{} || geojson.find(R"("etagOf")") == BytesView::npos) return Done{};
+  return with_json_parser(geojson.size(), [&](auto& parser) -> Status {
+    std::string_view hash;
+    if (TRY(parse_json(parser, geojson))["etagOf"].get(hash) != simdjson::SUCCESS ||
+        parse_number<uint32_t>(hash, 16) == hash_of_id(id_named_by(in_file)))
+      return Done{};
+    return Error{Errc::unprocessable,
+                 "its etag was exported with another id. If it is a copy or a new part, clear its etag. "
+                 "Otherwise put its id back"};
+  });
+}
+
 std::string describe_clash(const EditOrigin& origin, bool exists, const std::vector<std::string>& contested) {
   if (!origin.version) return "the map has another feature with its id, which was not in the export";
   if (!origin.feature) {
@@ -52,11 +70,19 @@ std::string describe_clash(const EditOrigin& origin, bool exists, const std::vec
 
 }  // namespace
 
-void append_etag(Bytes& out, Timestamp version, EtagForm form) {
+FeatureId id_on_map(Feature stand_in) {
+  const uint64_t tag = stand_in.id().tag;
+  return tag > UINT32_MAX ? id_with_tag(stand_in, tag) : FeatureId{};
+}
+
+void append_etag(Bytes& out, Feature feature, Timestamp version, EtagForm form) {
   std::array<char, kVersionDigits> digits{};
   fmt::format_to(digits.data(), FMT_COMPILE("{:016x}"), raw(version));
   out.append(form == EtagForm::http ? R"("etag":"\")" : R"("etag":"v)");
   out.append(digits.data(), digits.size()).append(form == EtagForm::http ? R"(\"")" : "\"");
+  if (form == EtagForm::http)
+    fmt::format_to(std::back_inserter(out), FMT_COMPILE(R"(,"etagOf":"{:08x}")"),
+                   hash_of_id(id_named_by(feature)));
 }
 
 Result<std::optional<Timestamp>> etag_in(BytesView geojson) {
@@ -75,6 +101,7 @@ void FileEdits::survey(uint64_t number, Feature in_file, BytesView text) {
   if (!base_) return;
   Bytes named = with_own_names(in_file, base_->about("names"));
   add_keys(columns_, Feature(named));
+  if (!options_.is_table) add_worded_keys(worded_, Feature(named));
   has_geometry_ |= in_file.has_geometry();
   if (id == FeatureId{}) {
     without_ids_.emplace(number, std::move(named));
@@ -90,7 +117,7 @@ void FileEdits::survey(uint64_t number, Feature in_file, BytesView text) {
     was_given_geometry_ |= Feature(entry->as_in_file).has_geometry();
     if (entry->as_in_file != entry->exported) edited_again_.push_back(row());
   }
-  if (options_.wins_clashes && base_->has_undone() && (entry == nullptr || !entry->is_undone))
+  if ((gone_ || (options_.wins_clashes && base_->has_undone())) && (entry == nullptr || !entry->is_undone))
     beside_undone_.push_back(row());
   if (has_etags_) return;
   const auto etag = etag_in(text);
@@ -98,8 +125,7 @@ void FileEdits::survey(uint64_t number, Feature in_file, BytesView text) {
   renumbering_.survey(Feature(named), base_->find(id));
 }
 
-// Each feature that was added without an id accounts for one record with its content.
-Status FileEdits::end_survey() {
+Status FileEdits::end_survey(std::optional<Timestamp> began) {
   if (!base_) return Done{};
   if (was_given_geometry_ && !has_geometry_) {
     return Error{Errc::unprocessable,
@@ -112,6 +138,37 @@ Status FileEdits::end_survey() {
                  "another, so its rows may "
                  "have been numbered anew. Put the ids and etags back, or export again and repeat the edits"};
   }
+  if (!options_.is_table) {
+    PropertyKeys worded_before, both;
+    base_->for_each_exported([&](const ExportBase::Entry& entry) {
+      mixed_fields_.add(Feature(entry.as_in_file));
+      add_worded_keys(worded_before, Feature(entry.exported));
+    });
+    std::ranges::set_intersection(worded_, worded_before, std::inserter(both, both.end()));
+    worded_ = std::move(both);
+  }
+  name_additions(began);
+  may_be_a_copy_ = std::ranges::any_of(edited_again_, [&](const Row& row) {
+    return base_->find(Feature(row.first).id())->is_taken_back_by(as_edited(row));
+  });
+  has_other_edits_ = (gone_ || (options_.wins_clashes && base_->has_undone())) && has_more_than_undone();
+  return settle_gone_addition();
+}
+
+// Deleting one feature is everyday work, so only an import that does nothing else can be meant as a repeat.
+Status FileEdits::settle_gone_addition() {
+  if (!gone_ || has_other_edits_) return Done{};
+  const FeatureId id = Feature(gone_->row).id();
+  if (!uses_of_ids_.contains(id) && (!is_stand_in(id) || std::ranges::count(absent_additions_, id) > 0))
+    return Done{};
+  lacks_last_addition_ = !options_.wins_clashes;
+  if (lacks_last_addition_) return Done{};
+  std::erase_if(edited_again_, [&](const Row& row) { return Feature(row.first).id() == id; });
+  return base_->doubt_undone({*gone_});
+}
+
+// Each feature that was added without an id accounts for one record with its content.
+void FileEdits::name_additions(std::optional<Timestamp> began) {
   const auto place_of = [](Feature feature) {
     return feature.has_geometry() ? feature.birthplace() : kOffMap;
   };
@@ -121,38 +178,37 @@ Status FileEdits::end_survey() {
     const Feature sent = entry.last_sent();
     if (sent.client_id().empty() && entry.version == kNotExported) added.emplace(place_of(sent), sent);
   }
-  uint64_t last_id = 0;
+  ContentIds content_ids;
+  uint64_t count = 0;
   for (auto& [number, feature] : without_ids_) {
     const auto [first, end] = added.equal_range(place_of(Feature(feature)));
     const auto found = std::find_if(first, end, [&, saved = Feature(feature)](const auto& sent) {
-      return same_feature(
-          Feature(with_untouched_as_given(saved, sent.second, columns_,
-                                          options_.is_table ? SavedAs::table : SavedAs::geojson)),
-          sent.second);
+      const SavedAs form = options_.is_table ? SavedAs::table : SavedAs::geojson;
+      return same_feature(Feature(with_untouched(saved, sent.second, form)), sent.second);
     });
     if (found != end) {
       feature = found->second.bytes();
       added.erase(found);
       continue;
     }
-    while (base_->find(stand_in_id(++last_id)) != nullptr) {
-    }
-    feature = with_id(Feature(feature), stand_in_id(last_id), {});
+    uint64_t tag = 0;
+    do {
+      tag = !began                 ? ++count
+            : options_.all_are_new ? hash64(feature, raw(*began) + ++count)
+                                   : content_ids.next(Feature(feature)).tag;
+    } while (base_->find(stand_in_id(tag)) != nullptr);
+    feature = with_id(Feature(feature), stand_in_id(tag), {});
   }
   for (const auto& [place, sent] : added) absent_additions_.push_back(sent.id());
-  may_be_a_copy_ = std::ranges::any_of(edited_again_, [&](const Row& row) {
-    return base_->find(Feature(row.first).id())->is_taken_back_by(as_edited(row));
-  });
-  has_other_edits_ = options_.wins_clashes && base_->has_undone() && has_more_than_undone();
-  if (!options_.is_table)
-    base_->for_each_exported(
-        [&](const ExportBase::Entry& entry) { mixed_fields_.add(Feature(entry.as_in_file)); });
-  return Done{};
+}
+
+Bytes FileEdits::with_untouched(Feature saved, Feature given, SavedAs form) const {
+  return with_untouched_as_given(saved, given, {columns_, worded_}, form);
 }
 
 Bytes FileEdits::as_edited(const Row& row) const {
   const Feature saved(row.first);
-  return with_untouched_as_given(saved, Feature(base_->find(saved.id())->as_in_file), columns_, row.second);
+  return with_untouched(saved, Feature(base_->find(saved.id())->as_in_file), row.second);
 }
 
 bool FileEdits::has_more_than_undone() const {
@@ -207,13 +263,15 @@ Result<std::optional<FileEdit>> FileEdits::edit_of(uint64_t number, Feature in_f
         "another feature of the file has its id; clear the id and etag of the one that is a copy or a "
         "new part"};
   }
-  if (!base_) return std::optional(FileEdit{Bytes(in_file.bytes()), {etag}});
+  if (!base_) {
+    if (etag) TRY(check_etag_is_own(in_file, text));
+    return std::optional(FileEdit{Bytes(in_file.bytes()), {etag}});
+  }
   if (id == FeatureId{}) return addition_of(number);
   Bytes named = with_own_names(in_file, base_->about("names"));
   Bytes mine = with_id(Feature(named), id, in_file.client_id());
   const ExportBase::Entry* entry = base_->find(id);
   const SavedAs form = options_.is_table ? SavedAs::table : form_of_geojson(text);
-  // All the features of a commit have one version, so an etag vouches for no other id than it came with.
   if (etag && (entry == nullptr || *etag != entry->version)) {
     return Error{
         Errc::unprocessable,
@@ -267,8 +325,15 @@ Status FileEdits::check_meant(Feature mine, Feature given, SavedAs form) const {
                 "column. If you meant that, pass --overwrite",
                 key);
   }
-  if (const BytesView key = form == SavedAs::geojson_of_gdal ? mixed_fields_.first_cleared(mine, given) : "";
-      !key.empty()) {
+  if (form != SavedAs::geojson_of_gdal) return Done{};
+  if (const BytesView key = first_taken_for_time(mine, given, worded_); !key.empty()) {
+    return fail(
+        Errc::unprocessable,
+        "{} has become a date or a time, as when GDAL takes it for one. Put the value back, or drop the "
+        "column. If you meant that, pass --overwrite",
+        key);
+  }
+  if (const BytesView key = mixed_fields_.first_cleared(mine, given); !key.empty()) {
     return fail(Errc::unprocessable,
                 "{} has been cleared, as QGIS does in a merge where a field has several types. Put the value "
                 "back. If you meant that, pass --overwrite",
@@ -294,13 +359,13 @@ Result<std::optional<FileEdit>> FileEdits::addition_of(uint64_t number) {
   }
   TRY(check_not_missing(mine.id()));
   note_edit(number, mine, kNotExported);
-  return std::optional(FileEdit{with_id(mine, {}, {})});
+  return std::optional(FileEdit{with_id(mine, {}, {}), {}, id_on_map(mine)});
 }
 
 // Whoever passes --overwrite for a new edit may not mean an old one, which a colleague has since taken back.
 Status FileEdits::check_not_undone(FeatureId id) const {
   const ExportBase::Entry* entry = base_->find(id);
-  if (entry == nullptr || !entry->is_undone || !has_other_edits_) return Done{};
+  if (entry == nullptr || !entry->is_undone || !has_other_edits_ || !options_.wins_clashes) return Done{};
   return Error{
       Errc::unprocessable,
       "a clash: an earlier import stored this edit, and it has since been taken back on the map. Take "

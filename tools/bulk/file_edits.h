@@ -25,15 +25,20 @@ struct EditOrigin {
 struct FileEdit {
   Bytes feature;
   EditOrigin origin;
+  FeatureId new_id;  // Of one that is added without an id, unless the server is to make it.
 };
 
 // A feature's `etag` member, as JSON. In a table it starts with a letter, or it might be taken for a number.
+// GeoJSON may be imported without its base, so there `etagOf` follows, with a hash of the id that it is for.
 enum class EtagForm : uint8_t { http, table };
-void append_etag(Bytes& out, Timestamp version, EtagForm form);
+void append_etag(Bytes& out, Feature feature, Timestamp version, EtagForm form);
 Result<std::optional<Timestamp>> etag_in(BytesView geojson);  // In either form.
 
-// In the base, of a feature that was added without an id.
-inline FeatureId stand_in_id(uint64_t number) { return {off_map_key(number), number}; }
+// In the base, of a feature that was added without an id. It has the tag of the feature's id on the map.
+inline FeatureId stand_in_id(uint64_t tag) { return {off_map_key(tag), tag}; }
+inline bool is_stand_in(FeatureId id) { return id == stand_in_id(id.tag); }
+// Zero if the tag only counts the additions, as with 0.4.0 or a cluster that takes no ids.
+FeatureId id_on_map(Feature stand_in);
 
 enum class Landed : uint8_t { no, perhaps, yes };
 
@@ -48,10 +53,14 @@ class FileEdits {
   };
 
   // Without a base, every feature counts as edited.
-  FileEdits(std::unique_ptr<ExportBase> base, Options options) : base_(std::move(base)), options_(options) {}
+  // `gone` is all that the last import stored, if that is one addition which the map now lacks.
+  FileEdits(std::unique_ptr<ExportBase> base, Options options, std::optional<ExportBase::Landing> gone)
+      : base_(std::move(base)), options_(options), gone_(gone) {}
 
   void survey(uint64_t number, Feature in_file, BytesView text);
-  Status end_survey();
+  // `began` is the same in every run of this import and in no other. It is absent if the cluster takes no
+  // ids.
+  Status end_survey(std::optional<Timestamp> began);
   // After that: what earlier imports have added, if the file's lack of it would make some edit a clash. If
   // the map still has any of it, the file may be another copy of the export.
   [[nodiscard]] std::vector<Feature> telling_absences() const;
@@ -67,6 +76,8 @@ class FileEdits {
   // The records for which edit_of() has given nothing, and those of them that are not as exported.
   [[nodiscard]] uint64_t unedited() const { return unedited_; }
   [[nodiscard]] uint64_t imported_before() const { return imported_before_; }
+  // Whether the file has nothing to store but that `gone` addition, which stays away.
+  [[nodiscard]] bool lacks_last_addition() const { return lacks_last_addition_; }
 
   // These keep the base up to date for the next import.
   Status note_sending(Timestamp after,
@@ -89,18 +100,24 @@ class FileEdits {
   [[nodiscard]] Status check_meant(Feature mine, Feature given, SavedAs form) const;
   [[nodiscard]] Status check_not_undone(FeatureId id) const;
   [[nodiscard]] Bytes as_edited(const Row& row) const;
+  [[nodiscard]] Bytes with_untouched(Feature saved, Feature given, SavedAs form) const;
   [[nodiscard]] bool has_more_than_undone() const;
+  void name_additions(std::optional<Timestamp> began);
+  Status settle_gone_addition();
   void note_edit(uint64_t number, Feature in_file, Timestamp version);
 
   std::unique_ptr<ExportBase> base_;
   Options options_;
+  std::optional<ExportBase::Landing> gone_;
+  bool lacks_last_addition_ = false;
   boost::unordered_flat_map<FeatureId, uint32_t, FeatureIdHash> uses_of_ids_;
   PropertyKeys columns_, given_columns_;
   bool has_etags_ = false;
   Renumbering renumbering_;  // Until a row has an etag.
   MixedFields mixed_fields_;
+  PropertyKeys worded_;  // See add_worded_keys(). After the survey, those that were so in the export too.
   std::vector<Row> edited_again_;   // Rows of the features that an import has stored.
-  std::vector<Row> beside_undone_;  // The other rows, if some edits have been undone and might win.
+  std::vector<Row> beside_undone_;  // The other rows, if some edits may have been undone.
   bool has_other_edits_ = false;    // Among those.
   bool may_be_a_copy_ = false;      // Of the export, other than the one that was imported before.
   bool has_geometry_ = false, was_given_geometry_ = false;

@@ -199,8 +199,10 @@ class Import {
     if (base_) TRY(follow_earlier_rounds(io, client));
     const bool is_plain_text =
         boost::iends_with(options_.path, ".csv") || boost::iends_with(options_.path, ".tsv");
-    edits_.emplace(std::move(base_), FileEdits::Options{options_.duplicates, !options_.conversion.empty(),
-                                                        options_.overwrite, is_plain_text});
+    edits_.emplace(std::move(base_),
+                   FileEdits::Options{options_.duplicates, !options_.conversion.empty(), options_.overwrite,
+                                      is_plain_text},
+                   gone_addition_);
     return Done{};
   }
 
@@ -213,7 +215,7 @@ class Import {
         has_returned || source_ == ExportSource::before_a_restore) {
       TRY(block_on(io, follow_restore(*base_, client, collection, has_returned)));
     } else if (!is_resumed) {
-      TRY(block_on(io, follow_undos(*base_, client, collection)));
+      gone_addition_ = TRY(block_on(io, follow_undos(*base_, client, collection)));
     }
     return block_on(io, follow_additions(*base_, client, collection, is_resumed));
   }
@@ -224,7 +226,7 @@ class Import {
     };
     visit_features(*first_chunk_, survey);
     TRY(visit_later_features(survey));
-    TRY(edits_->end_survey());
+    TRY(edits_->end_survey(takes_given_ids_ ? std::optional(logbook_->opened()) : std::nullopt));
     return block_on(io, follow_absences(*edits_, client, options_.collection));
   }
 
@@ -247,6 +249,11 @@ class Import {
                       edits_->unedited()));
     if (edits_->imported_before() > 0)
       progress_.note(fmt::format("of those, stored by an earlier import: {}", edits_->imported_before()));
+    if (edits_->lacks_last_addition()) {
+      progress_.note(
+          "the map lacks the one feature that the last import added, as after an undo or a colleague's "
+          "deletion. --overwrite adds it again");
+    }
     if (!clashed_) return;
     progress_.note(
         edits_->has_base()
@@ -359,7 +366,8 @@ class Import {
       if (!admission_.advance(taken.index, 0, kEndKey)) break;
       const bool stored_before = TRY(logbook_->begin_chunk(taken.index, content));
       for (LoadRecord& record : records) {
-        if (const Feature feature(record.feature); logbook_->has_content_ids() && is_new(feature))
+        if (const Feature feature(record.feature);
+            logbook_->has_content_ids() && is_new(feature) && record.new_id == FeatureId{})
           record.new_id = content_ids_.next(feature);
       }
       admission_.leave(taken.index);
@@ -422,6 +430,7 @@ class Import {
       records.push_back({number, std::move(feature)});
     } else if (std::optional<FileEdit> edit = TRY(edits_->edit_of(number, Feature(feature), text))) {
       LoadRecord& record = records.emplace_back(number, std::move(edit->feature));
+      record.new_id = edit->new_id;
       if (!is_new(Feature(feature))) record.origin = std::make_shared<EditOrigin>(std::move(edit->origin));
     }
     return Done{};
@@ -487,6 +496,7 @@ class Import {
 
   const Reading& options_;
   std::unique_ptr<ExportBase> base_;  // Until `edits_` has it.
+  std::optional<ExportBase::Landing> gone_addition_;
   ExportSource source_ = ExportSource::this_collection;
   std::FILE* file_;
   uint64_t file_bytes_;
@@ -546,6 +556,7 @@ Status read_and_store(Reading options) {
                         crs.empty() && !options.crs.empty() ? "EPSG:4326" : crs, options.id_property};
   if (base) {
     options.conversion.emplace_back("export");
+    options.conversion.emplace_back(base->about("spelt"));
     for (const auto& [name, type] : json::members(base->about("columns")))
       options.conversion.push_back(fmt::format("[{},{}]", name, type));
   }

@@ -42,12 +42,18 @@ std::optional<std::string> time_in(BytesView value) {
   return time;
 }
 
+// It writes every part in full, so a time such as 08:00 has been typed.
+bool is_time_of_gdal(BytesView value) {
+  static const std::regex form(R"re("(\d{4}[-/]\d\d[-/]\d\d)?([T ]?\d\d:\d\d:\d\d.*)?")re");
+  return std::regex_match(value.begin(), value.end(), form);
+}
+
 bool is_retyped_by_gdal(BytesView saved, BytesView given) {
   const std::optional<double> number = parse_number<double>(saved);
   if (given == "true" || given == "false") return number == (given == "true" ? 1 : 0);
   if (number) return saved.find_first_of(".eE") != BytesView::npos && number == parse_number<double>(given);
   const std::optional<std::string> time = time_in(saved);
-  return time && time == time_in(given);
+  return time && time == time_in(given) && is_time_of_gdal(saved);
 }
 
 bool is_text_of_list(Bytes saved, BytesView given) {
@@ -105,13 +111,16 @@ bool is_untouched(BytesView saved, BytesView given, SavedAs form) {
   return is_same_value(saved, given);
 }
 
-Bytes properties_as_given(BytesView saved, BytesView given, const PropertyKeys& columns, SavedAs form) {
+Bytes properties_as_given(BytesView saved, BytesView given, FileColumns columns, SavedAs form) {
   std::map<BytesView, BytesView> rest;
   for (const auto& [key, value] : json::members(saved)) rest.emplace(key, value);
   json::ObjectWriter properties;
   for (const auto& [key, value] : json::members(given)) {
     const auto found = rest.extract(key);
-    if (found ? is_untouched(found.mapped(), value, form) : value == "null" || !columns.contains(key)) {
+    const bool is_plain =
+        form == SavedAs::geojson_of_gdal && value.starts_with('"') && columns.worded.contains(key);
+    if (found ? is_untouched(found.mapped(), value, is_plain ? SavedAs::geojson : form)
+              : value == "null" || !columns.all.contains(key)) {
       properties.add({key, value});
     } else if (found) {
       properties.add({key, found.mapped()});
@@ -178,6 +187,17 @@ bool is_taken_for_number(BytesView saved, BytesView given) {
          (is_long && saved.size() == given.size() && saved.ends_with("0\""));
 }
 
+// The month and day of a date, or else the hour and minute of a time, that a text begins with.
+std::optional<std::pair<int, int>> start_of_time(BytesView value) {
+  static const std::regex form(R"re(" *(?:\d{1,4}[-/](\d\d?)[-/](\d\d?)|(\d\d?):(\d\d?)))re");
+  std::match_results<BytesView::const_iterator> parts;
+  value = value.substr(0, kLongestTime);
+  if (!std::regex_search(value.begin(), value.end(), parts, form, std::regex_constants::match_continuous))
+    return std::nullopt;
+  const int first = parts[1].matched ? 1 : 3;
+  return std::pair(std::stoi(parts[first]), std::stoi(parts[first + 1]));
+}
+
 // The key of the first property of `given` whose two values pass the test. An absent one is null.
 BytesView first_where(Feature saved, Feature given,
                       FunctionRef<bool(BytesView key, BytesView is, BytesView was)> test) {
@@ -195,6 +215,21 @@ BytesView first_taken_for_number(Feature saved, Feature given) {
   return first_where(saved, given, [](BytesView /*key*/, BytesView is, BytesView was) {
     return is_taken_for_number(is, was);
   });
+}
+
+BytesView first_taken_for_time(Feature saved, Feature given, const PropertyKeys& worded) {
+  return first_where(saved, given, [&](BytesView key, BytesView is, BytesView was) {
+    return is != was && !worded.contains(key) && time_in(is) && is_time_of_gdal(is) && !time_in(was) &&
+           start_of_time(is) == start_of_time(was);
+  });
+}
+
+void add_worded_keys(PropertyKeys& keys, Feature feature) {
+  for (const auto& [key, value] : json::members(feature.properties())) {
+    const bool has_words = value.starts_with('"') && std::ranges::none_of(value, boost::is_digit()) &&
+                           std::ranges::any_of(value, boost::is_alpha());
+    if (has_words && !keys.contains(key)) keys.emplace(key);
+  }
 }
 
 void MixedFields::add(Feature given) {
@@ -232,7 +267,7 @@ BytesView first_retyped(Feature saved, Feature given, BytesView types) {
   return {};
 }
 
-Bytes with_untouched_as_given(Feature saved, Feature given, const PropertyKeys& columns, SavedAs form) {
+Bytes with_untouched_as_given(Feature saved, Feature given, FileColumns columns, SavedAs form) {
   if (saved.bytes() == given.bytes()) return Bytes(saved.bytes());
   Bytes result =
       with_properties(saved, properties_as_given(saved.properties(), given.properties(), columns, form));

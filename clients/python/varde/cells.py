@@ -8,7 +8,8 @@ from datetime import datetime
 from functools import lru_cache
 from typing import Any
 
-from .columns import Kind, as_text, json_or_text, kind_of_text, to_json
+from .columns import Kind, as_text, json_or_text, kind_of_text
+from .spellings import BITS, JSON, json_cell, value_of
 from .values import Json
 from .wkb import from_wkb, has_heights, members, to_wkb
 
@@ -23,10 +24,7 @@ def to_cell(kind: Kind, value: Any) -> Any:
         return None
     if kind is Kind.MOMENT:
         return value if "." in value else f"{value[:19]}.000{value[19:]}"
-    if kind is not Kind.JSON:
-        return value
-    is_plain = isinstance(value, str) and "\0" not in value and json_or_text(value) is value
-    return value if is_plain else to_json(value)
+    return json_cell(value) if kind is Kind.JSON else value
 
 
 def from_cell(kind: Kind, cell: Any) -> Any:
@@ -35,9 +33,9 @@ def from_cell(kind: Kind, cell: Any) -> Any:
         return cell.hex().upper()
     if isinstance(cell, str) and kind is Kind.MOMENT:
         return re.sub(r"(?<=:\d\d)\.0+(?!\d)", "", cell)
-    if isinstance(cell, str) and kind is Kind.JSON:
-        return json_or_text(cell)
-    return bool(cell) if kind is Kind.BOOLEAN and cell in (0, 1) else cell
+    if kind is Kind.JSON or kind is Kind.BOOLEAN:
+        return value_of(cell, JSON if kind is Kind.JSON else BITS)
+    return cell
 
 
 def same_value(one: Any, other: Any) -> bool:

@@ -229,8 +229,9 @@ Result<bool> is_flat_property(simdjson::dom::object patch, simdjson::dom::key_va
   const auto [key, value] = member;
   if (key == "type") return !is_text(value, "Feature");
   const auto has = [&](std::string_view other) { return patch[other].error() == simdjson::SUCCESS; };
-  // A search adds these to a whole feature.
-  if (key == "etag" || key == "distance") return !(has("type") && has("id") && has("properties"));
+  // A search or an export adds these to a whole feature.
+  if (key == "etag" || key == "etagOf" || key == "distance")
+    return !(has("type") && has("id") && has("properties"));
   if (key != "id" && key != "bbox" && key != "crs" && key != "links") return true;
   const bool is_feature = has("properties") || (has("type") && is_text(patch["type"].value(), "Feature"));
   if (key == "id") {
@@ -281,8 +282,9 @@ Result<Bytes> parse_feature(element json, Foreign foreign) {
   if (!geometry && properties.empty())
     return fail(Errc::invalid, R"(a feature needs "geometry" or "properties")");
   if (foreign == Foreign::refused) {
-    TRY(check_members(object, "a feature",
-                      {"type", "geometry", "properties", "id", "bbox", "links", "etag", "distance"}));
+    TRY(check_members(
+        object, "a feature",
+        {"type", "geometry", "properties", "id", "bbox", "links", "etag", "etagOf", "distance"}));
   }
   if (properties.empty()) properties = "null";
   if (!geometry) geometry.emplace();

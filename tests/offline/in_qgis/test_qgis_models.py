@@ -99,11 +99,11 @@ class Export(World):
         }
 
     def check_feature(self, name, properties, shape):
-        """What a copy or a merge takes from another row is as the file had it, so it may be respelled."""
+        """What a copy or a merge takes from another row is as the file had it, so it may be rounded."""
         meant = self.map[name]
         values = {key: value for key, value in properties.items() if value is not None}
         if name.startswith("n"):
-            meant |= {key: values[key] for key in UNTOUCHED}
+            meant |= {key: values[key] for key in ("share", "seen")}
         if name.startswith("n") or len(shape) > 3 or any(x in self.drawn for x, _ in meant["shape"]):
             assert sum(shape, []) == pytest.approx(sum(meant["shape"], []), abs=1e-12)
             shape = meant["shape"]

@@ -8,7 +8,7 @@ from datetime import date
 from typing import Any
 
 from osgeo import _ogr, ogr
-from varde.columns import json_or_text
+from varde.spellings import JSON, value_of
 
 from .library import Json, Refusal, excerpt
 
@@ -64,7 +64,7 @@ _BY_SUBTYPE: dict[tuple[int, int], Getter] = {
     (ogr.OFTIntegerList, ogr.OFSTBoolean): lambda f, i: list(map(bool, f.GetFieldAsIntegerList(i))),
     (ogr.OFTReal, ogr.OFSTFloat32): lambda f, i: shortest_single(f.GetFieldAsDouble(i)),
     (ogr.OFTRealList, ogr.OFSTFloat32): lambda f, i: list(map(shortest_single, f.GetFieldAsDoubleList(i))),
-    (ogr.OFTString, ogr.OFSTJSON): lambda f, i: json_or_text(_ogr.Feature_GetFieldAsString(f, i)),
+    (ogr.OFTString, ogr.OFSTJSON): lambda f, i: value_of(_ogr.Feature_GetFieldAsString(f, i), JSON),
 }
 _BY_TYPE: dict[int, Getter] = {
     ogr.OFTInteger: _ogr.Feature_GetFieldAsInteger64,

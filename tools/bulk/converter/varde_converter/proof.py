@@ -2,7 +2,8 @@
 a word.
 
 It prints GeoJSON lines for the export's base: a feature without an id, whose properties give the own `names`
-of renamed fields and the types of the `columns`, and then each feature that comes back changed, as it does.
+of renamed fields, the types of the `columns` and what is `spelt` in them. Then comes each feature that comes
+back changed, as it does.
 """
 
 import sys
@@ -11,9 +12,11 @@ from pathlib import Path
 
 from osgeo import osr
 from varde.columns import Kind, as_text
+from varde.spellings import BITS, Found
 
 from . import crs, shapefile
 from .columns import Field, renamed
+from .exported import Columns, Spelt, as_meant
 from .formats import open_any
 from .library import Json, Refusal, from_json, note, quietly, to_json
 from .opened import layer_names
@@ -57,6 +60,22 @@ def _same(field: Field, value: Json, found: Json) -> bool:
     return bool(found == value) and (type(found) is type(value) or field.kind is Kind.REAL)
 
 
+def _spelt(survey: Survey, fields: list[Field], columns: Columns) -> Spelt:
+    spelt: Spelt = {
+        field.name: BITS
+        for field in fields
+        if field.kind is Kind.BOOLEAN and "Boolean" not in columns.get(field.name, "")
+    }
+    in_text = {
+        one.key: one.name for one in fields if one.key is not None and one.kind is Kind.JSON and one.as_text
+    }
+    found = {key: Found() for key in in_text}
+    for feature in survey.features() if in_text else ():
+        for key in feature["properties"].keys() & in_text.keys():
+            found[key].add(feature["properties"][key])
+    return spelt | {name: found[key].spellings() for key, name in in_text.items()}
+
+
 def _print(feature: Json) -> None:
     sys.stdout.buffer.write(to_json(feature).encode() + b"\n")
 
@@ -68,7 +87,8 @@ def _changes(path: Path, survey: Survey, fields: list[Field], code: int, driver:
     contents = contents_of(source)
     knows_names = driver == "GPKG"
     about = {"names": {} if knows_names else renamed(fields), "columns": contents.columns}
-    _print({"type": "Feature", "geometry": None, "properties": about})
+    spelt = _spelt(survey, fields, contents.columns)
+    _print({"type": "Feature", "geometry": None, "properties": about | {"spelt": spelt}})
     own = [field for field in fields if field.key is None]
     named = [(one, one.key, one.key if knows_names else one.name) for one in fields if one.key is not None]
     names = {name for _, _, name in named}
@@ -92,7 +112,7 @@ def _changes(path: Path, survey: Survey, fields: list[Field], code: int, driver:
             if not _same(field, value, found):
                 changed.setdefault(f"the field {to_json(field.name)}", feature["id"])
         if differs or not names.issuperset(properties):
-            _print(back | {"id": feature["id"]})
+            _print(as_meant(back | {"id": feature["id"]}, spelt))
     lines = [f"does not keep {part} exactly, as in the feature {one}" for part, one in changed.items()]
     if not _names(contents.crs, code):
         lines.append(f"does not say that the features are in EPSG:{code}")

@@ -11,7 +11,7 @@ from xml.parsers.expat import ExpatError
 from . import crs
 from .archives import check_sums, open_file
 from .csv_reader import read_csv
-from .exported import Columns, check_columns
+from .exported import Columns, Spelt, as_meant, check_columns
 from .layers import Contents, read_layer
 from .library import Json, Refusal, distrust_warnings, from_json, to_json
 from .opened import DAMAGED
@@ -40,7 +40,9 @@ def contents_of(
     return read_layer(source.path, source.layer, given, id_property, exported is not None)
 
 
-def _print(source: Source, given: int | None, id_property: str, exported: Columns | None) -> None:
+def _print(
+    source: Source, given: int | None, id_property: str, exported: Columns | None, spelt: Spelt
+) -> None:
     with open(sys.stdout.fileno(), "wb", buffering=1 << 16) as output:
         if source.is_geojson:
             shutil.copyfileobj(open_file(source.path), output)
@@ -58,19 +60,20 @@ def _print(source: Source, given: int | None, id_property: str, exported: Column
         output.write(f'{{"type":"FeatureCollection","crs":{to_json(member)},"features":[\n'.encode())
         separator = b""
         for record in contents.records:
-            output.write(separator + _encoded(record))
+            output.write(separator + _encoded(as_meant(record, spelt)))
             separator = b",\n"
         output.write(b"]}\n")
 
 
 def read(path: str, layer: str, crs_name: str, id_property: str, *export: str) -> None:
-    """For an edited export, `export` is that word, and then the name and type of each column as JSON."""
-    exported = dict(map(from_json, export[1:])) if export else None
+    """For an edited export, `export` is that word, and as JSON what is `spelt` and each column's type."""
+    exported = dict(map(from_json, export[2:])) if export else None
+    spelt = from_json(export[1] or "{}") if export else {}
     distrust_warnings()
     try:
         # GDAL cannot mistake an absolute path for a connection string.
         source = choose(os.path.abspath(path), layer)
         check_sums(source.path)
-        _print(source, crs.code_in(crs_name), id_property, exported)
+        _print(source, crs.code_in(crs_name), id_property, exported, spelt)
     except (zipfile.BadZipFile, zlib.error, EOFError, ParseError, ExpatError) as error:
         raise Refusal(f"{DAMAGED}: {error}") from None

@@ -1,0 +1,54 @@
+"""What a cell stands for where its column lacks the type of its values, in an export or a checkout.
+
+Whoever writes the column records its spellings. A cell is read by those alone, never by what it looks like.
+"""
+
+from collections.abc import Collection
+from typing import Any
+
+from .columns import json_or_text, to_json
+
+Spellings = Collection[str]
+
+_NAMES = {type(None): "null", bool: "boolean", int: "number", float: "number", list: "list", dict: "object"}
+
+# Any value is JSON there, so text that would look like some has quotes.
+JSON: Spellings = frozenset({*_NAMES.values(), "quoted"})
+BITS: Spellings = ("bit",)  # Truth values are 0 and 1.
+
+
+def _spelling_of(cell: str) -> tuple[str, Any]:
+    value = json_or_text(cell)
+    return "plain" if value is cell else _NAMES.get(type(value), "quoted"), value
+
+
+class Found:
+    """The spellings of a column that has text as it is, and other values as JSON."""
+
+    def __init__(self) -> None:
+        self._spelt: set[str] = set()
+        self._mimicked: set[str] = set()
+
+    def add(self, value: Any) -> None:
+        if isinstance(value, str):
+            self._mimicked.add(_spelling_of(value)[0])
+        elif value is not None:
+            self._spelt.add(_NAMES[type(value)])
+
+    def spellings(self) -> list[str]:
+        """One that some text has too tells nothing."""
+        return sorted(self._spelt - self._mimicked)
+
+
+def value_of(cell: Any, spellings: Spellings) -> Any:
+    if not isinstance(cell, str):
+        return bool(cell) if "bit" in spellings and cell in (0, 1) else cell
+    spelling, value = _spelling_of(cell)
+    return value if spelling in spellings else cell
+
+
+def json_cell(value: Any) -> str:
+    """For a column with the spellings of JSON. GDAL would end plain text at a NUL."""
+    if isinstance(value, str) and "\0" not in value and _spelling_of(value)[0] == "plain":
+        return value
+    return to_json(value)

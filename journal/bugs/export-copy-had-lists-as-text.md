@@ -1,0 +1,9 @@
+# A copy in an export had its lists as text
+
+- **Found by** a developer's model test of QGIS.
+- **It showed** in Shapefiles, spreadsheets and other formats without lists, for a copied or split feature and for an edited cell. A Shapefile's truth values became 0 and 1.
+- **Cause.** The base undid the format's changes only for a cell that was untouched in its own row.
+- **Fix.** The export records each column's [spellings](../edits-of-an-export.md#what-a-cell-stands-for), and import reads every cell by them.
+- **Test.** `test_a_copy_in_a_table_keeps_the_types_of_its_original`. The model test now holds copies to their originals' types.
+- **Cost.** An export with such a column reads its features once more.
+- **Left.** In a column with both `12` and `"12"`, a copy of either is text. Quoting the text would change what plain exports give other programs. Exports by 0.4.0 have no such record.
