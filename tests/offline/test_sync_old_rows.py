@@ -138,6 +138,31 @@ def test_a_date_can_be_mended_in_a_column_that_was_just_widened(live, roads, tmp
     assert by_name(live, roads)["a"]["properties"]["odd"] == mended
 
 
+@pytest.mark.parametrize(("keep", "stored"), [("mine", 14), ("theirs", "12")])
+def test_text_that_is_edited_in_a_row_from_before_a_widening_is_a_clash(live, roads, tmp_path, keep, stored):
+    tablet, read = widened_after_a_read(live, roads, tmp_path, "12")
+    save_old_row(tablet, read, "a", odd="14", lanes=2)
+    with pytest.raises(client.Conflict, match="14 there is now a number"):
+        tablet.sync()
+    tablet.sync(keep)
+    assert repr(by_name(live, roads)["a"]["properties"]["odd"]) == repr(stored)
+
+
+def test_text_that_is_entered_in_a_layer_from_before_a_widening_stays_text(live, roads, tmp_path):
+    tablet, read = widened_after_a_read(live, roads, tmp_path, "12")
+    layer = read.GetLayer(0)
+    [row] = [one for one in layer if one["name"] == "a"]
+    row["odd"] = "14"
+    layer.SetFeature(row)
+    row.SetFID(-1)
+    row["varde_id"], row["name"], row["odd"] = None, "new", "16"
+    layer.CreateFeature(row)
+    gdal.VectorTranslate(str(tablet.path), read, accessMode="overwrite")
+    tablet.sync("theirs")
+    found = {name: one["properties"]["odd"] for name, one in by_name(live, roads).items()}
+    assert found == {"a": "14", "b": "12", "c": 3, "new": "16"}
+
+
 def test_a_row_that_differs_only_by_an_old_spelling_is_a_clash(live, roads, tmp_path):
     tablet, read = widened_after_a_read(live, roads, tmp_path, "12")
     save_old_row(tablet, read, "a")

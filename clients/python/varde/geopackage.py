@@ -188,6 +188,7 @@ class Table:
 
     It keeps members of `about` up to date. "columns" has each one's property, and whether it holds JSON.
     "hidden" has the properties for which there was no room, and "widened" when each last got another type.
+    "was_text" has those for which that made JSON of plain text.
     `meant` gives the properties that the row with some id stands for, however its cells spell them.
 
     No column is marked as JSON, since QGIS drops or changes what it cannot take for a map or a plain list.
@@ -201,6 +202,7 @@ class Table:
         name, epsg, known = about["table"], about["epsg"], about["columns"]
         self._hidden: dict[str, bool] = about.setdefault("hidden", {})
         self.widened: dict[str, float] = about.setdefault("widened", {})
+        self.was_text: dict[str, bool] = about.setdefault("was_text", {})
         self._db, self.name, self._sql, self._known = db, name, quoted(name), known
         described = db.execute(
             "SELECT column_name, geometry_type_name, srs_id, organization_coordsys_id, z "
@@ -277,6 +279,17 @@ class Table:
             and once_showed(cell, value := base["properties"].get(key))
             and not shows(kind, cell, value, column in self.marked)
         ]
+
+    def perhaps_text(self, row: Row, base: Json) -> Json:
+        """The edited cells that would have been text before their column was widened, and now are not."""
+        return {
+            key: cell
+            for (key, (column, kind)), cell in zip(self.fields.items(), row[3:], strict=True)
+            if self.was_text.get(key)
+            and isinstance(cell, str)
+            and not isinstance(from_cell(kind, cell), str)
+            and not shows(kind, cell, base["properties"].get(key), column in self.marked)
+        }
 
     def put(self, features: Sequence[tuple[int | None, Json]]) -> list[int]:
         """Writes each to the row with that fid, or else to a new one. Returns the fids."""
@@ -462,7 +475,8 @@ class Table:
             meant = self._meant(str(name)).get(key)
             is_shown = shows(kind, cell, meant, column in self.marked)
             old.append((meant if is_shown else from_cell(kind, cell), fid))
-        kind = _kind_for([*new, *(value for value, _ in old)], kind)
+        was_text, kind = kind is Kind.TEXT, _kind_for([*new, *(value for value, _ in old)], kind)
+        self.was_text[key] = was_text and kind is Kind.JSON
         self._declare(column, _DECLARED[kind])
         self._note_field(key, Field(column, kind))
         self.set_values(key, old)

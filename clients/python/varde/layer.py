@@ -134,20 +134,35 @@ class Layer:
     def _mend_old_spellings(self, rewrites: set[int] | None) -> None:
         """A row that was read before its column was widened has the text "12" as what now means a number."""
         recent = {key for key, at in self.table.widened.items() if at > time.time() - KEPT_SECONDS}
-        for name, (*_, mine) in list(self.edits.items()) if recent else ():
-            fid, given = self._fids.get(name, 0), self._given(name)
-            if not (mine and given and (rewrites is None or fid in rewrites)):
+        saved = {
+            name: (row, given, recent.intersection(self.table.old_spellings(row, given)))
+            for name, edit in (self.edits.items() if recent else ())
+            if edit.mine and (rewrites is None or self._fids[name] in rewrites)
+            for row in self.table.rows([self._fids[name]])
+            for given in [self._given(name) or self._blank(name)]
+        }
+        # One old spelling shows that the whole layer was read as text, and so what was entered in it is text.
+        stale = {key for *_, keys in saved.values() for key in keys} if rewrites is None else set()
+        for name, (row, given, keys) in saved.items():
+            if keys and rewrites is not None and not changed_paths(given, self._as_edit_of(row, given)):
+                self.unseen.note(name, self.edits[name].mine, given)  # It may have been saved for just that.
                 continue
-            [row] = self.table.rows([fid])
-            if not (keys := recent.intersection(self.table.old_spellings(row, given))):
-                continue
-            if rewrites is not None and not changed_paths(given, self._as_edit_of(row, given)):
-                self.unseen.note(name, mine, given)  # It may have been saved for just that.
-                continue
-            for key in keys:
-                self.table.set_values(key, [(given["properties"][key], fid)])
-            del self.edits[name]
-            self._compare(name, *next(self._digests([fid])))
+            entered = {
+                key: cell for key, cell in self.table.perhaps_text(row, given).items() if key in recent
+            }
+            values = {key: entered[key] for key in stale & entered.keys()}
+            values |= {key: given["properties"][key] for key in keys}
+            if doubtful := [
+                ["properties", key]
+                for key in entered.keys() - values.keys()
+                if self.edits[name].base and isinstance(given["properties"].get(key), str | None)
+            ]:
+                self.unseen.note_paths(name, given, doubtful)
+            for key, value in values.items():
+                self.table.set_values(key, [(value, row[0])])
+            if values:
+                del self.edits[name]
+                self._compare(name, *next(self._digests([row[0]])))
 
     def _as_edit_of(self, row: Row, version: Json) -> Json:
         """What the row stands for if it was read when the feature was that."""

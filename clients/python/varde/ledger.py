@@ -10,6 +10,8 @@ from hashlib import sha256
 from pathlib import Path
 
 from .columns import to_json
+from .copies import Copies
+from .differences import pointer_to
 from .errors import VardeError
 from .exchange import Edit, Holding
 from .geopackage import add_index_functions, create_geopackage
@@ -41,6 +43,7 @@ CREATE TABLE IF NOT EXISTS gpkgext_varde_rewrites (layer TEXT NOT NULL, fid INTE
 CREATE TABLE IF NOT EXISTS gpkgext_varde_replaced (collection TEXT NOT NULL, name TEXT NOT NULL,
   at REAL NOT NULL, paths TEXT NOT NULL, former TEXT NOT NULL);
 CREATE INDEX IF NOT EXISTS gpkgext_varde_replaced_by_name ON gpkgext_varde_replaced (collection, name);
+CREATE TABLE IF NOT EXISTS gpkgext_varde_copies (tag TEXT NOT NULL, answers TEXT NOT NULL DEFAULT '{}');
 """
 
 
@@ -71,6 +74,7 @@ class Ledger:
             if self.state["format"] != _FORMAT:
                 raise VardeError("invalid", f"{path} was checked out by a later version of Varde")
             self.db.executescript(_LATER_TABLES)
+            self.copies = Copies(self.db)
         except BaseException:
             self.db.close()
             raise
@@ -129,7 +133,12 @@ class Ledger:
     def clashes_among(self, edits: Sequence[Edit]) -> list[Json]:
         """With changes that the file has, but that their author may not have seen."""
         unseen = {collection: Unseen(self.db, collection) for collection in self.state["layers"]}
-        return [clash for edit in edits if (clash := unseen[edit.collection].clash_of(edit))]
+        clashes = [clash for edit in edits if (clash := unseen[edit.collection].clash_of(edit))]
+        for clash in clashes:
+            was_text = self.state["layers"][clash["collection"]].get("was_text", {})
+            pointers = {pointer_to(["properties", key]) for key, is_so in was_text.items() if is_so}
+            clash["perhapsText"] = not pointers.isdisjoint(clash["contested"])
+        return clashes
 
     def holdings(self) -> dict[str, Holding]:
         query = "SELECT name, etag FROM gpkgext_varde_features WHERE collection = ? AND etag NOTNULL"
@@ -158,6 +167,7 @@ class Ledger:
             f"UPDATE gpkgext_varde_features SET {REBASE} WHERE collection = ? AND name = ?",
             [(to_json(edit.mine), edit.collection, edit.name) for edit in edits],
         )
+        self.copies.part()
         oldest = f"{max(int(commit, 16) - _LANDED_NANOSECONDS, 0):016x}"
         self.db.execute("DELETE FROM gpkgext_varde_landed WHERE at < ?", (oldest,))
         self.db.execute("INSERT INTO gpkgext_varde_landed VALUES (?, ?)", (commit, to_json(edits)))
@@ -191,4 +201,6 @@ class Ledger:
         self.state["synced"] = time.time()
         counts = [(*layer.catch_up(holdings[name]), len(layer.edits)) for name, layer in layers.items()]
         received, waiting, unsent = map(sum, zip(*counts, strict=True))
+        if not unsent:
+            self.copies.await_edit([layer.table.name for layer in layers.values()])
         return received, waiting, unsent

@@ -36,6 +36,10 @@ _LARGEST_BODY = 64 << 20  # That the cluster takes. More goes through a workspac
 _PART_BYTES = 8 << 20
 _TOKEN_SECONDS = 86_400  # An older resume token may be too old to date a batch by.
 _HEADERS = {"Accept": MEDIA_TYPE, "Accept-Encoding": "gzip"}
+_CAUSES = {  # Of clashes in which the map's side looks unchanged, by the member that marks them.
+    "sentByCopy": "Another copy of this file has sent some of them, and they have since been taken back",
+    "perhapsText": 'A column of text has got other types, so 14 there is now a number, and "14" the text',
+}
 _SCHEMA_KINDS = {
     "boolean": Kind.BOOLEAN,
     "integer": Kind.LONG,
@@ -346,7 +350,9 @@ class _Sync:
             path,
             gzip.compress(body.encode(), 6),
             query=query,
-            headers=self._download.headers(query) | {"Content-Encoding": "gzip"},
+            headers=self._download.headers(query)
+            | self._ledger.copies.headers()
+            | {"Content-Encoding": "gzip"},
             tries=tries,
             settles=settles,
             lists_nodes=False,
@@ -378,6 +384,7 @@ class _Sync:
         edits = {(edit.collection, edit.name): edit for edit in batch}
         answered: list[tuple[Edit, Json | None, Json | None]] = []
         left, listed, dropped = [], {}, set()
+        meant, causes = self._ledger.copies.answers(), set()
         for one in problem["conflicts"]:
             key = one["collection"], str(one["id"])
             edit, label, theirs = edits[key], "/".join(key), one["theirs"]
@@ -388,7 +395,9 @@ class _Sync:
                 clash = in_system(clash, self._state["layers"][edit.collection]["epsg"], self._crs)
             # An answer holds only for the clash as it was listed.
             keep, shown = self._answers.pop(key, "merge"), [one.get("etag"), one["contested"]]
-            if key not in self._named:
+            if one.get("sentByCopy") and keep != "theirs" and meant.get(label, "") == one.get("etag"):
+                keep = "mine"
+            elif key not in self._named:
                 keep = self._keep if isinstance(self._keep, str) else self._keep(clash)
             elif self._state["listed"].get(label) != shown:
                 keep = "merge"
@@ -397,8 +406,11 @@ class _Sync:
             if keep == "merge":
                 left.append(clash)
                 listed[label] = shown
+                causes |= {cause for mark, cause in _CAUSES.items() if one.get(mark)}
             else:
                 answered.append((edits.pop(key), theirs, theirs if keep == "theirs" else sides["merged"]))
+            if keep == "mine":
+                meant[label] = one.get("etag")
             if keep == "theirs":
                 dropped.add(label)
         for edit in self._to_drop(edits.values()):  # Its clash has gone.
@@ -412,6 +424,13 @@ class _Sync:
             layers = self._ledger.layers() if answered else {}
             for edit, theirs, chosen in answered:
                 layers[edit.collection].answer(edit, theirs, chosen)
+            if answered:
+                is_whole = (
+                    not left
+                    and not problem.get("more")
+                    and any(one.get("sentByCopy") for one in problem["conflicts"])
+                )
+                self._ledger.copies.note_answers(meant, is_whole)
             # A doubt must outlive this sync, or the next would send those edits as if for the first time.
             doubted = list(edits.values()) if problem.get("inDoubt") else []
             self._state |= {
@@ -424,7 +443,9 @@ class _Sync:
                 "conflict",
                 problem["detail"]
                 if problem.get("inDoubt")
-                else f"nothing was written: {len(left)} of the edits clashed with the map",
+                else ". ".join(
+                    [f"nothing was written: {len(left)} of the edits clashed with the map", *sorted(causes)]
+                ),
             )
             conflict.clashes, conflict.up_to, conflict.incomplete = left, None, False
             raise conflict

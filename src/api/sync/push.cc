@@ -7,6 +7,7 @@
 #include "api/read/binary.h"
 #include "api/read/resume_token.h"
 #include "api/sync/clashes.h"
+#include "api/sync/siblings.h"
 #include "api/write/edit.h"
 #include "api/write/keys.h"
 #include "coordinator/commit/writes.h"
@@ -22,8 +23,10 @@ struct Step {
   std::optional<Timestamp> version;
   Merged merged;
   bool writes = false;
+  bool is_shared = false;  // Another copy of the file has sent what it writes, and the map has gone on.
 
   [[nodiscard]] bool meets_its_base() const { return edit.base ? version && version == edit.etag : !theirs; }
+  [[nodiscard]] bool may_have_landed() const { return writes && !(theirs && meets_its_base()); }
   [[nodiscard]] bool clashes() const { return !merged.contested.empty(); }
 };
 
@@ -53,7 +56,7 @@ Pushed refused(HttpResponse problem) {
 
 class Push {
  public:
-  explicit Push(Call& call) : call_(call), meter_(call.env), deadline_(call.deadline()) {}
+  explicit Push(Call& call) : call_(call), meter_(call.env), deadline_(call.deadline()), siblings_(call) {}
 
   Task<Result<Pushed>> run(std::optional<Error> obstacle) {
     if (const Status was_read = co_await read(); !was_read) {
@@ -67,6 +70,7 @@ class Push {
     if (found) found = co_await name_features();
     for (uint64_t round = 0;; ++round) {
       if (found) found = co_await merge();
+      if (found) found = co_await find_shared();
       if (!found) {
         if (!is_gone(call_, found.error())) co_return found.error();
         // An earlier try may have landed before it went, and no later one may land in a successor.
@@ -78,7 +82,7 @@ class Push {
       }
       // A commit is whole, so one feature that still awaits its edit shows that there was none.
       in_doubt_ = may_be_forgotten && std::ranges::none_of(steps_, [](const Step& step) {
-                    return step.writes && step.theirs && step.meets_its_base();
+                    return step.writes && !step.may_have_landed();
                   });
       std::optional<Error> refusal;
       if (std::ranges::any_of(steps_, [this](const Step& step) { return is_listed(step); }) ||
@@ -177,8 +181,20 @@ class Push {
     co_return Done{};
   }
 
+  Task<Status> find_shared() {
+    if (!siblings_.may_matter() || too_much_) co_return Done{};
+    for (Step& step : steps_) {
+      if (!step.may_have_landed() || step.clashes()) continue;
+      CO_TRY(co_await siblings_.look_up(deadline_));
+      charge(1us);
+      co_await meter_.pace();
+      step.is_shared = siblings_.have_sent(step.edit, step.theirs, step.merged.feature);
+    }
+    co_return Done{};
+  }
+
   [[nodiscard]] bool is_listed(const Step& step) const {
-    return step.clashes() || (in_doubt_ && step.writes);
+    return step.clashes() || step.is_shared || (in_doubt_ && step.writes);
   }
 
   Task<Status> add_writes(Edit& edit) {
@@ -266,9 +282,11 @@ class Push {
     for (size_t index = 0; index < steps_.size(); ++index) {
       if (meter_.spent()) co_await meter_.refill();
       charge(200ns);
+      if (call_.workspace == kLiveMap) siblings_.add_own(steps_[index].edit);
       if (Step& step = steps_[index]; step.writes && step.merged.feature && step.meets_its_base())
         pushed.unmerged[names_[index]] = {index, *std::move(step.merged.feature)};
     }
+    co_await siblings_.note_own();
     co_return std::move(pushed);
   }
 
@@ -282,6 +300,7 @@ class Push {
       clashes.push_back({JsonText::object({{"collection", step.edit.collection},
                                            {"id", JsonText::raw(step.edit.id)},
                                            {"contested", step.merged.contested},
+                                           {"sentByCopy", step.is_shared ? JsonText(true) : JsonText()},
                                            {"etag", step.version ? format_etag(*step.version) : JsonText()}}),
                          std::move(step.theirs), std::move(step.merged.feature)});
     }
@@ -301,6 +320,7 @@ class Push {
   Call& call_;
   Meter meter_;
   Instant deadline_;
+  Siblings siblings_;
   std::array<uint64_t, 2> batch_{};
   std::vector<Step> steps_;
   std::vector<FeatureName> names_;  // Of each step.
