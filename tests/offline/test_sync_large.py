@@ -17,6 +17,17 @@ def test_edits_of_over_64_mib_land_together(live, roads, tmp_path):
     assert (done.sent, done.unsent) == (70, 0) and {one["etag"] for one in versions} == {f'"{done.commit}"'}
 
 
+def test_very_many_edits_go_in_parts_however_small_they_are(live, roads, tablet, monkeypatch):
+    monkeypatch.setattr(client.offline, "_MOST_EDITS", 4, raising=False)
+    send, paths = client.transport.Transport.send, []
+    monkeypatch.setattr(
+        client.transport.Transport, "send", lambda *all, **more: paths.append(all[1:3]) or send(*all, **more)
+    )
+    tablet.sql("UPDATE LAYER SET lanes = 2")
+    assert tablet.sync().sent == 5 and ("POST", "/sync") not in paths
+    tablet.assert_equals(live, bbox="0,0,10,10")
+
+
 @pytest.fixture
 def in_parts(monkeypatch):
     monkeypatch.setattr(client.offline, "_LARGEST_BODY", 100)

@@ -33,6 +33,7 @@ from .workspace import Resolver
 
 _MOST_ROUNDS = 20
 _LARGEST_BODY = 64 << 20  # That the cluster takes. More goes through a workspace, in parts.
+_MOST_EDITS = 300_000  # Likewise, since one request has only so much time.
 _PART_BYTES = 8 << 20
 _TOKEN_SECONDS = 86_400  # An older resume token may be too old to date a batch by.
 _HEADERS = {"Accept": MEDIA_TYPE, "Accept-Encoding": "gzip"}
@@ -281,7 +282,7 @@ class _Sync:
                 return False
             is_wanted = still_wanted(_edits_of(batch), edits) and not self._to_drop(edits)
             return self._seek_approval(batch, is_current, is_wanted)
-        if _is_too_large(batch["body"]):  # It can only have landed through a workspace.
+        if _goes_in_parts(batch):  # It can only have landed through a workspace.
             self._set_batch(edits, batch["after"], workspace=None, is_repeat=is_repeat, **self._sharing())
             return False
         query = self._download.query()
@@ -319,7 +320,7 @@ class _Sync:
         """So that all are listed at once. Edits that are withdrawn at their first try never land."""
         known = {(one["collection"], str(one["id"])) for one in unseen}
         others = [edit for edit in edits if edit[:2] not in known]
-        if not others or _is_too_large(body := body_of(others)):
+        if not 0 < len(others) <= _MOST_EDITS or _is_too_large(body := body_of(others)):
             return []
         query = self._download.query() | {"withdraw": "true"}
         reply = self._send(body, "/sync", query, Tries(uuid.uuid4().hex), _tells_fate)
@@ -335,7 +336,7 @@ class _Sync:
     def _new_batch(self, edits: Sequence[Edit], after: str, **more: object) -> Json | None:
         if not edits:
             return None
-        body = body_of(edits)
+        body, more["is_long"] = body_of(edits), len(edits) > _MOST_EDITS
         return {"key": self._ledger.new_key(body), "after": after, "body": body, "edits": edits, **more}
 
     def _set_batch(self, edits: Sequence[Edit] = (), after: str = "", **more: object) -> None:
@@ -571,7 +572,7 @@ class _Sync:
         root = f"/workspaces/{opened['id']}"
         refusals = self._fill(root, batch)
         if not refusals and not self._to_drop(_edits_of(batch)):
-            contents = None if _is_too_large(batch["body"]) else contents_of(self._transport, root)
+            contents = None if _goes_in_parts(batch) else contents_of(self._transport, root)
             with self._ledger.transaction():
                 batch |= {"workspace": opened["id"], "contents": contents}
                 self._state["sharing"] = {key: batch.get(key, []) for key in ("reviewers", "editors")}
@@ -600,6 +601,11 @@ class _Sync:
 
 def _is_too_large(body: str) -> bool:
     return len(body.encode()) > _LARGEST_BODY
+
+
+def _goes_in_parts(batch: Json) -> bool:
+    """One that 0.4.0 has made may have been sent whole, however many edits it has."""
+    return bool(batch.get("is_long")) or _is_too_large(batch["body"])
 
 
 def _tells_fate(reply: Reply) -> bool:
