@@ -8,8 +8,8 @@
 - **Cost.** A copy may get the other's refusal once.
 - **Copies that have been edited further** have other keys. A trigger now makes a random tag at the first edit after a sync, so just the copies that share an edit share it.
   Under that tag the cluster keeps a hash of each field that a landed batch named. A later batch that would write such a field of a feature that has gone on lists it as a clash (`tests/offline/test_sync_copies.py`).
-  That costs each sync with edits one more small commit, kept for `retrySeconds`, and one read if any of its features has changed or is new. Neither was timed.
+  That costs each sync with edits one more small commit, kept for `retrySeconds`, and one read if any of its features has changed or is new. Neither was timed. After a batch of over 20,000 fields, every such edit of another copy clashes.
 - **Rejected.** History reaches five minutes by default. Taking every new version with the old values for an undo would make all edits clash after an `import --upsert`.
   The tag alone, without the hashes, would make every addition of the second copy clash.
-- **Left.** Syncs over `retrySeconds` apart, and a first copy that lands through a workspace (`test_a_shared_edit_that_landed_through_a_workspace_stays_undone`). The record follows the commit, so a node that dies
+- **Left.** Syncs over `retrySeconds` apart, what only the 33rd copy or a later one has sent, and a first copy that lands through a workspace (`test_a_shared_edit_that_landed_through_a_workspace_stays_undone`). The record follows the commit, so a node that dies
   between the two leaves none until the first copy repeats its sync.

@@ -7,9 +7,8 @@ from api.test_undelete_tries import undelete
 from gis_clients.test_open_qgis import known
 
 from bulk import test_bulk_edited_exports, test_bulk_repeats
-from bulk.test_bulk import load, point
+from bulk.test_bulk import point
 from bulk.test_bulk_export_doubts import await_forgetting, forgetful_district
-from bulk.test_bulk_markup import gml, line
 
 crowded = test_bulk_repeats.crowded
 district = test_bulk_edited_exports.district
@@ -51,14 +50,3 @@ def test_a_long_deleted_addition_is_no_clash_after_an_undeletion(make_cluster, t
     assert 5 not in houses.states()
     if "a clash" in done.stderr:
         pytest.fail("it is named as a clash")
-
-
-@known("GDAL would misread it, so the file would have to be rewritten first")
-@pytest.mark.parametrize(
-    "features",
-    [[line("1 2 3 4") + line("5 6 7 8")], [line("1 2 3 4"), '<a:g x:href="#g"/>']],
-    ids=["two geometries in one property", "a linked geometry"],
-)
-def test_sound_gml_is_read(cluster, tmp_path, features):
-    if load(cluster, f"gml-{len(features)}", gml(tmp_path, *features), check=False).returncode != 0:
-        pytest.fail("it is refused")

@@ -6,6 +6,7 @@
 #include "base/hash.h"
 #include "base/numbers.h"
 #include "bulk/content_ids.h"
+#include "bulk/loader.h"
 #include "map/feature/geojson.h"
 #include "map/feature/json.h"
 #include "map/feature/merge.h"
@@ -37,7 +38,7 @@ Result<std::optional<Timestamp>> version_in(simdjson::dom::element etag) {
   return Error{Errc::invalid, "its etag is not one that an export wrote; --overwrite-all ignores it"};
 }
 
-uint32_t hash_of_id(FeatureId id) { return static_cast<uint32_t>(id.tag ^ id.home); }
+uint32_t hash_of_id(Feature feature) { return static_cast<uint32_t>(hash64(name_of(feature))); }
 
 // All the features of a commit have one version, so an etag vouches for no other id than it came with.
 Status check_etag_is_own(Feature in_file, BytesView geojson) {
@@ -45,7 +46,7 @@ Status check_etag_is_own(Feature in_file, BytesView geojson) {
   return with_json_parser(geojson.size(), [&](auto& parser) -> Status {
     std::string_view hash;
     if (TRY(parse_json(parser, geojson))["etagOf"].get(hash) != simdjson::SUCCESS ||
-        parse_number<uint32_t>(hash, 16) == hash_of_id(id_named_by(in_file)))
+        parse_number<uint32_t>(hash, 16) == hash_of_id(in_file))
       return Done{};
     return Error{Errc::unprocessable,
                  "its etag was exported with another id. If it is a copy or a new part, clear its etag. "
@@ -81,8 +82,7 @@ void append_etag(Bytes& out, Feature feature, Timestamp version, EtagForm form) 
   out.append(form == EtagForm::http ? R"("etag":"\")" : R"("etag":"v)");
   out.append(digits.data(), digits.size()).append(form == EtagForm::http ? R"(\"")" : "\"");
   if (form == EtagForm::http)
-    fmt::format_to(std::back_inserter(out), FMT_COMPILE(R"(,"etagOf":"{:08x}")"),
-                   hash_of_id(id_named_by(feature)));
+    fmt::format_to(std::back_inserter(out), FMT_COMPILE(R"(,"etagOf":"{:08x}")"), hash_of_id(feature));
 }
 
 Result<std::optional<Timestamp>> etag_in(BytesView geojson) {

@@ -28,13 +28,16 @@ class Copies:
     def await_edit(self, tables: Iterable[str]) -> None:
         """A layer that is replaced loses its triggers, but is entered in the contents anew."""
         self._db.execute("DELETE FROM gpkgext_varde_copies")
-        events = [(table, event) for table in tables for event in ("INSERT", "UPDATE", "DELETE")]
-        for table, event in [*events, ("gpkg_contents", "INSERT")]:
-            self._db.execute(
-                f"CREATE TRIGGER IF NOT EXISTS {quoted(f'gpkgext_varde_first_{event.lower()}_{table}')} "
-                f"AFTER {event} ON {quoted(table)} "
-                f"BEGIN {_NEW_TAG} WHERE NOT EXISTS (SELECT 1 FROM gpkgext_varde_copies); END"
-            )
+        for table in tables:
+            [(name,)] = self._db.execute("SELECT quote(?)", (table,))
+            events = {event: f"{event} ON {quoted(table)}" for event in ("insert", "update", "delete")}
+            events["entry"] = f"INSERT ON gpkg_contents WHEN NEW.table_name = {name}"
+            for label, event in events.items():
+                self._db.execute(
+                    f"CREATE TRIGGER IF NOT EXISTS {quoted(f'gpkgext_varde_first_{label}_{table}')} "
+                    f"AFTER {event} BEGIN {_NEW_TAG} "
+                    "WHERE NOT EXISTS (SELECT 1 FROM gpkgext_varde_copies); END"
+                )
 
     def part(self) -> None:
         """Once its edits have landed, the file shares no more with the earlier copies."""

@@ -44,7 +44,7 @@ Task<Status> Siblings::look_up(Instant deadline) {
         CO_TRY(co_await call_.database.keys().kept_shape(name_of_record(number), home_, deadline));
     if (!record) break;
     const std::string parts = json::unquote(json::find(Feature(*record).properties(), R"("parts")"));
-    has_sent_too_many_ |= parts.size() > kMostParts * kDigits || number + 1 == kMostRecords;
+    has_sent_too_many_ |= parts.size() > kMostParts * kDigits;
     charge(Duration(50ns) * (parts.size() / kDigits));
     for (size_t at = 0; at < parts.size(); at += kDigits)
       sent_.insert(parse_hex(std::string_view(parts).substr(at, kDigits)).value_or(0));
