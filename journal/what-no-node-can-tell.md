@@ -8,3 +8,13 @@ Each has a twin: a run without the fault, in which the node gets the same messag
 | A change without a key takes effect after its client has stopped waiting, with the connection open (`OpenLateChange.*`) | The client still waits | Demand keys, which OGC clients cannot send |
 | A proxy repeats a write without a key | The client sends the same write twice, as when it counts two birds at one place | Refuse the second of two equal writes, which would lose it. The manual's proxy adds a key |
 | A leader whose two clocks stood still answers a token's read from the past (`OpenStaleness.*`) | No time has passed | Ask the majority for every read. That is what a read without a token does, and it is right here too |
+
+## Dates
+
+Refusing either of these would refuse dates with right clocks, which 0.4.0 answered. That was tried for the second, and [undone](bugs/reboot-apart-voided-right-dates.md).
+
+| Case | Its twin |
+| --- | --- |
+| Nodes that started apart with wrong clocks answer by date before they meet a majority (`OpenDates.*`) | Their clocks are right, and their stop was that much shorter or longer |
+| Their clocks are set during a reboot before that meeting (`OpenDates.*`) | Their clocks were right, and the reboot took that much longer or shorter |
+| Clocks start fast, are right for under a minute, and are fast again at present (`OpenDatesAfterAFastStart.*`) | They are right, and were slow for that minute, whose dates are mended |

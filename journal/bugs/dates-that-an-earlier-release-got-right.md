@@ -13,11 +13,10 @@ A first try listed them from the moment that the clock was set, and took the cat
 
 **Slow once, or fast twice?** Both are a step back and a like step forward, so no rule is always right. The era stays if the step back itself undid a step forward, or if the spell outlasted the era before it.
 That leaves one wrong case: clocks that were fast from the cluster's beginning or from a restart are put right, and soon become fast again by the same amount.
-An independent tester (a model) showed that on real processes, and 0.4.0 had it right. So only a spell of under a minute is taken back, and `OpenDatesAfterAFastStart.*` shows what is left.
+An independent tester (a model) showed that on real processes, and 0.4.0 had it right. So only a spell of under a minute is taken back, that is [undone if the clocks are put right again](clocks-fast-twice-misdated-right-commits.md), and `OpenDatesAfterAFastStart.*` shows what is left.
 
 **Tests.** `Dates.StayTrueThroughTwoLeapsBetweenTicks` and those after it in `src/catalog/tests/long_history_test.cc`, and `Dates.AreTrueAgainOnceSlowClocksArePutRight` and `Dates.AreUnknownWhere*` in the simulator.
 
 **Cost.** A few more eras during an upgrade from 0.3.0. If a cluster boots with slow clocks, the versions of up to ten seconds before its stop can lack a `time` that was true.
 
 **Left.** After a leap that the catalogue was down for, 0.3.0 mended the dates from its hosts' files. They are still refused.
-An outage of under 20 s that no replica restarts in is not noticed, so clocks that are set back in it misdate its commits.

@@ -12,13 +12,21 @@ std::string format_date(Timestamp date) {
   return fmt::format("{:%FT%T}.{:06}Z", fmt::gmtime(static_cast<time_t>(time / 1s)), (time % 1s).count());
 }
 
-bool depends_on_dates(const Call& call, const Route& route) {
-  const auto is_a_date = [](const Call::Parameter& given) {
+namespace {
+
+constexpr Duration kTimeToAsk = 500ms;
+
+bool names_a_date(const Call& call) {
+  return std::ranges::any_of(call.parameters, [](const Call::Parameter& given) {
     return (given.name == "snapshot" || given.name == "since" || given.name == "until") &&
            !parse_timestamp(given.value);
-  };
-  return route.method == "GET" &&
-         (route.handler == get_history || std::ranges::any_of(call.parameters, is_a_date));
+  });
+}
+
+}  // namespace
+
+bool depends_on_dates(const Call& call, const Route& route) {
+  return route.method == "GET" && (route.handler == get_history || names_a_date(call));
 }
 
 Task<Result<Timestamp>> agreed_date(Call& call) {
@@ -28,7 +36,14 @@ Task<Result<Timestamp>> agreed_date(Call& call) {
 
 Reply read_by_dates(Call& call, const Route& route) {
   const Instant deadline = std::min(call.deadline(), call.env.now() + kCatalogPatience);
-  const Duration lead = CO_TRY(co_await as_a_first_step(call, call.catalog.await_present_lead(deadline)));
+  const Result<Duration> agreed = co_await as_a_first_step(call, call.catalog.await_present_lead(deadline));
+  // If the catalogue answers and knows no lead either, the clocks disagree, which may go on for ever.
+  if (!agreed && !names_a_date(call) &&
+      co_await as_a_first_step(call,
+                               call.catalog.refresh(std::min(call.deadline(), deadline + kTimeToAsk))) &&
+      !co_await call.catalog.await_present_lead(call.env.now()))
+    co_return co_await get_undated_history(call);
+  const Duration lead = CO_TRY(agreed);
   Result<HttpResponse> response = co_await route.handler(call);
   // A shard's reply may have been the first news of a leap.
   if (response && CO_TRY(co_await call.catalog.await_present_lead(deadline)) != lead)

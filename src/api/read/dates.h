@@ -12,7 +12,9 @@ bool depends_on_dates(const Call& call, const Route& route);
 // The present date by a majority's clocks, whatever this node's says.
 Task<Result<Timestamp>> agreed_date(Call& call);
 
-// Runs a read once the eras fit the clocks.
+// Runs a read once the eras fit the clocks. A history goes without dates if no majority of them agrees.
 Reply read_by_dates(Call& call, const Route& route);
+
+Reply get_undated_history(Call& call);
 
 }  // namespace varde::api

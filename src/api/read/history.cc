@@ -27,11 +27,11 @@ std::string date_of(const Call& call, Timestamp at) {
 }
 
 // Open-ended, for the feature to follow.
-Bytes describe(const Call& call, const PastVersion& version) {
+Bytes describe(const Call& call, const PastVersion& version, bool is_dated) {
   Bytes text =
       JsonText::object({{"commit", version.commit},
                         {"pick", version.pick ? JsonText(format_hex(*version.pick)) : JsonText()},
-                        {"time", date_if_known(call, version.commit)},
+                        {"time", is_dated ? date_if_known(call, version.commit) : JsonText()},
                         {"author", unless_empty(version.author)},
                         {"coAuthors", version.credits.co_authors.empty()
                                           ? JsonText()
@@ -85,9 +85,7 @@ Result<Revert> parse_revert(const Call& call) {
   return revert;
 }
 
-}  // namespace
-
-Reply get_history(Call& call) {
+Reply history_of_feature(Call& call, bool is_dated) {
   const Dataset dataset = CO_TRY(co_await dataset_of(call));
   // GIS clients do not escape slashes, so the path may be that of a feature such as museum/history.
   if (dataset.client_ids && !call.parameter("limit") && !call.parameter("cursor")) {
@@ -117,7 +115,7 @@ Reply get_history(Call& call) {
   for (PastVersion& version : page.versions) {
     co_await meter.pace();
     charge(2us);
-    Bytes start = describe(call, version), feature = std::move(version.feature).value_or("");
+    Bytes start = describe(call, version, is_dated), feature = std::move(version.feature).value_or("");
     if (!feature.empty()) CO_TRY(check_geometry(Feature(feature)));
     if (!feature.empty() && !conversion.changes_nothing())
       feature = CO_TRY(co_await conversion.apply(call.env, Feature(feature)));
@@ -145,6 +143,11 @@ Reply get_history(Call& call) {
   response.headers.emplace_back("Content-Crs", '<' + name_in_reply(crs) + '>');
   co_return std::move(response);
 }
+
+}  // namespace
+
+Reply get_history(Call& call) { return history_of_feature(call, /*is_dated=*/true); }
+Reply get_undated_history(Call& call) { return history_of_feature(call, /*is_dated=*/false); }
 
 Reply revert_commit(Call& call) {
   Revert revert = CO_TRY(parse_revert(call));

@@ -70,9 +70,9 @@ CatalogClient::CatalogClient(Rpc& rpc, Router& router, Replicas& replicas, const
                             report_soon();
                           }}),
       hurried_(env_),
-      guesses_(env_, rpc.clock(), [this](Timestamp first, Timestamp last) {
-        return insist_on(command::NoteMisdated{first, last});
-      }) {
+      guesses_(
+          env_, rpc.clock(), [this] { return view().history.last_era(); },
+          [this](Timestamp first, Timestamp last) { return insist_on(command::NoteMisdated{first, last}); }) {
   // Seeds are from the day that the node joined, so the cache overrides them.
   for (const NodeAddress& seed : config.seeds) env_.network().set_address(seed.id, seed.peer);
   set_clock();

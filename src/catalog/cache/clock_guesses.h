@@ -1,11 +1,14 @@
-// A host that reaches no majority after a start has to guess the date. Its guesses stay on its disk until
-// they have been checked against a majority's clocks, and the catalogue has the dates that they spoilt.
+// A host that reaches no majority after a start has to guess the date, or takes a peer's word for it. Its
+// guesses stay on its disk until they have been checked against a majority's clocks, and the catalogue has
+// the dates that they spoilt.
 //
-// Invariant: a guess counts as right only if the monotonic clock of the same boot bears it out.
+// Invariant: a guess is reported only if some clock is known to have been wrong. Within one boot the
+// monotonic clock tells. After a reboot only this machine's wall clock is left to judge by.
 #pragma once
 
 #include "base/env/async.h"
 #include "base/rpc/clock.h"
+#include "catalog/state/long_history.h"
 
 namespace varde::catalog {
 
@@ -14,7 +17,7 @@ class ClockGuesses {
   // Completes once the catalogue knows that no timestamp stands for these dates.
   using Report = std::function<Task<>(Timestamp first, Timestamp last)>;
 
-  ClockGuesses(Env& env, ClusterClock& clock, Report report);
+  ClockGuesses(Env& env, ClusterClock& clock, std::function<Era()> last_era, Report report);
   ClockGuesses(const ClockGuesses&) = delete;
   ClockGuesses& operator=(const ClockGuesses&) = delete;
   ~ClockGuesses();
@@ -25,16 +28,24 @@ class ClockGuesses {
  private:
   struct Kept {
     ClusterClock::Guess guess;
+    Timestamp own_date{};  // Of the guess, by this machine's wall clock. kNever if it was a peer's word.
     bool of_this_boot = false;
   };
 
-  Task<> keep(ClusterClock::Guess guess);
+  [[nodiscard]] Timestamp date_at(Instant then, Timestamp today) const;
+  Task<> write(Kept kept);
+  Task<> keep_own(ClusterClock::Guess guess);
+  Task<> keep_hearsay();
   Task<> settle(std::string name, Kept kept, Timestamp today);
 
   Env& env_;
   ClusterClock& clock_;
+  std::function<Era()> last_era_;
   Report report_;
-  std::map<std::string, Kept> unchecked_;  // By the names of their files.
+  Instant started_at_;
+  Timestamp own_date_of_start_;
+  bool has_guessed_ = false, has_met_a_majority_ = false;  // In this life.
+  std::map<std::string, Kept> unchecked_;                  // By the names of their files.
   Scope scope_;
 };
 

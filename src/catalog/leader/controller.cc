@@ -33,9 +33,10 @@ Era in_format_3(const Era& era, const Era& last) {
 }
 
 // Clocks that a new leader finds set back were so at any moment since its predecessors have `watched`.
-Era after_an_outage(Era era, const Era& last, Timestamp watched) {
-  if (era.after == era.from && era.lead > last.lead && watched > last.from &&
-      watched + 2 * kLongestTick < era.from)
+// One that has just started may have nothing but the span since the last tick to doubt.
+Era after_an_outage(Era era, const Era& last, Timestamp watched, ClusterClock::Leap leap) {
+  const Duration harmless = leap.at_start && leap.to > watched ? 2 * kLongestTick : 0s;
+  if (era.after == era.from && era.lead > last.lead && watched > last.from && watched + harmless < era.from)
     era.after = watched;
   return era;
 }
@@ -244,11 +245,13 @@ Task<> Controller::keep_time() {
   constexpr Duration kNap = 250ms;
   while (!rpc_.clock().try_to_reach(kNever)) co_await sleep(env_, kNap / 10);
   std::optional<Timestamp> watched = state_.recent.newest();  // Until the eras have fitted the clocks.
+  const Instant heard_anew_at = env_.now() + 8 * kNap;  // It may have clocks' readings from an earlier term.
   for (Instant ticked_at = env_.now();; co_await sleep(env_, std::min(kNap, tick_period(state_)))) {
     const Instant now = env_.now();
     std::optional<Era> era = next_era();
-    if (era && watched) era = after_an_outage(*era, state_.view.history.last_era(), *watched);
-    if (!era && rpc_.clock().hears_a_majority()) watched.reset();
+    if (era && watched)
+      era = after_an_outage(*era, state_.view.history.last_era(), *watched, rpc_.clock().last_leap());
+    if (!era && rpc_.clock().hears_a_majority() && now >= heard_anew_at) watched.reset();
     if (!era && now - ticked_at < tick_period(state_) && !state_.recent.marks.empty()) continue;
     Timestamp reached = std::min(rpc_.clock().now(), slowest_clock_.at(now, env_.wall_clock()));
     // A tick beyond a leap says that it was watched, so its era must come first.

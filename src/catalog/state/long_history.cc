@@ -10,6 +10,7 @@ namespace {
 constexpr Duration kHeardWithin = 700ms;  // Hosts learn of a leap at about the same time.
 constexpr Duration kEdgeOfEra = 2s;       // Commits that follow a leap may have times this far below its era.
 constexpr Duration kSameMoment = 1s;
+constexpr Format kUndoingFormat = 5;
 
 Error unwatched() {
   return {Errc::invalid, "time leapt around that date, while the catalogue was down: use a timestamp"};
@@ -77,6 +78,21 @@ std::optional<Era> take_back(const std::vector<Era>& eras, ClusterClock& clock, 
     if (is_alike(skipped, step, kEdgeOfEra)) return std::nullopt;
   }
   return Era{last.from, before.lead, last.after};
+}
+
+// Clocks that are set back again by what they seemed to have mended were rather fast twice. Commits under
+// right clocks must keep their dates, so the era that take_back() replaced gets its lead again.
+void undo_take_back(std::vector<Era>& eras, const Era& next) {
+  if (eras.empty() || next.after == kNever) return;
+  const Duration lead = eras.back().lead, step = next.lead - lead;
+  if (step <= kSameMoment) return;
+  size_t index = eras.size() - 1;
+  while (index > 0 && is_alike(eras[index].lead, lead, kSameMoment)) --index;
+  Era& spell = eras[index];
+  const bool was_taken_back =
+      spell.after == spell.from && spell.lead == (index > 0 ? eras[index - 1].lead : 0s);
+  if (was_taken_back && index + 1 < eras.size() && is_alike(lead - spell.lead, step, kSameMoment))
+    spell.lead = eras[index + 1].lead;
 }
 
 // The first leap since the last era began that took the lead further from it than a failover does.
@@ -186,6 +202,7 @@ std::optional<Era> LongHistory::next_era(ClusterClock& clock, Timestamp watched)
 
 void LongHistory::begin(Era era, Format format) {
   while (!eras.empty() && eras.back().from >= era.from) eras.pop_back();
+  if (format >= kUndoingFormat) undo_take_back(eras, era);
   if (eras.size() == (format >= 3 ? kMostEras : kMostErasInFormat2)) eras.erase(eras.begin());
   eras.push_back(era);
 }

@@ -217,11 +217,11 @@ TEST_F(Dates, BetweenTwoLongerSpellsOfAFastClockStayTrue) {
   expect_true_dates();
 }
 
-// Nothing tells this from a spell of slow clocks.
+// Until the clocks are put right again, nothing tells this from a spell of slow ones.
 class DatesAfterAFastStart : public Dates {
  protected:
   // How far off the date of a commit is, that was made in a spell of right clocks between two fast ones.
-  Duration error_in_a_spell_of(Duration time) {
+  Duration error_in_a_spell_of(Duration time, bool is_put_right = false) {
     history_.begin({clock_.now(), 0s, kNever + 1ns});
     commit_for(10min);
     tick();
@@ -233,11 +233,23 @@ class DatesAfterAFastStart : public Dates {
     tick();
     env_.wall_clock_error = 0s;
     tick();
+    if (is_put_right) {
+      commit_for(2min);
+      tick();
+      env_.wall_clock_error = -1h;
+      tick();
+      const Result<Timestamp> at = history_.time_of(commit.second, clock_.now());
+      EXPECT_TRUE(at && distance(*at, commit.first) <= 1s);
+    }
     return distance(history_.date_of(commit.first), commit.second);
   }
 };
 
 TEST_F(DatesAfterAFastStart, StayTrueInALongSpellOfRightClocks) { EXPECT_LE(error_in_a_spell_of(2min), 1s); }
+
+TEST_F(DatesAfterAFastStart, AreTrueInAShortSpellOfRightClocksOnceThoseAreRightAgain) {
+  EXPECT_LE(error_in_a_spell_of(6s, /*is_put_right=*/true), 1s);
+}
 
 using OpenDatesAfterAFastStart = DatesAfterAFastStart;
 TEST_F(OpenDatesAfterAFastStart, StayTrueInAShortSpellOfRightClocks) {

@@ -25,9 +25,9 @@ void set_wall_clock(SimNode& node, Duration error) {
   node.for_each_env([&](SimEnv& env) { env.wall_clock_error = error; });
 }
 
-bool has_a_time(Stage& stage, const std::string& house) {
+bool has_a_time(Stage& stage, const std::string& house, NodeId asked = 1) {
   const std::string roads = "/collections/" + check::collection_name("roads");
-  const Answered history = stage.ask(1, check::get(roads + "/items/" + house + "/history"));
+  const Answered history = stage.ask(asked, check::get(roads + "/items/" + house + "/history"));
   EXPECT_EQ(history.status, 200);
   return history.body.find(R"("time":)") != std::string::npos;
 }
@@ -228,14 +228,30 @@ struct StartApart : MissedLeap {
     with_the_house = today();
     stage.world.run_for(3s);
   }
-  void meet(std::optional<Crash> restart = std::nullopt) {
+  void set_clocks_right() {
+    for (const NodeId id : team) set_wall_clock(stage.cluster.node(id), 0s);
+  }
+  void meet(std::optional<Crash> restart = std::nullopt, Duration wrong_for = 0s) {
     for (const NodeId id : team) {
       if (restart) stage.cluster.node(id).crash(*restart);
-      set_wall_clock(stage.cluster.node(id), 0s);
     }
+    if (wrong_for == 0s) set_clocks_right();
     stage.world.heal();
     for (const NodeId id : team) stage.cluster.node(id).start();
+    stage.world.run_for(wrong_for);
+    set_clocks_right();
     stage.world.run_for(30s);
+  }
+  void expect_dates(bool are_known) {
+    const NodeId asked = *team.begin();
+    for (size_t houses = 0; const std::string& date : {without_the_house, with_the_house}) {
+      const Answered found = stage.search(asked, town(place), date);
+      EXPECT_EQ(found.status, are_known ? 200 : 400) << found.body;
+      if (are_known) EXPECT_THAT(found.document.features, SizeIs(houses++));
+    }
+    EXPECT_EQ(has_a_time(stage, house, asked), are_known);
+    const Answered since = search(as_of(true_time(stage) - 2s));
+    EXPECT_THAT(since.document.features, SizeIs(1)) << since.body;
   }
   Answered search(const std::string& when) { return stage.search(*team.begin(), town(place), when); }
 
@@ -260,24 +276,56 @@ TEST(Dates, AreRefusedOnlyWhereNodesStartedApartWithWrongClocks) {
   }
 }
 
-// After a reboot, nothing tells whether the clocks were right.
 TEST(Dates, AreTrueOrRefusedWhereNodesRestartBeforeTheyMeetAMajority) {
   for (const Duration error : {3600s, 0s, -10s}) {
     for (const Crash crash : {Crash::process, Crash::power}) {
       SCOPED_TRACE(fmt::format("{} s, {}", error / 1s, crash == Crash::power));
       StartApart apart(error, /*with_the_catalogue=*/false);
-      apart.meet(crash);
-      const bool is_known = error == 0s && crash == Crash::process;
-      for (size_t houses = 0; const std::string& date : {apart.without_the_house, apart.with_the_house}) {
-        const Answered found = apart.search(date);
-        EXPECT_EQ(found.status, is_known ? 200 : 400) << found.body;
-        if (is_known) EXPECT_THAT(found.document.features, SizeIs(houses++));
-      }
-      EXPECT_EQ(has_a_time(apart.stage, apart.house), is_known);
-      const Answered since = apart.search(as_of(true_time(apart.stage) - 2s));
-      EXPECT_THAT(since.document.features, SizeIs(1)) << since.body;
+      apart.meet(crash, /*wrong_for=*/error < 0s && crash == Crash::power ? 1s : 0s);
+      apart.expect_dates(/*are_known=*/error == 0s);
     }
   }
+}
+
+TEST(Dates, AreRefusedWhereSlowClocksWereSetBeforeARebootApart) {
+  StartApart apart(-10s, /*with_the_catalogue=*/false);
+  apart.set_clocks_right();
+  apart.stage.world.run_for(1s);
+  apart.meet(Crash::power);
+  apart.expect_dates(/*are_known=*/false);
+}
+
+// Its twin has right clocks, an earlier start and a longer reboot.
+TEST(OpenDates, AreTrueOrRefusedWhereSlowClocksAreSetDuringARebootApart) {
+  StartApart apart(-10s, /*with_the_catalogue=*/false);
+  apart.meet(Crash::power);
+  const Answered found = apart.search(apart.without_the_house);
+  ASSERT_EQ(found.status, 200) << found.body;
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(found.document.features, SizeIs(0)), "");
+}
+
+TEST(Dates, AreTrueOrRefusedWhicheverNodeThatStartedApartStaysDown) {
+  for (const Duration error : {0s, -10s}) {
+    for (int dead = 0; dead < 3; ++dead) {
+      SCOPED_TRACE(fmt::format("{} s, {}", error / 1s, dead));
+      StartApart apart(error, /*with_the_catalogue=*/false);
+      apart.stage.cluster.node(apart.team.extract(std::next(apart.team.begin(), dead)).value())
+          .crash(Crash::power);
+      apart.meet();
+      apart.expect_dates(/*are_known=*/error == 0s);
+    }
+  }
+}
+
+TEST(Dates, AreLeftOutOfAHistoryWhileNoMajorityOfTheClocksAgrees) {
+  Stage stage({.nodes = 4});
+  const std::string house = stage.commit(1, {house_in(town(0))}).document.ids.at(0);
+  for (NodeId id = 2; id <= 4; ++id) set_wall_clock(stage.cluster.node(id), id * -1min);
+  stage.world.run_for(3s);
+  stage.cluster.node(1).for_each_env([](SimEnv& env) { set_both_clocks(env, 1h); });
+  stage.world.run_for(3s);
+  EXPECT_FALSE(has_a_time(stage, house));
+  EXPECT_EQ(stage.search(1, town(0), as_of(true_time(stage) - 5s)).status, 503);
 }
 
 TEST(OpenDates, AreTrueOrRefusedWhileNodesWithWrongClocksAreStillApart) {
@@ -317,24 +365,26 @@ TEST(Dates, AreRefusedWhereAllClocksLeaptWhileTheCatalogueWasDown) {
 }
 
 TEST(Dates, AreUnknownWhereClocksWereSetBackWhileTheCatalogueHadNoLeader) {
-  MissedLeap leap;
-  const int32_t place = leap.place_apart();
-  ASSERT_LT(place, kTowns);
-  Stage& stage = leap.stage;
-  for (const NodeId one : leap.survey.catalogue) {
-    for (const NodeId other : leap.survey.catalogue) {
-      if (one != other) stage.world.cut(one, other);
+  for (const auto& [before, after] : {std::pair(10s, 60s), {2s, 3s}}) {
+    MissedLeap leap;
+    const int32_t place = leap.place_apart();
+    ASSERT_LT(place, kTowns);
+    Stage& stage = leap.stage;
+    for (const NodeId one : leap.survey.catalogue) {
+      for (const NodeId other : leap.survey.catalogue) {
+        if (one != other) stage.world.cut(one, other);
+      }
     }
+    stage.world.run_for(before);
+    stage.for_each_env([](SimEnv& env) { env.wall_clock_error = -1h; });
+    stage.world.run_for(before);
+    const std::string house =
+        stage.commit(leap.survey.shards.at(place).leader, {house_in(town(place))}).document.ids.at(0);
+    stage.world.run_for(after);
+    stage.world.heal();
+    stage.world.run_for(20s);
+    EXPECT_FALSE(has_a_time(stage, house)) << after / 1s;
   }
-  stage.world.run_for(10s);
-  stage.for_each_env([](SimEnv& env) { env.wall_clock_error = -1h; });
-  stage.world.run_for(10s);
-  const std::string house =
-      stage.commit(leap.survey.shards.at(place).leader, {house_in(town(place))}).document.ids.at(0);
-  stage.world.run_for(1min);
-  stage.world.heal();
-  stage.world.run_for(20s);
-  EXPECT_FALSE(has_a_time(stage, house));
 }
 
 TEST(Dates, AreTrueOrRefusedAfterALeapWhoseObserversHaveRestarted) {
