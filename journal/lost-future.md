@@ -17,3 +17,12 @@ The cost is that timestamps stop being dates, so a backup records the lead, and 
 
 A session token from the gap could have counted as none, like any foreign token. It gets one 410 instead, since the read could not show what the session
 has seen. Writes are let through, because one may be the repeat of a commit that the backup has.
+
+## What a restore cannot mend
+
+These were argued again, and nothing was built.
+
+- **A bare timestamp of another restore.** Two restores of one backup never talk, and each must accept every time in its kept history. So they need ranges that stay apart for as long as both live, which means leaps of decades.
+  A timestamp has under 240 years left, so a few restores in a chain would use them up. Longer leaps only put the collision off.
+- **A keyed repeat before the restore has begun.** A cluster that was started without `--restore` has received exactly what any new one has, and that must answer 404. The refusal is not recorded, so the repeat gets its first result afterwards.
+- **A backup from before 0.3.0.** It has neither the earlier restores nor the names of deleted collections, so nothing can be rebuilt. The restore is refused while a repeat could still come, and `--accept-repeats` is the operator's word that none will.

@@ -21,6 +21,7 @@ class Request:
     key: str
     headers: Message
     body: bytes
+    port: int  # The sender's.
 
 
 def error(status: int, code: str, message: str = "") -> Answer:
@@ -68,7 +69,8 @@ def mock_bucket() -> Iterator[Bucket]:
 
         def serve(self) -> None:
             url, body = urlsplit(self.path), self.rfile.read(int(self.headers.get("Content-Length", 0)))
-            request = Request(self.command, unquote(url.path)[1:].partition("/")[2], self.headers, body)
+            key = unquote(url.path)[1:].partition("/")[2]
+            request = Request(self.command, key, self.headers, body, self.client_address[1])
             prefix = parse_qs(url.query).get("prefix", [""])[0]
             status, content = bucket.before(request) or bucket.answer(request, prefix)
             self.send_response_only(status)

@@ -49,6 +49,15 @@ def test_a_start_after_a_stop_has_the_earlier_terms(own_map, tmp_path):
     assert (now["stepSeconds"], now["retentionSeconds"], now["holdSeconds"]) == (2, 90 * 86_400, 77)
 
 
+def test_a_new_archive_in_an_emptied_folder_has_the_usual_terms(own_map, tmp_path):
+    start(own_map, tmp_path / "archive", retentionSeconds=60)
+    varde("archive", "stop", "--url", own_map.url)
+    shutil.rmtree(tmp_path / "archive")
+    said = varde("archive", "start", "--url", own_map.url, tmp_path / "archive").stdout
+    assert own_map.get("/cluster/archive")["retentionSeconds"] == 7 * 86_400
+    assert "--step 15s --keep 604800s" in said
+
+
 def test_a_start_after_a_forced_stop_has_the_terms_that_the_destination_missed(own_map, bucket):
     start(own_map, PLACE, retentionSeconds=86_400, **bucket.keys)
     wait_until(lambda: "varde/standing" in bucket.objects)

@@ -49,6 +49,10 @@ Status start(const Options& options) {
   TRY(options.remote.call("PUT", "/cluster/archive", std::move(body).text()));
   fmt::print("The nodes are archiving to {}. `varde archive status` says what can be restored.\n",
              to.location);
+  // What was left out may come from an earlier start. The archive has begun, whether or not this is answered.
+  if (const Result<Json> terms = options.remote.call("GET", "/cluster/archive"))
+    fmt::print("Its terms are --step {}s --keep {}s --hold {}s.\n", double((*terms)["stepSeconds"]),
+               double((*terms)["retentionSeconds"]), double((*terms)["holdSeconds"]));
   return Done{};
 }
 

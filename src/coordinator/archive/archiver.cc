@@ -7,6 +7,7 @@
 #include "coordinator/archive/chain.h"
 #include "coordinator/archive/deputy.h"
 #include "coordinator/archive/destination.h"
+#include "coordinator/archive/losses.h"
 #include "coordinator/archive/upkeep.h"
 #include "coordinator/backup/backups.h"
 
@@ -15,6 +16,7 @@ namespace {
 
 constexpr Duration kPoll = 100ms, kPause = 1s, kIndexTime = 30s, kUpkeepTime = 10min, kSaveEvery = 30s;
 constexpr int kStepsBetweenUpkeep = 16;
+constexpr Duration kLongestRestOfPatrol = 4min;
 constexpr uint64_t kLeastBytesForABase = 256 << 20;
 
 // A restore or an override changes the past, so no chain can go on over one.
@@ -143,7 +145,8 @@ class Archiver {
         std::ignore = co_await note(std::move(troubled));
       }
       co_await sleep(context_.env, failures > 1 ? std::min(kPause, terms().step) : kPoll);
-      while (linked && !has_ended() && !has_finished_base() && context_.env.now() < began + terms().step &&
+      while (linked && !has_ended() && !has_finished_base() && !has_news_of_losses_ &&
+             context_.env.now() < began + terms().step &&
              (outline == outline_of(view()) || context_.env.now() < began + kPause))
         co_await sleep(context_.env, kPoll);
     }
@@ -171,6 +174,10 @@ class Archiver {
     if (!sketch_) {
       CO_TRY(co_await check_nothing_is_forgotten());
       if (!std::exchange(has_begun_, true)) {
+        // Those of an earlier start have no record that would say which are sound.
+        if (reached() == kNever) co_await patrol();
+        inherited_ = unlisted_in(state_, *links_);
+        tasks_.spawn(keep_patrolling());
         if (progress().base && progress().base->at != kNever) tasks_.spawn(write_base(progress().base->at));
         tasks_.spawn(keep_up());
       }
@@ -197,10 +204,14 @@ class Archiver {
           }));
     }
     std::set<TimeSpan> sound = *links_;
-    for (const TimeSpan span : damaged_) sound.erase(span);
+    std::erase_if(sound, [&](TimeSpan span) {
+      return damaged_.contains(span) || lost_.contains(span) || inherited_.contains(span);
+    });
+    has_news_of_losses_ = false;
     next.restorable = co_await offload(context_.env, Work::costly,
                                        [sound = std::move(sound)] { return restorable_in(sound); });
     next.trouble = base_trouble_.empty() ? upkeep_trouble_ : base_trouble_;
+    if (next.trouble.empty() && !lost_.empty()) next.trouble = lost_.rbegin()->second;
     CO_TRY(co_await note(std::move(next), link.whole));
     if (link.precedes_a_base) tasks_.spawn(write_base(link.span.until));
     sketch_.reset();
@@ -313,6 +324,37 @@ class Archiver {
     ended_ = true;
   }
 
+  // Most parts are never read again, so only this notices that one has gone.
+  Task<> patrol() {
+    constexpr size_t kAtOnce = 8;
+    std::erase_if(lost_, [&](const auto& loss) { return !links_->contains(loss.first); });
+    bool has_seen_all = true;
+    for (std::vector left(links_->begin(), links_->end()); !left.empty() && !has_ended();) {
+      std::vector<TimeSpan> some;
+      for (; !left.empty() && some.size() < kAtOnce; left.pop_back()) some.push_back(left.back());
+      const Result<Losses> found =
+          co_await outside([some](ObjectStore& objects) { return find_losses(objects, some); }, kUpkeepTime);
+      has_seen_all &= bool(found);
+      if (!found) continue;
+      for (const TimeSpan span : some)
+        has_news_of_losses_ |= (lost_.erase(span) > 0) != found->contains(span);
+      lost_.insert(found->begin(), found->end());
+    }
+    has_patrolled_ |= has_seen_all;
+  }
+
+  // It rests for at least as long as it has worked, which spares a slow line.
+  Task<> keep_patrolling() {
+    while (true) {
+      const Instant began = context_.env.now();
+      co_await patrol();
+      const Instant ended = context_.env.now();
+      co_await sleep(context_.env, ended - began);
+      while (context_.env.now() < ended + std::min(kStepsBetweenUpkeep * terms().step, kLongestRestOfPatrol))
+        co_await sleep(context_.env, kPause / 2);
+    }
+  }
+
   Task<> keep_up() {
     Upkeep::Damage damage;
     for (auto upkeep = std::make_shared<Upkeep>();;) {
@@ -341,8 +383,9 @@ class Archiver {
       upkeep_trouble_ = damage.empty() ? "" : damage.rbegin()->second;
       damaged_.clear();
       for (const auto& [span, why] : damage) {
-        if (earlier.contains(span)) damaged_.insert(span);
+        if (earlier.contains(span) || inherited_.contains(span)) damaged_.insert(span);
       }
+      if (has_patrolled_) inherited_.clear();
       std::set<TimeSpan> links = upkeep->links();
       std::ranges::copy_if(*links_, std::inserter(links, links.end()), [&](TimeSpan link) {
         return link.until > orders.head || link == TimeSpan{kNever, orders.base};
@@ -361,7 +404,10 @@ class Archiver {
   std::optional<Sketch> sketch_;
   uint64_t digest_ = 0, edition_ = 0;  // Of the last copy of the catalogue in the chain.
   std::string base_trouble_, upkeep_trouble_;
-  std::set<TimeSpan> damaged_;  // Links that upkeep cannot read.
+  std::set<TimeSpan> damaged_;    // Links that upkeep cannot read.
+  Losses lost_;                   // As the patrol found them.
+  std::set<TimeSpan> inherited_;  // They stay unlisted until both have looked for themselves.
+  bool has_patrolled_ = false, has_news_of_losses_ = false;
   Scope tasks_;
 };
 

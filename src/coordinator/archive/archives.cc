@@ -28,7 +28,8 @@ Result<ArchiveTerms> claim(ObjectStore& objects, const Identity& identity, Archi
                            const std::optional<Standing>& stopped, bool names_retention) {
   TRY(identity.check_free(objects));
   std::optional<Standing> standing = TRY(read_standing(objects));
-  if (stopped && (!standing || standing->until <= stopped->until)) standing = stopped;
+  const bool is_new = TRY(list_top(objects)).empty();
+  if (stopped && !is_new && (!standing || standing->until <= stopped->until)) standing = stopped;
   if (standing) {
     std::tie(terms.step, terms.retention, terms.hold) =
         std::tuple(standing->step, standing->retention, standing->hold);

@@ -7,7 +7,8 @@
 namespace varde::archive {
 namespace {
 
-constexpr Duration kRenewal = 1s, kTimeToLook = 1s, kTimeToAnswer = 3s, kTerm = 6s;
+constexpr Duration kRenewal = 1s, kTimeToLook = 2s, kTimeToAnswer = 3s, kTerm = 6s;
+constexpr int kMostFailedLooks = 4;
 
 }  // namespace
 
@@ -21,22 +22,40 @@ bool Deputy::keeps_the_archive() const {
   return context_.catalog.leading() ? deputy_ == kNoHost : context_.env.now() < appointed_until_;
 }
 
-// Silence does not count. A slow line is slow for all, and a new archiver would start its link again.
-Task<bool> Deputy::lacks_the_folder() {
+Task<Status> Deputy::look() {
   const CatalogView& view = context_.catalog.view();
   const ArchiveTerms terms = view.archive->terms;
-  if (terms.destination.is_bucket()) co_return false;
-  auto look = [identity = Identity(view, terms.mark)](ObjectStore& objects) {
+  auto check = [identity = Identity(view, terms.mark)](ObjectStore& objects) {
     return identity.check(objects);
   };
-  const Status seen = co_await outside_.run(terms.destination, kTimeToLook, std::move(look));
-  co_return seen.is(Errc::io);
+  co_return co_await outside_.run(terms.destination, kTimeToLook, std::move(check));
 }
 
+// Only a missing folder counts at once. A line may just be busy, and a new archiver starts its link again.
+Task<bool> Deputy::is_cut_off() {
+  const ArchiveState& archive = *context_.catalog.view().archive;
+  if (archive.progress.trouble.empty() || context_.env.now() < next_look_) {
+    failed_looks_ = 0;
+    co_return false;
+  }
+  const bool is_bucket = archive.terms.destination.is_bucket();
+  const Status seen = co_await look();
+  if (seen) next_look_ = context_.env.now() + kTerm;
+  failed_looks_ = seen ? 0 : std::min(failed_looks_ + 1, kMostFailedLooks);
+  co_return failed_looks_ == kMostFailedLooks || (seen.is(Errc::io) && !is_bucket);
+}
+
+// A line that is slow or down for all moves nothing, since a new deputy must have had an answer.
 Task<Result<bool>> Deputy::accept(uint64_t archive) {
   const std::optional<ArchiveState>& known = context_.catalog.view().archive;
   if (!known || known->id != archive) co_return false;
-  const bool accepts = !co_await lacks_the_folder();
+  bool accepts = false;
+  if (context_.env.now() < appointed_until_) {
+    accepts = !co_await is_cut_off();
+  } else {
+    accepts = bool(co_await look());
+    failed_looks_ = 0;
+  }
   appointed_until_ = accepts ? context_.env.now() + kTerm : Instant{};
   co_return accepts;
 }
@@ -56,7 +75,7 @@ Task<HostId> Deputy::appoint(uint64_t archive) {
   co_return kNoHost;
 }
 
-// A deputy stays while it can, also when the leader has the folder again.
+// A deputy stays while it can, also when the leader reaches the archive again.
 Task<> Deputy::keep_appointing() {
   const Catalog& catalog = context_.catalog;
   while (true) {
@@ -67,11 +86,10 @@ Task<> Deputy::keep_appointing() {
       continue;
     }
     const uint64_t id = archive->id;
-    if (deputy_ == kNoHost && (archive->progress.trouble.empty() || !co_await lacks_the_folder())) continue;
+    if (deputy_ == kNoHost && !co_await is_cut_off()) continue;
     const HostId next = co_await appoint(id);
     if (std::exchange(deputy_, next) != next && next != kNoHost)
-      spdlog::warn("this node does not see the archive's folder, so node {} keeps the archive",
-                   node_of(next));
+      spdlog::warn("this node cannot reach the archive, so node {} keeps it", node_of(next));
   }
 }
 

@@ -1,4 +1,4 @@
-// Which host keeps the archive: the catalogue's leader, or a deputy if the leader lacks the folder.
+// Which host keeps the archive: the catalogue's leader, or a deputy if the leader cannot reach it.
 //
 // For some seconds two may both do so, or none. That is safe: see README.md on a deposed archiver.
 #pragma once
@@ -8,7 +8,7 @@
 
 namespace varde::archive {
 
-// Makes a host the deputy for some seconds, unless it lacks the folder too.
+// Makes a host the deputy for some seconds, unless it cannot reach the archive either.
 struct AppointDeputy {
   static constexpr Verb kVerb = 172;
   static constexpr Format kSince = kDatedArchiveFormat;
@@ -24,7 +24,8 @@ class Deputy {
   [[nodiscard]] bool keeps_the_archive() const;  // Whether this host does.
 
  private:
-  Task<bool> lacks_the_folder();
+  Task<Status> look();
+  Task<bool> is_cut_off();
   Task<Result<bool>> accept(uint64_t archive);
   Task<HostId> appoint(uint64_t archive);
   Task<> keep_appointing();
@@ -33,6 +34,8 @@ class Deputy {
   Outside& outside_;
   HostId deputy_ = kNoHost;  // Of this host, while it leads.
   Instant appointed_until_{};
+  Instant next_look_{};
+  int failed_looks_ = 0;  // In a row, while the archive has trouble.
   Scope tasks_;
 };
 

@@ -3,6 +3,7 @@
 #include "base/rules.h"
 #include "coordinator/archive/catalogue_at.h"
 #include "coordinator/archive/chain.h"
+#include "coordinator/archive/losses.h"
 #include "shard/protocol/archive.h"
 
 namespace varde::archive {
@@ -112,6 +113,11 @@ Result<RestorePlan> plan_restore(ObjectStore& objects, const std::set<TimeSpan>&
   const std::vector<std::vector<TimeSpan>> chains = chains_to(links, at);
   if (chains.empty()) return fail(Errc::history_gone, "the archive does not have the time {:016x}", raw(at));
   auto chain = std::ranges::find(chains, resumes, [&](const auto& one) { return id_of(one, at); });
+  // The moments behind a base that has lost a part stay listed while an older one leads to them.
+  const auto has_its_base = [&](const auto& one) {
+    return bool(check_parts_are_there(objects, one.front()));
+  };
+  if (chain == chains.end() && chains.size() > 1) chain = std::ranges::find_if(chains, has_its_base);
   if (chain == chains.end()) chain = chains.begin();
   std::vector<Link> read;
   for (const TimeSpan span : *chain) read.push_back(TRY(read_link(objects, span)));

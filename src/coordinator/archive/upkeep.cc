@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "coordinator/archive/chain.h"
+#include "coordinator/archive/losses.h"
 #include "shard/protocol/archive.h"
 
 namespace varde::archive {
@@ -30,18 +31,6 @@ std::vector<LayerVersion> join(std::vector<LayerVersion> all) {
   }
   std::ranges::stable_partition(joined, is_an_end);
   return joined;
-}
-
-Status check_parts_are_there(ObjectStore& objects, TimeSpan span) {
-  Link link = TRY(read_link(objects, span));
-  for (const Edition& edition : link.editions) link.parts.push_back(edition.copy);
-  const std::vector<std::string> names = TRY(objects.list(folder_name(span)));
-  for (const Part& part : link.parts) {
-    const std::string name = part_name(span, part);
-    if (!std::ranges::binary_search(names, name.substr(name.rfind('/') + 1)))
-      return fail(Errc::not_found, "{} is missing", name);
-  }
-  return Done{};
 }
 
 }  // namespace
