@@ -14,4 +14,4 @@ A deleted collection keeps the names of lines that are purged before it. A propo
 
 **Test.** `tests/backup/test_returning_rules.py`.
 
-**Cost.** The lines must be brought back or created first. Polygons whose lines 0.4.0 purged may be unable to learn the name, and then come back only under another name.
+**Cost.** The lines must be brought back or created first. It also [refused some collections for good](rule-kept-a-collection-from-returning.md).

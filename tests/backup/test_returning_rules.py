@@ -116,3 +116,32 @@ def test_a_rule_that_stood_does_not_fail_with_a_proposal(own_map, tmp_path):
     varde(*restore, "--collection", "houses", "--as", "houses")
     wait_until(lambda: not is_checking(), 60)
     assert_roads_keep_out(own_map)
+
+
+def test_collections_that_name_each_other_are_restored(make_cluster, tmp_path):
+    source, target = (Service(make_cluster(nodes=1).url) for _ in range(2))
+    for name in "pq":
+        source.collection(id=name, enforce=True)
+    for name, other in ("pq", "qp"):
+        source.call("PATCH", f"/collections/{name}", 200, json={"notCrossedBy": [other]})
+    source.add("q", HOUSE)
+    varde("backup", "--url", source.url, tmp_path / "backup")
+    restore = ["restore", tmp_path / "backup", "--url", target.url, "--collection"]
+    assert "no longer names 'q'" in varde(*restore, "p", "--as", "p").stderr
+    assert "no longer" not in varde(*restore, "q", "--as", "q").stderr
+    target.commit(insert("p", THROUGH_THE_HOUSE), status=422)
+
+
+def test_collections_that_wait_for_each_other_are_undeleted(make_cluster):
+    live = Service(make_cluster(nodes=1).url)
+    numbers = {}
+    for polygons, lines in (("houses", "roads"), ("roads", "houses")):
+        live.collection(id=lines)
+        live.collection(id=polygons, enforce=True, notCrossedBy=[lines])
+        remove(live, polygons)
+        numbers[polygons] = live.get("/cluster/deleted-collections")["collections"][-1]["number"]
+        remove(live, lines)
+    back = ["collection", "undelete", "--url", live.url, "--number"]
+    assert "no longer names 'roads'" in varde(*back, numbers["houses"], "houses", "--as", "houses").stderr
+    assert "no longer" not in varde(*back, numbers["roads"], "roads", "--as", "roads").stderr
+    wait_until(lambda: live.get("/collections/roads")["notCrossedBy"] == ["houses"])

@@ -131,6 +131,9 @@ Status undelete(const Options& options) {
                                        fmt::format(R"({{"as":{}}})", json::quote(options.new_name)));
     const HttpResponse reply = TRY(options.remote.send(request));
     if (reply.status >= 400) return error_of(reply);
+    const Json said = TRY(Json::parse(reply.body));
+    if (first && said["warning"].is_string())
+      fmt::print(stderr, "Warning: {}.\n", text_or_empty(said["warning"]));
     if (reply.status != 202) break;
     if (first) fmt::print(stderr, "Copying the features. That goes on if you interrupt this.\n");
   }

@@ -26,6 +26,54 @@ Result<CollectionId> named_number(const Call& call) {
 
 using NameOf = FunctionRef<std::string(CollectionId)>;
 
+// Format 4 dropped an original as it was undeleted, but its heir tells where it came from.
+std::string name_of_lines(const CatalogView& view, const Shelved& deleted, CollectionId lines) {
+  if (std::string name = catalog::name_of_lines(view, deleted, lines); !name.empty()) return name;
+  const auto is_heir = [&](const Collection& one) {
+    return one.request == Arrivals::undeletion(lines, one.name) && one.succession &&
+           one.succession->lineage <= lines;  // Or it came back under a new name.
+  };
+  for (const auto& [name, collection] : view.collections) {
+    if (is_heir(collection)) return name;
+  }
+  for (const auto& [id, shelved] : view.shelved) {
+    if (is_heir(shelved.collection)) return shelved.collection.name;
+  }
+  return "";
+}
+
+// The lines that an undeletion would wait for in vain: those whose name is lost, or which wait for it.
+std::map<CollectionId, std::string> lines_left_out(const CatalogView& view, const Shelved& original) {
+  const auto awaited_by = [&](const std::string& name) {
+    std::vector<std::string> names;
+    for (const auto& [id, kept] : view.shelved) {
+      if (kept.collection.name != name || view.collections.contains(name) || !catalog::find_deleted(view, id))
+        continue;
+      for (const CollectionId lines : catalog::lines_in(kept.collection))
+        names.push_back(name_of_lines(view, kept, lines));
+    }
+    return names;
+  };
+  std::map<CollectionId, std::string> left_out;
+  for (const CollectionId lines : catalog::lines_in(original.collection)) {
+    const std::string name = name_of_lines(view, original, lines);
+    if (name.empty() || catalog::waits_for(name, original.collection.name, awaited_by))
+      left_out[lines] = name;
+  }
+  return left_out;
+}
+
+JsonText warning_of_undeletion(const CatalogView& view, CollectionId id, const std::string& name) {
+  const auto original = view.shelved.find(id);
+  if (original == view.shelved.end() || original->second.collection.name != name) return {};
+  std::vector<std::string> names;
+  for (const auto& [number, lines] : lines_left_out(view, original->second))
+    names.push_back(lines.empty() ? "a collection that was purged" : fmt::format("'{}'", lines));
+  if (names.empty()) return {};
+  return fmt::format("its rule notCrossedBy no longer names {}: set it again once the lines are there",
+                     fmt::join(names, ", "));
+}
+
 Status find_lines(const CatalogView& view, NameOf name_of, Crs storage, Rules& rules) {
   constexpr std::string_view kOtherwise = "Under another name it comes without that rule";
   for (const CollectionId former : std::exchange(rules.not_crossed_by, {})) {
@@ -152,8 +200,11 @@ Reply undelete_collection(Call& call) {
   Errand errand = call.errand(deadline);
   if (errand.request) errand.request->proposal = Arrivals::undeletion(id, name);
   const Arrivals::Adapt bind = [&view = call.catalog.view()](const Shelved& original, Collection& copy) {
-    return bind_lines(
-        view, [&](CollectionId lines) { return catalog::name_of_lines(view, original, lines); }, copy);
+    for (const auto& [lines, former] : lines_left_out(view, original)) {
+      if (copy.rules) copy.rules->not_crossed_by.erase(lines);
+      if (copy.proposal) copy.proposal->rules.not_crossed_by.erase(lines);
+    }
+    return bind_lines(view, [&](CollectionId lines) { return name_of_lines(view, original, lines); }, copy);
   };
   bool is_back = true;
   if (call.earlier) {
@@ -164,7 +215,8 @@ Reply undelete_collection(Call& call) {
   // So that the hosts list it without the catalogue. The finish may not have got so far.
   if (is_back) std::ignore = co_await call.catalog.compare_copies(deadline);
   call.database.catch_up(call.session);
-  const JsonText reply = JsonText::object({{"id", name}});
+  const JsonText reply =
+      JsonText::object({{"id", name}, {"warning", warning_of_undeletion(call.catalog.view(), id, name)}});
   co_return is_back ? created(call.collection_url(name), reply) : respond(202, reply);
 }
 

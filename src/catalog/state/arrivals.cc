@@ -15,6 +15,7 @@ bool numbers_tries(const CatalogView& view) { return view.format >= kArrivalsFor
 
 // Rises when an override becomes known, and again when every shard has been seen to serve after it.
 uint64_t progress_of_overrides(const CatalogView& view) {
+  if (!enforced("whole-copies")) return 0;
   return 2 * view.history.overrides.size() - view.history.unmended().size();
 }
 
@@ -44,13 +45,6 @@ Shelved drop_copy(CatalogView& view, CollectionId id) {
 
 void end_try(CatalogView& view, CollectionId id, const Error& why) {
   tell_requests(view, drop_copy(view, id).collection.request, why);
-}
-
-std::set<CollectionId> lines_in(const Collection& collection) {
-  std::set<CollectionId> lines;
-  for (const Rules* rules : collection.binding_rules())
-    lines.insert(rules->not_crossed_by.begin(), rules->not_crossed_by.end());
-  return lines;
 }
 
 Status check_can_finish(const CatalogView& view, const Shelved& copy) {
@@ -135,6 +129,25 @@ std::string name_of_lines(const CatalogView& view, const Shelved& deleted, Colle
   return first == view.tombstones.end() ? "" : first->name;
 }
 
+std::set<CollectionId> lines_in(const Collection& collection) {
+  std::set<CollectionId> lines;
+  for (const Rules* rules : collection.binding_rules())
+    lines.insert(rules->not_crossed_by.begin(), rules->not_crossed_by.end());
+  return lines;
+}
+
+bool waits_for(const std::string& lines, const std::string& polygons,
+               FunctionRef<std::vector<std::string>(const std::string&)> awaited_by) {
+  std::set<std::string> seen{lines};
+  for (std::vector left{lines}; !left.empty() && !seen.contains(polygons);) {
+    const std::vector<std::string> awaited = awaited_by(left.back());
+    left.pop_back();
+    std::ranges::copy_if(awaited, std::back_inserter(left),
+                         [&](const std::string& name) { return seen.insert(name).second; });
+  }
+  return seen.contains(polygons);
+}
+
 Status begin_arrival(CatalogState& state, const command::BeginArrival& begin) {
   CatalogView& view = state.view;
   Shelved copy = begin.copy;
@@ -188,7 +201,7 @@ Status finish_arrival(CatalogState& state, const command::FinishArrival& finish)
   view.shelved.erase(collection.id);
   follow_history_of(state, collection, view.history.horizons.extract(collection.id).mapped());
   if (view.archive) view.archive->arrived.insert(collection.id);
-  if (!numbers_tries(view)) return purge(state, copy.original);
+  if (!numbers_tries(view) || !enforced("original-kept")) return purge(state, copy.original);
   tell_requests(view, collection.request, std::nullopt);
   if (copy.original != 0) view.shelved.at(copy.original).original = collection.id;
   for (Tear tear : std::vector(view.history.tears)) {  // The copy has the original's past.

@@ -9,6 +9,7 @@
 // - The rules of a copy name only collections that are in use.
 #pragma once
 
+#include "base/function_ref.h"
 #include "catalog/state/safekeeping_commands.h"
 
 namespace varde::catalog {
@@ -21,8 +22,13 @@ inline CollectionId heir_of(const Shelved& shelved) { return shelved.is_arriving
 Result<const Shelved*> find_deleted(const CatalogView& view, CollectionId id);
 const Shelved* arrival_for(const CatalogView& view, uint64_t request);
 Error try_has_ended();
-// The name that a collection in the rules of a deleted one had. Empty if it was purged before format 5.
+// The name that a collection in the rules of a deleted one had. Empty if format 4 left no trace of it.
 std::string name_of_lines(const CatalogView& view, const Shelved& deleted, CollectionId lines);
+// Whether the missing collection `lines` can itself come back only after `polygons`, so that one of their
+// rules has to give way. `awaited_by` names the missing lines of a missing collection.
+bool waits_for(const std::string& lines, const std::string& polygons,
+               FunctionRef<std::vector<std::string>(const std::string&)> awaited_by);
+std::set<CollectionId> lines_in(const Collection& collection);  // Those that its binding rules name.
 
 Status begin_arrival(CatalogState& state, const command::BeginArrival& begin);
 Status finish_arrival(CatalogState& state, const command::FinishArrival& finish);

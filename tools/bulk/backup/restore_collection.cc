@@ -4,6 +4,7 @@
 
 #include <random>
 
+#include "api/http/url.h"
 #include "api/read/binary.h"
 #include "bulk/backup/line.h"
 #include "bulk/backup/source.h"
@@ -23,11 +24,9 @@ Status check_is_upgraded(BlockingLine& line) {
 }
 
 // The numbers and names of the collections that are to keep out of its polygons.
-Result<std::vector<Collection>> lines_of(BackupOptions options, Manifest& chosen) {
+Result<std::vector<Collection>> lines_of(BlockingLine& line, BackupOptions options, Manifest& chosen) {
   Collection& polygons = chosen.collections.front();
-  std::set<CollectionId> named;
-  for (const Rules* rules : polygons.binding_rules())
-    named.insert(rules->not_crossed_by.begin(), rules->not_crossed_by.end());
+  const std::set<CollectionId> named = catalog::lines_in(polygons);
   std::vector<Collection> lines;
   if (named.empty()) return lines;
   // An old copy beside the real one must not refuse edits of the lines.
@@ -40,8 +39,30 @@ Result<std::vector<Collection>> lines_of(BackupOptions options, Manifest& chosen
   options.collection.clear();
   options.at = fmt::format("{:016x}", raw(chosen.at));
   const std::unique_ptr<RestoreSource> whole = TRY(open_source(options, {}));
-  for (const Collection& other : whole->manifest().collections) {
-    if (named.contains(other.id)) lines.push_back({.id = other.id, .name = other.name});
+  const std::vector<Collection>& saved = whole->manifest().collections;
+  const auto awaited_by = [&](const std::string& name) {
+    const std::set<CollectionId> ids = catalog::lines_in(*std::ranges::find(saved, name, &Collection::name));
+    std::vector<std::string> names;
+    if (ids.empty() || !line.call("GET", "/collections/" + api::percent_encode(name)).is(Errc::not_found))
+      return names;
+    for (const Collection& other : saved) {
+      if (ids.contains(other.id)) names.push_back(other.name);
+    }
+    return names;
+  };
+  for (const Collection& other : saved) {
+    if (!named.contains(other.id)) continue;
+    if (!catalog::waits_for(other.name, polygons.name, awaited_by)) {
+      lines.push_back({.id = other.id, .name = other.name});
+      continue;
+    }
+    fmt::print(
+        stderr,
+        "'{0}' and '{1}' wait for each other, so the rule notCrossedBy of '{0}' no longer names '{1}'. "
+        "Once that is back, set it again with `varde collection rules`.\n",
+        polygons.name, other.name);
+    if (polygons.rules) polygons.rules->not_crossed_by.erase(other.id);
+    if (polygons.proposal) polygons.proposal->rules.not_crossed_by.erase(other.id);
   }
   return lines;
 }
@@ -55,11 +76,11 @@ Status restore_collection(const BackupOptions& options, RestoreSource& source, R
                .format = catalog::kArrivalsFormat,
                .history = {.horizons = chosen.history.horizons, .whole_from = chosen.history.whole_from}};
   one.collections.front().name = options.name;
-  std::vector<Collection> lines = TRY(lines_of(options, one));
-  std::ranges::move(lines, std::back_inserter(one.collections));
-
   BlockingLine line(target.cluster);
   TRY(check_is_upgraded(line));
+  std::vector<Collection> lines = TRY(lines_of(line, options, one));
+  std::ranges::move(lines, std::back_inserter(one.collections));
+
   std::random_device entropy;
   const uint64_t run = std::uniform_int_distribution<uint64_t>(1)(entropy);
   const Bytes number = TRY(line.call("PUT", restore_path(run) + "/arrival", binary::write(one)));
