@@ -34,8 +34,16 @@ Task<Result<Bytes>> insist(Cluster& cluster, HttpRequest request) {
 }
 
 Task<Result<Backup>> take_backup(Cluster& cluster) {
-  Backup backup{
-      CO_TRY(binary::read<Manifest>(CO_TRY(co_await insist(cluster, {"POST", "/cluster/backups"}))))};
+  Manifest manifest = CO_TRY(co_await begin_backup(cluster));
+  co_return co_await finish_backup(cluster, std::move(manifest));
+}
+
+Task<Result<Manifest>> begin_backup(Cluster& cluster) {
+  co_return binary::read<Manifest>(CO_TRY(co_await insist(cluster, {"POST", "/cluster/backups"})));
+}
+
+Task<Result<Backup>> finish_backup(Cluster& cluster, Manifest manifest) {
+  Backup backup{std::move(manifest)};
   const std::string path = fmt::format("/cluster/backups/{:016x}", backup.manifest.id);
   const auto read = [&](const ArchiveRequest& request) -> Task<Result<ArchiveRequest::Reply>> {
     co_await cluster.sleep(cluster.world().random().between(0ms, 300ms));

@@ -16,6 +16,8 @@ Task<Result<Bytes>> insist(Cluster& cluster, HttpRequest request);
 
 // Goes on asking, at any node, until it has the whole backup.
 Task<Result<Backup>> take_backup(Cluster& cluster);
+Task<Result<Manifest>> begin_backup(Cluster& cluster);  // Its two halves.
+Task<Result<Backup>> finish_backup(Cluster& cluster, Manifest manifest);
 
 // For a new cluster without faults. False if it refuses a request.
 [[nodiscard]] bool restore_into(Cluster& cluster, const Backup& backup);

@@ -152,7 +152,8 @@ Timestamp advance_safekeeping(CatalogState& state, Duration elapsed) {
     const Shelved& shelved = one.second;
     const bool is_wanted = !shelved.is_arriving() && holds && (shelved.at == kNever || shelved.at > archived);
     if (shelved.left > 0s || is_wanted) return false;
-    if (!shelved.is_arriving() && is_being_backed_up(state, shelved)) return false;
+    if (!shelved.is_arriving() && is_being_backed_up(state, shelved) && enforced("backup-keeps-purged"))
+      return false;
     view.history.horizons.erase(one.first);
     if (shelved.is_arriving()) mark_deleted(view.definitions, one.first);
     return true;

@@ -14,6 +14,7 @@ namespace {
 namespace command = catalog::command;
 
 constexpr Duration kPoll = 50ms;
+constexpr uint64_t kQuicklyCounted = 10'000;
 
 struct Copying {
   archive::Sketch sketch{.left = {archive::Cursor{}}};
@@ -77,7 +78,7 @@ Task<Status> Arrivals::check_whole(Reader& reader, uint64_t number, CollectionId
   const Predicate all = *Predicate::compile({.collection = copy, .ids_only = true});
   reader.allow_time_for(all);
   const auto found = CO_TRY(harmless(co_await count_matches(reader, all, {{ReadTime::Mode::fresh}}))).count;
-  if (found == static_cast<decltype(Answer::count)>(features)) co_return Done{};
+  if (found == static_cast<decltype(Answer::count)>(features) || !enforced("whole-copies")) co_return Done{};
   const Error why = fail(Errc::conflict, "the copy had {} features instead of {}, and was dropped: try again",
                          found, features);
   const Status abandoned =
@@ -89,12 +90,13 @@ Task<Status> Arrivals::check_whole(Reader& reader, uint64_t number, CollectionId
 }
 
 Task<Status> Arrivals::finish(uint64_t number, uint64_t features) {
-  Reader reader(context_, context_.deadline());  // A large count earns it more time.
+  const Instant usual = context_.deadline();
+  Reader reader(context_, usual);  // A large count earns it more time.
   CO_TRY(co_await prepare(reader.deadline()));
   // No try gets a number that a client already has, so one that is not found now cannot be finished below.
   if (const Shelved* copy = context_.catalog.view().arrival_by(number))
     CO_TRY(co_await check_whole(reader, number, copy->collection.id, features));
-  const Instant deadline = reader.deadline();
+  const Instant deadline = features < kQuicklyCounted ? usual : reader.deadline();
   CO_TRY(co_await fence_shards(context_, deadline));  // For a predecessor.
   const Timestamp now = CO_TRY(co_await Reader(context_, deadline).settled_time());
   const Status named = co_await context_.catalog.safekeep({command::FinishArrival{number, now}}, deadline);

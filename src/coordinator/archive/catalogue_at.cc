@@ -1,5 +1,6 @@
 #include "coordinator/archive/catalogue_at.h"
 
+#include "base/rules.h"
 #include "catalog/state/dated_changes.h"
 
 namespace varde::archive {
@@ -174,7 +175,8 @@ Result<Manifest> catalogue_at(ObjectStore& objects, std::span<const Link> links,
   CatalogueCopy later = TRY(take_last());
   if (!was_changing) return std::move(later.manifest);
   Manifest earlier = TRY(take_last()).manifest;
-  const std::optional<Changes> changes = TRY(changes_between(earlier, later, at));
+  const std::optional<Changes> changes =
+      enforced("dated-changes") ? TRY(changes_between(earlier, later, at)) : std::nullopt;
   std::set<CollectionId> unmade;
   if (changes) unmade = TRY(yet_to_be_made(objects, links.back(), *changes, at));
   return between(std::move(earlier), std::move(later), changes, unmade, at);

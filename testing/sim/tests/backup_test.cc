@@ -114,6 +114,31 @@ TEST(Backup, IsSoundAfterClocksWereOverACenturyApart) {
   EXPECT_TRUE(check_times(stage.cluster.run(take_backup(stage.cluster)).value()->manifest));
 }
 
+// An override of the catalogue can lose a base's pin. So does a restore that is not given it.
+TEST(Backup, NamesAWorkspaceWithoutItsBaseUntilThatIsDiscarded) {
+  Stage source;
+  const std::string workspace = source.open_workspace();
+  Backup backup = *source.cluster.run(take_backup(source.cluster)).value();
+  backup.manifest.pins.clear();
+  World world(2);
+  Cluster cluster(world, {.settings = {.recent_window = 2s}});
+  world.run_for(3s);
+  const std::string path = fmt::format("/cluster/restores/{:016x}", backup.manifest.id);
+  ASSERT_EQ(cluster.call(1, {"PUT", path, {}, binary::write(backup.manifest)})->status, 204);
+  for (const BytesView page : backup.pages)
+    ASSERT_EQ(cluster.call(1, {"POST", path + "/pages", {}, binary::write(page)})->status, 204);
+  ASSERT_EQ(cluster.call(1, {"POST", path + "/finish", {}, binary::write(backup.manifest)})->status, 204);
+  world.run_for(10s);
+
+  const Result<Backup> refused = cluster.run(take_backup(cluster)).value();
+  ASSERT_FALSE(refused);
+  EXPECT_THAT(refused.error().detail,
+              testing::AllOf(testing::HasSubstr(R"("status":409)"),
+                             testing::HasSubstr(workspace.substr(workspace.rfind('/') + 1))));
+  ASSERT_EQ(cluster.call(1, {"DELETE", workspace})->status, 204);
+  EXPECT_TRUE(cluster.run(take_backup(cluster)).value());
+}
+
 TEST(Backup, APageThatAFrozenNodeSendsLateBringsNoDeletedFeatureBack) {
   Stage source;
   const Answered stored = source.commit(1, {house_in(town(0))});
