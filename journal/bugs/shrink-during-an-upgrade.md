@@ -7,4 +7,4 @@
 - **Test.** `Core.AVoterThatIsLeavingKeepsACommitThatTheOneThatStaysHasForgotten`, which also plays the loss with joint steps. That fix had only been argued.
 - **Cost.** One more entry for such a step.
 - **Not chosen.** Refusing the step until the upgrade has ended could keep an old node from being drained, and so the upgrade from ending.
-- **Left.** A leader that still runs 0.3.0 takes the old step.
+- **Left.** A leader that still runs 0.3.0 takes the old step, so [the setting is refused](replicas-lowered-under-an-old-leader.md).

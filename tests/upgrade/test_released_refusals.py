@@ -49,6 +49,15 @@ def test_no_rule_ends_until_its_end_can_be_recorded(old):
     live.call("PATCH", f"/collections/{ruled}", 200, json=endings[0])
 
 
+def test_replicas_are_not_lowered_while_an_old_node_may_lead(old):
+    live = Service(old.url)
+    upgrade(old.nodes[0])
+    assert "upgraded" in live.call("PATCH", "/cluster/settings", 503, json={"replicas": 1}).text
+    assert live.call("PATCH", "/cluster/settings", 200, json={"repairSeconds": 30}).json()["replicas"] == 3
+    finish(*old.nodes[1:])
+    live.call("PATCH", "/cluster/settings", 200, json={"replicas": 1})
+
+
 def test_no_list_of_collections_is_given_without_the_catalogue(make_cluster):
     with V030.installed():
         cluster = make_cluster(nodes=2, replicas=1)

@@ -275,7 +275,9 @@ Reply patch_settings(Call& call) {
     const Settings settings = CO_TRY(patched(call.catalog.view().settings, call.request.body));
     if (settings.undo_window != Settings().undo_window)
       CO_TRY(co_await call.database.await_format(kHistoryFormat, deadline));
-    if (settings.awaits_restore || settings.undelete_window != Settings().undelete_window)
+    // A leader of format 3 drops voters in a way that lets one old disk erase commits.
+    const bool drops_voters = settings.replicas < call.catalog.view().settings.replicas;
+    if (drops_voters || settings.awaits_restore || settings.undelete_window != Settings().undelete_window)
       CO_TRY(co_await call.database.await_format(4, deadline));
     const Status changed =
         co_await call.admin.change_settings(settings, call.errand(deadline, describe(settings).text()));
