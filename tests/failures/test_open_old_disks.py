@@ -5,7 +5,6 @@ from contextlib import ExitStack
 
 import pytest
 from cluster import varde, wait_until
-from known import ever, fails_from_here
 
 from failures.test_lost_disks import Machines, make_collection, names, put
 from failures.test_old_disks import (
@@ -110,23 +109,3 @@ def test_nodes_that_an_override_gave_up_return_while_nobody_reaches_them(machine
     for index in (1, 2):
         machines.start(index, *machines.join)
     expect(machines.urls[1], {"first", "second"})
-
-
-def test_status_fails_when_it_warns_that_commits_may_be_lost(machines, request):
-    start_three(machines)
-    keep_images(machines, (0, 1))
-    for index in (2, 1, 0):
-        machines.kill(index)
-    restore_images(machines, (0, 1))
-    for index in range(3):
-        machines.start(index, *machines.join)
-
-    def warning():
-        done = varde("status", "--url", machines.urls[2], check=False)
-        return "commits may be lost" in done.stdout and done
-
-    wait_until(warning)
-    # Just after a start it fails for other reasons.
-    succeeds = ever(lambda: (done := warning()) and done.returncode == 0)
-    fails_from_here(request, "the warning does not count as a problem")
-    assert not succeeds

@@ -4,6 +4,7 @@
 #include "cli/archive.h"
 #include "cli/certificates.h"
 #include "cli/remote.h"
+#include "replication/restart/findings.h"
 #include "replication/restart/successors.h"
 
 namespace varde {
@@ -190,7 +191,8 @@ void diagnose_nodes(const Json& cluster, std::set<uint64_t>& up, std::vector<std
     if (text_or_empty(node["warning"]).find(replica::kHasSetAside) != std::string_view::npos) {
       problems.push_back(fmt::format(
           "Node {} has set copies aside, and the map may lack their data. Keep its data folder. An override "
-          "brings back areas that no shard has. To give up a copy, delete the file that is named above.",
+          "brings back areas that no shard has, and `varde admin rescue` other features. To give up a copy, "
+          "delete the file that is named above.",
           id));
     }
     if (const std::string_view trouble = text_or_empty(node["trouble"]); !trouble.empty()) {
@@ -255,6 +257,27 @@ void diagnose_catalogue(const Json& cluster, const std::set<uint64_t>& up,
     problems.push_back(
         fmt::format("The catalogue has yet to get {} replicas. Stop no node until it has.", due));
   }
+}
+
+void diagnose_old_disks(const Json& cluster, std::vector<std::string>& problems) {
+  std::set<uint64_t> old;
+  for (const Element node : cluster["nodes"]) {
+    const auto is_found = [&](std::string_view finding) {
+      return text_or_empty(node["warning"]).starts_with(finding);
+    };
+    if (std::ranges::any_of(replica::kFindings, is_found)) old.insert(node["id"]);
+  }
+  std::vector<uint64_t> exposed;
+  for (const Element shard : cluster["shards"]) {
+    const std::vector<uint64_t> replicas = ids_in(shard["replicas"]);
+    if (2 * count_up(replicas, old) > replicas.size()) exposed.push_back(shard["id"]);
+  }
+  if (exposed.empty()) return;
+  problems.push_back(fmt::format(
+      "{} shards ({}) have most of their replicas on nodes {}. If those disks failed or were rolled back "
+      "together, commits may be lost. Check the latest work. This ends when those nodes restart, one at a "
+      "time.",
+      exposed.size(), some_of(exposed), some_of({old.begin(), old.end()})));
 }
 
 std::vector<std::string> diagnose(const Json& cluster) {
@@ -327,17 +350,12 @@ std::vector<uint64_t> shards_that_need_one_zone(const Json& cluster) {
 // What has gone wrong, but keeps nothing from serving now.
 std::vector<std::string> warnings_in(const Json& cluster) {
   std::vector<std::string> warnings;
-  std::set<uint64_t> warned;
   for (const Element node : cluster["nodes"]) {
     const std::string_view warning = text_or_empty(node["warning"]);
     if (warning.empty()) continue;
-    warned.insert(node["id"]);
     warnings.push_back(fmt::format("Node {}: {}. See its log.", uint64_t(node["id"]), warning));
   }
-  std::vector<uint64_t> exposed;
   for (const Element shard : cluster["shards"]) {
-    const std::vector<uint64_t> replicas = ids_in(shard["replicas"]);
-    if (2 * count_up(replicas, warned) > replicas.size()) exposed.push_back(shard["id"]);
     Array areas;
     if (shard["lost"].get(areas) != simdjson::SUCCESS) continue;
     for (const Element area : areas) {
@@ -346,13 +364,6 @@ std::vector<std::string> warnings_in(const Json& cluster) {
                       "lost, but for backups.",
                       simdjson::minify(area["keys"]), simdjson::minify(area["bbox"])));
     }
-  }
-  if (!exposed.empty()) {
-    warnings.push_back(
-        fmt::format("{} shards ({}) have most of their replicas on those nodes. If their disks failed or "
-                    "were rolled back "
-                    "together, commits may be lost.",
-                    exposed.size(), some_of(exposed)));
   }
   if (const std::vector<uint64_t> shards = shards_that_need_one_zone(cluster); !shards.empty()) {
     warnings.push_back(
@@ -395,6 +406,7 @@ Status report(const Options& options) {
           asked.error().detail));
     }
   }
+  diagnose_old_disks(cluster, problems);
   const bool is_archived = cluster["archive"].is_object();
   if (const auto problem = is_archived ? problem_of_archive(cluster["archive"]) : std::nullopt)
     problems.push_back(*problem);

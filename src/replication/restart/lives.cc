@@ -4,12 +4,12 @@
 
 #include "base/hash.h"
 #include "base/rules.h"
+#include "replication/restart/findings.h"
 
 namespace varde::replica {
 namespace {
 
 constexpr size_t kMostUnproven = 32;
-constexpr std::string_view kOlder = "its disk was older than what it had confirmed";
 
 // A process may be killed while it writes the note.
 template <class Note>
@@ -84,9 +84,9 @@ void Lives::start(const Recovery& recovery, const Wal::Found& found, bool known_
     spdlog::warn(
         "this machine has run this node from another copy of its folder. If that was newer, and no "
         "other replica is, commits are lost");
-    if (!known_loss) finding_ = "it runs from another copy of its folder than before, which may be older";
+    if (!known_loss) finding_ = kAnotherCopy;
   }
-  if (found.lossy) finding_ = "a part of its log was corrupt, and its disk may need replacing";
+  if (found.lossy) finding_ = kCorruptLog;
   const bool whole = !known_loss && same_life;
   current_.life = {current_.life.ordinal + 1, env_.random().next() | 1};
   if (whole) {
@@ -219,6 +219,8 @@ void Lives::hear(HostId from, const Ping& ping) {
       ping.your_incarnation != current_.incarnation && enforced("newest-incarnation")) {
     spdlog::info("node {} has met this host with another disk, or another copy of this one", node_of(from));
     begin_run(ping.your_incarnation.number, wal_.open_batch());
+    // As if the disk had taken its new name only now. The peers remember what it has already owned up to.
+    if (renewed_ && !has_counted_) current_.unproven.clear();
     listener_.superseded();
     announce_change();
   }

@@ -123,6 +123,23 @@ TEST(Disks, BlankSuccessorsOfFormerVotersDoNotReviveAGroup) {
   EXPECT_TRUE(cluster.write());
 }
 
+TEST(Disks, ANewOneIsNotAccusedOfLackingWhatItsPredecessorHad) {
+  Cluster cluster;
+  for (int i = 0; i < 100; ++i) ASSERT_TRUE(cluster.write());
+  cluster.world.run_for(1s);
+  // Without the witness, the new disk gets a state, and stays in doubt.
+  const NodeId replaced = cluster.leader() % 3 + 1, witness = replaced % 3 + 1;
+  cluster.world.isolate(witness);
+  cluster.replace(replaced);
+  ASSERT_TRUE(cluster.world.run_until([&] { return cluster.machine(replaced) != nullptr; }));
+  cluster.world.run_for(200ms);
+  cluster.crash(replaced, Crash::power);
+  cluster.world.heal();
+  cluster.start(replaced);
+  cluster.world.run_for(5s);
+  EXPECT_EQ(cluster.replicas(replaced).warning(), "");
+}
+
 TEST(Disks, OneThatWasReplacedAndRepairedIsNoSecondLoss) {
   Cluster cluster;
   ASSERT_TRUE(cluster.write());
