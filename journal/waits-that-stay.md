@@ -31,5 +31,3 @@ Two others are not needed for safety.
 - A reply that reads nothing is given the present time, which no log holds. After an idle spell and a plain power cut, such a token lies in that span too. So it needs a second kind of signature, for tokens of reads and commits.
 - Every host must answer, since the others may have served meanwhile.
 - The first reply after the rollback replaces the token, and twins that run at once share their spans.
-
-**The mark of growth** is still written by a founder's first thread only. Letting every thread write it was rejected: the first thread may never meet the other node, and would then wait for company after that node's removal.

@@ -6,5 +6,5 @@
 - **Fix.** A founder without a mark pings a new member at once, and writes the mark in line with its log.
 - **Test.** That one. It failed in 3 of 24 runs without the pings, and in none of 80 with them.
 - **What failed.** Writing the mark in line with the log was tried first, and did not help by itself.
-- **Left.** By the code, only the first thread marks, so a shard of another thread can grow a moment before the catalogue does.
+- **Left.** Only the first thread marked, [which was not enough](growth-mark-of-other-threads.md).
 - **Cost.** A founder without `--join` holds up its log once, for the syncs of two small files.

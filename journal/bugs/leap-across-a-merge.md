@@ -15,6 +15,6 @@ An override that gives up no disk may go on without a stopped node, and puts no 
 **Tests.** `LaterNode.*`, and a quarter of the seeds of `LostMajority`, in `testing/sim/tests/newest_copy_test.cc`.
 
 **Cost.** A leftover of a merge that its node has missed now stays until the catalogue has a leader. An empty file for each such override, on the disks that it did not see.
-A disk that was passed over keeps all its leftovers of merges, also of shards that lost nothing. An override under 0.4.0 is in no such record, so a node that first returns from it after the upgrade keeps only the copies whose groups still exist.
+A disk that was passed over keeps all its leftovers of merges, also of shards that lost nothing. An override under 0.4.0 [needed a rule of its own](passed-over-before-the-upgrade.md).
 
 **Considered.** The owner's epoch, which merges do pass on, would mend only the second half. Marking new disks once and for all would hide them from the next override.

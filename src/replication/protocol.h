@@ -148,6 +148,8 @@ struct OpenSnapshot {
     Bytes state;
     std::vector<FileInfo> files;
     raft::Term term{};
+    std::vector<raft::EntryId> term_ends;  // As in Replica::Base.
+    static constexpr std::tuple kAdded{Added{5, &Reply::term_ends}};
   };
   GroupId group = 0;
   uint64_t transfer = 0;

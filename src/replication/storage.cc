@@ -22,6 +22,10 @@ void Replica::write_ballot() {
   BallotRecord record = ballot_record();
   if (core_.blank() && (record.ballot.vote != kNoHost || !sponsors().empty())) hub_.keep_blank_ballot(record);
   if (!record.sponsors.empty()) hub_.lives.note_format(hub_.rpc.cluster_format());
+  if (has_unlogged_commit()) {
+    hub_.lives.note_format(hub_.rpc.cluster_format());
+    record.commit = logged_commit_ = core_.log().id(core_.commit());
+  }
   hub_.wal.append(std::move(record));
 }
 
@@ -46,7 +50,7 @@ void Replica::write_entries(raft::Index first) {
 void Replica::write_base() {
   VARDE_CHECK(base_.at >= raft::kGenesis && base_.at.index <= core_.commit());
   VARDE_CHECK(base_.checkpoint || base_.at == raft::kGenesis);
-  BaseRecord record{id_, base_.at, base_.members, std::nullopt, forks_};
+  BaseRecord record{id_, base_.at, base_.members, std::nullopt, forks_, term_ends_to_tell()};
   if (base_.checkpoint) {
     record.checkpoint = {base_.checkpoint->state};
     for (const FileHandle& file : base_.checkpoint->files) record.checkpoint->files.push_back(file->id);
@@ -54,6 +58,8 @@ void Replica::write_base() {
   hub_.lives.note_format(hub_.rpc.cluster_format());
   pledges_.log_clock();
   hub_.wal.append(std::move(record));
+  // The records that told of its commits may now be released.
+  if (core_.log().holds(logged_commit_) && logged_commit_.index <= core_.commit()) logged_commit_ = {};
   write_ballot();
   hub_.wal.hurry();  // Files and log space wait for it.
   hub_.budget.review_soon();
@@ -78,6 +84,7 @@ void Replica::adopt(Base base) {
   core_.install(base_.at, base_.members);
   applied_ = base_.at.index;
   members_ = base_.members;
+  term_ends_ = base_.term_ends;
   sponsors_ = {};
   if (is<Repairing>()) fate_ = Staying{};
   hub_.revive(id_);
@@ -101,6 +108,7 @@ bool Replica::rewind(raft::Log stored) {
   if (!may_reload() || stored.start() != base_.at || !core_.rewind(std::move(stored))) return false;
   applied_ = base_.at.index;
   members_ = base_.members;
+  term_ends_ = base_.term_ends;
   batches_ = {{applied_ + 1, oldest_batch_}};
   fate_ = Staying{};
   hub_.advance_soon(*this);
@@ -143,7 +151,7 @@ void Replica::start_checkpoint() {
 }
 
 Task<> Replica::checkpoint() {
-  Base base{core_.log().id(applied_), members_};
+  Base base{core_.log().id(applied_), members_, std::nullopt, term_ends_};
   const bool all_applied = applied_ == core_.log().last().index || batches_.empty();
   const BatchNumber oldest = all_applied ? hub_.wal.open_batch() : batches_.front().second;
   using enum CheckpointPurpose;

@@ -104,7 +104,7 @@ Task<Result<Reply>> put_off_until_mended(Env& env, GroupId shard, std::function<
 replica::OverridesKnown overrides_in(const Catalog& catalog) {
   replica::OverridesKnown known;
   for (const auto& [name, mended] : catalog.view().history.overrides) {
-    if (replica::gave_up_disks(name)) known.names.insert(name);
+    if (replica::may_have_given_up_disks(name)) known.names.insert(name);
   }
   return known;
 }
@@ -155,6 +155,10 @@ Shards::Shards(Rpc& rpc, Router& router, Catalog& catalog, Vitals& vitals, Quoru
     return shard != nullptr ? &shard->state() : nullptr;
   });
   router.set_local_knowledge([this](Key key) { return known_of(key); });
+  if (replica::OverridesKnown known = overrides_in(catalog); !known.names.empty()) {
+    known.at_start = true;
+    rpc.deliver(rpc.self(), rpc.frame_of(known));
+  }
   timer_.start(context_.env.random().between(0ns, kTick), [this] { tick(); });
 }
 

@@ -125,6 +125,19 @@ def test_a_founders_folder_from_its_days_alone_waits_after_a_reboot(machines):
     wait_until(lambda: names(machines.urls[0]) == {"alone", "grown"})
 
 
+def test_a_founder_marks_its_growth_though_its_first_thread_shares_no_group(machines, state_home):
+    url = machines.urls[0]
+    machines.start(0, "--replicas=1")
+    assert make_collection(url) == put(url, "first") == 201
+    machines.start(1, "--join", url)
+    wait_until(lambda: next(state_home.glob("varde/*.grown"), None), 5)
+    wait_until(lambda: varde("admin", "remove", 2, "--url", url, check=False).returncode == 0)
+    await_the_removal_in_every_cache(machines, 0)
+    machines.kill(0, reboot=True)
+    machines.start(0)
+    wait_until(lambda: names(url) == {"first"})
+
+
 def test_a_founder_that_has_grown_writes_a_missing_mark_at_its_start(machines, state_home):
     start_three(machines)
     mark = wait_until(lambda: next(state_home.glob("varde/*.grown"), None))
@@ -240,6 +253,14 @@ def test_status_names_old_disks_that_only_their_own_machines_can_tell(machines, 
         machines.start(index, *machines.join)
     said = wait_until(lambda: "commits may be lost" in (said := status(machines.urls[2]).stdout) and said)
     assert "Node 1: it runs from another copy" in said and "Node 3:" not in said and "All is well" not in said
+    wait_until(lambda: names(machines.urls[2]) == {"first"})
+    # Just after a start it fails for other reasons too.
+    wait_until(lambda: status(machines.urls[2]).stdout.splitlines()[-2].startswith("Node 2: it runs from"))
+    assert status(machines.urls[2]).returncode == 2
+    for index in (0, 1):
+        machines.kill(index)
+        machines.start(index, *machines.join)
+        wait_until(lambda: status(machines.urls[2]).returncode == 0)
 
 
 def test_status_names_a_disk_with_a_corrupt_log(machines, tmp_path):

@@ -6,6 +6,7 @@
 
 #include <boost/algorithm/string/case_conv.hpp>
 #include <csignal>
+#include <mutex>
 #include <regex>
 
 #include "base/hash.h"
@@ -150,7 +151,9 @@ Status run(const NodeOptions& options) {
     for (const GrowthMark& each : {mark, GrowthMark(options.data)}) {
       if (!config.awaits_peers && !TRY(each.is_set())) missing.push_back(each);
     }
-    config.records.on_company = [missing] { std::ranges::for_each(missing, &GrowthMark::set); };
+    config.records.on_company = [missing, once = std::make_shared<std::once_flag>()] {
+      std::call_once(*once, [&] { std::ranges::for_each(missing, &GrowthMark::set); });
+    };
   }
 
   const uint64_t memory = options.memory != 0 ? options.memory : machine_memory() / 4;
@@ -172,7 +175,7 @@ Status run(const NodeOptions& options) {
   setup.open = [&](Env& env, uint8_t lane) {
     HostConfig own = config;
     own.id = host_id(identity.node, lane);
-    if (lane != 0) own.records.on_company = own.records.on_first_sync = nullptr;
+    if (lane != 0) own.records.on_first_sync = nullptr;
     return open_host(env, std::move(own));
   };
   spdlog::info("varde {}: node {} of cluster {}{}, at {} (peers {}), threads {}, memory {} MB", VARDE_VERSION,

@@ -234,6 +234,13 @@ void Hub::greet_first_company(const Membership& members) {
   peers.ping_all();
 }
 
+// Another thread may mark the growth. The first must then have met a node too, to know of its removal.
+std::vector<HostId> Hub::strangers() const {
+  if (!options.node.on_company || told_of_company_ || lane_of(self) != 0 || options.directory == nullptr)
+    return {};
+  return options.directory->acquaintances();
+}
+
 // In line with the log, so that no later batch is acknowledged before it.
 void Hub::tell_of_company() {
   if (options.node.on_company && lives.knows_another_node() && !std::exchange(told_of_company_, true))
@@ -501,8 +508,10 @@ void Hub::flush() {
 
 void Hub::schedule(Replica& replica) {
   if (!replica.quiet() && !std::exchange(replica.ticking, true)) ticking_.push_back(replica.id());
-  if (replica.core().has_deferred() && !std::exchange(replica.deferring, true))
+  if (!replica.deferring && (replica.core().has_deferred() || replica.has_unlogged_commit())) {
+    replica.deferring = true;
     deferring_.push_back(replica.id());
+  }
   const std::optional<raft::Awaited> awaited = replica.core().awaited();
   if (!awaited || std::exchange(replica.hedging, true)) return;
   if (hedges_.empty()) hedge_timer_.start(pacer.patience(), [this] { hedge(); });
@@ -545,7 +554,7 @@ void Hub::tick_groups() {
 
 void Hub::tick() {
   timer_.start(Peers::kTick, [this] { tick(); });
-  if (std::exchange(survey_due_, false)) survey();
+  if (std::exchange(survey_due_, false) || !strangers().empty()) survey();
   vitals.tick();
   ceilings.tick();
   budget.tick();
@@ -608,6 +617,7 @@ void Hub::survey() {
     }
     if (core.leader() == kNoHost || core.wants_snapshot()) unsettled_.push_back(id);
   }
+  for (const HostId host : strangers()) shared.try_emplace(host);
   peers.watch(shared);
 }
 

@@ -104,6 +104,7 @@ class Hub {
   void tell_of_tombstone(HostId peer, GroupId group);
   void tell_following(HostId peer);
   void recorded(HostId peer);
+  [[nodiscard]] std::vector<HostId> strangers() const;
   void tell_of_company();
   void doubt_again();
   void log_written();

@@ -43,8 +43,9 @@ Replica::Replica(Hub& hub, Recovery::Stored& stored, BatchNumber oldest)
       applied_(stored.base->at.index),
       members_(stored.base->members),
       doubted_at_(hub.env.now()),
+      term_ends_(stored.base->term_ends),
       overrides_(stored.ballot.overrides),
-      base_{stored.base->at, members_},
+      base_{stored.base->at, members_, std::nullopt, term_ends_},
       sound_in_(stored.ballot.sound_in),
       replay_to_(stored.ballot.replay_to),
       oldest_batch_(oldest),
@@ -246,6 +247,7 @@ void Replica::tick() {
 
 void Replica::slow_tick() {
   core_.slow_tick();
+  if (has_unlogged_commit()) write_ballot();
   hub_.flush_soon(*this);
 }
 
@@ -342,6 +344,7 @@ void Replica::apply_next(bool patiently) {
       return machine_tasks_->spawn(await_disk(*std::move(wait)));
     }
   }
+  if (entry.term != core_.log().id(applied_).term) note_end_of_term();
   applied_ = applied_ + 1;
   if (entry.kind == raft::Kind::members) adopt_members(core_.log().members_at(applied_));
   while (batches_.size() > 1 && batches_[1].first <= applied_ + 1) batches_.pop_front();

@@ -25,6 +25,8 @@ class Replica final : public Group {
     raft::EntryId at;
     Membership members;
     std::optional<Checkpoint> checkpoint;
+    // The last entry of each of the latest terms before that of `at`, with no term left out in between.
+    std::vector<raft::EntryId> term_ends;
     bool lacks_files = false;  // Its record names files that were missing at the start.
   };
 
@@ -147,6 +149,8 @@ class Replica final : public Group {
   bool install(Base snapshot, raft::Term senders_term, bool keys_have_leaders);
   [[nodiscard]] bool skips_a_fork(raft::EntryId snapshot) const;  // And so would lose keys.
   void recall_commit(raft::EntryId logged) { logged_commit_ = logged; }
+  [[nodiscard]] bool has_unlogged_commit() const;  // A restart would forget that some entry is committed.
+  [[nodiscard]] std::vector<raft::EntryId> term_ends_to_tell() const;  // Of its base.
 
   // The hub's lists that it is on.
   bool to_advance = false, to_flush = false, ticking = false, deferring = false, hedging = false;
@@ -195,6 +199,8 @@ class Replica final : public Group {
   // replication/restart/gate.cc
   [[nodiscard]] raft::Index known_commit() const;
   [[nodiscard]] bool is_outvoted_by(raft::EntryId entry) const;
+  [[nodiscard]] bool is_outvoted_by(const Base& snapshot) const;
+  void note_end_of_term();
   [[nodiscard]] bool may_be_unseen() const;
   [[nodiscard]] bool was_passed_over(uint64_t own_version, uint64_t later_version) const;
   bool may_go(Worth worth);
@@ -263,7 +269,8 @@ class Replica final : public Group {
   bool dismissed_in_step_ = false;       // It then led, or had kept up with a leader.
   std::optional<uint64_t> owners_version_;  // As in AskSuccessors, since that dismissal.
   uint64_t leaders_version_ = 0;            // Of the last leader to speak to it.
-  raft::EntryId logged_commit_;             // The last that an earlier life knew to be committed.
+  raft::EntryId logged_commit_;             // The last that its records say is committed.
+  std::vector<raft::EntryId> term_ends_;    // As in Base, as of applied_.
   std::vector<uint64_t> overrides_;
   Phase phase_;
   Fate fate_;

@@ -95,6 +95,7 @@ Task<Result<OpenSnapshot::Reply>> Snapshots::open(HostId from, OpenSnapshot requ
       outgoing.at = base.at.index;
       outgoing.files = base.checkpoint->files;
       OpenSnapshot::Reply reply{base.at, base.members, base.checkpoint->state, {}, replica->core().term()};
+      reply.term_ends = replica->term_ends_to_tell();
       for (const FileHandle& each : base.checkpoint->files)
         reply.files.push_back({each->id, each->file->size()});
       ++hub_.stats.snapshots_sent;
@@ -247,8 +248,9 @@ Task<Status> Snapshots::pull(GroupId group, HostId source, uint64_t transfer) {
   tombstone = hub_.tombstone(group);
   if (replica == nullptr || !replica->core().wants_snapshot() ||
       (tombstone != nullptr && tombstone->version >= offer.members.version) ||
-      !replica->install({offer.at, std::move(offer.members), std::move(checkpoint)}, offer.term,
-                        keys_have_leaders)) {
+      !replica->install(
+          {offer.at, std::move(offer.members), std::move(checkpoint), std::move(offer.term_ends)}, offer.term,
+          keys_have_leaders)) {
     co_return fail(Errc::unavailable, "the replica changed while its snapshot was on its way");
   }
   co_return Done{};

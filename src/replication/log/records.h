@@ -56,6 +56,8 @@ struct PeerRecord {
   Incarnation incarnation;
 };
 
+inline constexpr Format kLoggedCommitFormat = 5;
+
 struct BallotRecord {
   GroupId group = 0;
   raft::Ballot ballot;
@@ -67,10 +69,10 @@ struct BallotRecord {
   // Of a blank replica that a fork has made sound: its parent's voters, who stand in for its own when the
   // note is weighed.
   std::vector<HostId> sponsors;
-  static constexpr std::tuple kAdded{Added{3, &BallotRecord::overrides}};
+  raft::EntryId commit;  // As in EntriesRecord, for a group that has fallen idle.
+  static constexpr std::tuple kAdded{Added{3, &BallotRecord::overrides},
+                                     Added{kLoggedCommitFormat, &BallotRecord::commit}};
 };
-
-inline constexpr Format kLoggedCommitFormat = 5;
 
 // Replaces everything after `prev`.
 struct EntriesRecord {
@@ -93,7 +95,9 @@ struct BaseRecord {
   Membership members;
   std::optional<StoredCheckpoint> checkpoint;  // Absent for a child that has made none yet.
   std::map<raft::Index, GroupId> forks;        // For members that have missed them.
-  static constexpr std::tuple kAdded{Added{2, &BaseRecord::forks}};
+  std::vector<raft::EntryId> term_ends;        // As in Replica::Base.
+  static constexpr std::tuple kAdded{Added{2, &BaseRecord::forks},
+                                     Added{kLoggedCommitFormat, &BaseRecord::term_ends}};
 };
 
 // The replica is deleted. `members` is committed, and excludes this host.

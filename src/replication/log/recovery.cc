@@ -29,7 +29,9 @@ void Recovery::add(Record record) {
   } else if (const auto* peer = std::get_if<PeerRecord>(&record)) {
     peers[peer->host] = peer->incarnation;
   } else if (const auto* ballot = std::get_if<BallotRecord>(&record)) {
-    groups[ballot->group].ballot = *ballot;
+    Stored& stored = groups[ballot->group];
+    stored.ballot = *ballot;
+    if (ballot->commit != raft::EntryId{}) stored.commit = ballot->commit;
   } else if (const auto* entries = std::get_if<EntriesRecord>(&record)) {
     raft::Log& tail = groups[entries->group].tail;
     if (!tail.holds(entries->prev)) tail = raft::Log(entries->prev, {});

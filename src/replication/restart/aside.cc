@@ -2,7 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include <charconv>
 #include <ranges>
 
 #include "base/hash.h"
@@ -11,11 +10,9 @@
 namespace varde::replica {
 namespace {
 
-constexpr std::string_view kSuffix = ".aside", kDraftSuffix = ".aside-draft";
+constexpr std::string_view kDraftSuffix = ".aside-draft";
 constexpr Duration kReviewPause = 1s;
 constexpr size_t kNamed = 3;
-
-std::string name_of(GroupId id) { return fmt::format("{}{}", id, kSuffix); }
 
 Status write_file(Disk& disk, GroupId id, Bytes bytes) {
   const std::string draft = fmt::format("{}{}", id, kDraftSuffix);
@@ -23,7 +20,7 @@ Status write_file(Disk& disk, GroupId id, Bytes bytes) {
   const std::shared_ptr<File> file = TRY(disk.create(draft));
   TRY(file->write(0, bytes));
   TRY(file->sync());
-  TRY(disk.rename(draft, name_of(id)));
+  TRY(disk.rename(draft, AsideFile::name_of(id)));
   return disk.sync();
 }
 
@@ -41,34 +38,9 @@ std::string_view why(Worth worth) {
 
 }  // namespace
 
-struct Aside::Stored {
-  struct Entry {
-    raft::Term term{};
-    raft::Kind kind{};
-    Bytes data;
-  };
-  GroupId id = 0;
-  Label label;
-  raft::EntryId at;
-  Membership members;
-  StoredCheckpoint checkpoint;
-  std::vector<Entry> entries;
-};
-
 Aside::Aside(Hub& hub) : hub_(hub) {
   hub.rpc.serve<AskLeader>([this](HostId /*from*/, AskLeader request) { return answer(request); });
   hub.rpc.serve<AskAside>([this](HostId /*from*/, AskAside request) { return answer(request); });
-}
-
-// Errc::invalid if it is damaged.
-Result<Aside::Stored> Aside::load(Disk& disk, GroupId id) {
-  const std::shared_ptr<File> file = TRY(disk.open(name_of(id)));
-  Bytes bytes(file->size(), 0);
-  if (bytes.size() < sizeof(uint32_t)) return Error{Errc::invalid};
-  TRY(file->read(0, bytes.data(), bytes.size()));
-  const BytesView body = BytesView(bytes).substr(0, bytes.size() - sizeof(uint32_t));
-  if (crc32c(body) != load_fixed<uint32_t>(&bytes[body.size()])) return Error{Errc::invalid};
-  return decode<Stored>(body);
 }
 
 Result<bool> Aside::read() {
@@ -76,11 +48,10 @@ Result<bool> Aside::read() {
   bool all_whole = true;
   for (const std::string& name : TRY(disk.list())) {
     if (name.ends_with(kDraftSuffix)) tasks_.spawn(drop_draft(name));
-    GroupId id = 0;
-    std::from_chars(name.data(), name.data() + name.size(), id);
-    if (name != name_of(id)) continue;
+    const GroupId id = AsideFile::id_in(name);
+    if (id == 0) continue;
     Copy& copy = copies_[id];
-    const Result<Stored> stored = load(disk, id);
+    const Result<Stored> stored = AsideFile::load(disk, id);
     if (!stored && !stored.is(Errc::invalid)) return stored.error();
     all_whole &= bool(stored);
     if (!stored) continue;
@@ -138,12 +109,13 @@ Task<> Aside::write(Stored stored, std::vector<FileHandle> files) {
         const Status made = write_file(disk, stored.id, encode(stored));
         if (!made) {
           std::ignore = disk.remove(fmt::format("{}{}", stored.id, kDraftSuffix));
-          std::ignore = disk.remove(name_of(stored.id));
+          std::ignore = disk.remove(AsideFile::name_of(stored.id));
         }
         return made;
       });
   if (written) {
-    spdlog::warn("a copy of shard {} is set aside as {}: it {}", label.group, name_of(id), why(label.worth));
+    spdlog::warn("a copy of shard {} is set aside as {}: it {}", label.group, AsideFile::name_of(id),
+                 why(label.worth));
     copies_[id] = {label, std::move(files)};
     if (reviewer_.size() == 0) reviewer_.spawn(review());
   } else {
@@ -156,7 +128,7 @@ Task<> Aside::write(Stored stored, std::vector<FileHandle> files) {
 // Its data files must outlast the file that names them.
 Task<> Aside::drop(GroupId id) {
   const Status gone = co_await offload(hub_.env, Work::background, [&disk = hub_.env.disk(), id]() -> Status {
-    if (TRY(disk.has(name_of(id)))) TRY(disk.remove(name_of(id)));
+    if (TRY(disk.has(AsideFile::name_of(id)))) TRY(disk.remove(AsideFile::name_of(id)));
     return disk.sync();
   });
   if (gone) copies_.erase(id);
@@ -167,8 +139,9 @@ Task<> Aside::review() {
     co_await sleep(hub_.env, kReviewPause);
     const auto ids = std::views::keys(copies_);
     for (const GroupId id : std::vector(ids.begin(), ids.end())) {
-      const Result<bool> wanted = co_await offload(
-          hub_.env, Work::background, [&disk = hub_.env.disk(), id] { return disk.has(name_of(id)); });
+      const Result<bool> wanted = co_await offload(hub_.env, Work::background, [&disk = hub_.env.disk(), id] {
+        return disk.has(AsideFile::name_of(id));
+      });
       const std::optional<Label> label = copies_.at(id).label;
       const Replica* founded = hub_.find(id);
       bool is_spare = (wanted && !*wanted) || hub_.tombstone(id) != nullptr ||
@@ -223,8 +196,8 @@ void Aside::add_to(TakeStock::Reply& stock) const {
 Task<> Aside::refound(GroupId id, uint64_t override_name, std::vector<HostId> voters) {
   if (!can_found(id)) co_return;
   std::vector<FileHandle> files = copies_.at(id).files;
-  Result<Stored> stored =
-      co_await offload(hub_.env, Work::background, [&disk = hub_.env.disk(), id] { return load(disk, id); });
+  Result<Stored> stored = co_await offload(
+      hub_.env, Work::background, [&disk = hub_.env.disk(), id] { return AsideFile::load(disk, id); });
   if (!stored || !can_found(id)) co_return;
   raft::Log log(stored->at, stored->members);
   for (Stored::Entry& entry : stored->entries) log.append(entry.term, entry.kind, std::move(entry.data));
@@ -238,7 +211,7 @@ Task<> Aside::refound(GroupId id, uint64_t override_name, std::vector<HostId> vo
 std::string Aside::warning() const {
   std::vector<std::string> named;
   for (const auto& [id, copy] : copies_ | std::views::take(kNamed)) {
-    const std::string file = fmt::format("lane-{}/{}", lane_of(hub_.self), name_of(id));
+    const std::string file = fmt::format("lane-{}/{}", lane_of(hub_.self), AsideFile::name_of(id));
     if (!copy.label) {
       named.push_back(fmt::format("{}, which is damaged", file));
       continue;

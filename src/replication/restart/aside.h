@@ -6,6 +6,7 @@
 #pragma once
 
 #include "base/env/file_pool.h"
+#include "replication/restart/aside_file.h"
 #include "replication/restart/override_plan.h"
 #include "replication/restart/successors.h"
 
@@ -13,12 +14,6 @@ namespace varde::replica {
 
 class Hub;
 class Replica;
-
-enum class Worth : uint8_t {
-  keys,      // A split has taken some to a group that may have been lost whole.
-  outvoted,  // It has commits that its group went on without.
-  unseen,    // An override gave up disks without knowing of this one.
-};
 
 // To a member of a group. The reply is its membership, once it has confirmed that it leads.
 struct AskLeader {
@@ -45,21 +40,13 @@ class Aside {
   [[nodiscard]] std::string warning() const;  // For a person. Empty if there are none.
 
  private:
-  struct Label {
-    GroupId group = 0;
-    Worth worth{};
-    raft::EntryId last;
-    Membership members;  // The latest in its log.
-    std::optional<Claim> claim;
-    uint64_t end_of_claim = 0;
-  };
-  struct Stored;
+  using Label = AsideFile::Label;
+  using Stored = AsideFile;
   struct Copy {
     std::optional<Label> label;  // Unless it is damaged.
     std::vector<FileHandle> files;
   };
 
-  static Result<Stored> load(Disk& disk, GroupId id);
   Task<> write(Stored stored, std::vector<FileHandle> files);
   Task<> drop(GroupId id);
   Task<> drop_draft(std::string name);

@@ -6,6 +6,7 @@ namespace varde::replica {
 namespace {
 
 constexpr Duration kAnswerTime = 1s;
+constexpr size_t kTermsRemembered = 64;
 
 }  // namespace
 
@@ -21,12 +22,42 @@ bool Replica::is_outvoted_by(raft::EntryId entry) const {
   return entry.index < log.start().index ? entry.term > log.start().term : !log.holds(entry);
 }
 
+// A snapshot that is later in both term and index shows its past only by where its terms ended.
+bool Replica::is_outvoted_by(const Base& snapshot) const {
+  if (is_outvoted_by(snapshot.at)) return true;
+  const raft::EntryId commit = core_.log().id(known_commit());
+  const std::vector<raft::EntryId>& ends = snapshot.term_ends;
+  if (snapshot.at.index <= commit.index || snapshot.at.term == commit.term || ends.empty() ||
+      commit.term < ends.front().term)
+    return false;
+  const auto end = std::ranges::find(ends, commit.term, &raft::EntryId::term);
+  return end == ends.end() || end->index < commit.index;
+}
+
+void Replica::note_end_of_term() {
+  if (term_ends_.size() == kTermsRemembered) term_ends_.erase(term_ends_.begin());
+  term_ends_.push_back(core_.log().id(applied_));
+}
+
+std::vector<raft::EntryId> Replica::term_ends_to_tell() const {
+  return hub_.rpc.cluster_format() >= kLoggedCommitFormat ? base_.term_ends : std::vector<raft::EntryId>{};
+}
+
+// Nobody can outvote a lone voter.
+bool Replica::has_unlogged_commit() const {
+  return core_.commit() > base_.at.index && hub_.rpc.cluster_format() >= kLoggedCommitFormat &&
+         !(core_.log().holds(logged_commit_) && logged_commit_.index >= core_.commit()) && !lone();
+}
+
 // A new disk has nothing from before an override.
 bool Replica::may_be_unseen() const { return !hub_.marks.was_seen_by_an_override() && !core_.lost_data(); }
 
-// Both are of this group. Only an override that gives up disks makes its membership leap.
+// Both are of this group. Only an override that gives up disks makes its membership leap, and one of an
+// earlier release did not.
 bool Replica::was_passed_over(uint64_t own_version, uint64_t later_version) const {
-  return later_version != kDissolved && later_version > own_version + kLostVersions / 2 && may_be_unseen();
+  const bool has_leapt = later_version > own_version + kLostVersions / 2;
+  const bool is_in_question = !dismissed_in_step_ && hub_.marks.missed_an_earlier_override(id_);
+  return later_version != kDissolved && (has_leapt || is_in_question) && may_be_unseen();
 }
 
 // Nothing can be kept of a damaged one.
@@ -42,7 +73,7 @@ bool Replica::may_take(const RaftMessage& message) {
   for (const raft::EntryView& entry : append->entries) {
     index = index + 1;
     if (index > log.last().index) break;
-    if (is_outvoted_by({entry.term, index})) return may_go(Worth::outvoted);
+    if (is_outvoted_by(raft::EntryId{entry.term, index})) return may_go(Worth::outvoted);
     if (index >= log.start().index && !log.holds({entry.term, index}))
       return !was_passed_over(log.members().version, leaders_version_) || may_go(Worth::unseen);
   }
@@ -57,7 +88,7 @@ bool Replica::skips_a_fork(raft::EntryId snapshot) const {
 bool Replica::may_install(const Base& snapshot, bool keys_have_leaders) {
   if (!machine_) return true;
   const raft::Log& log = core_.log();
-  if (is_outvoted_by(snapshot.at)) return may_go(Worth::outvoted);
+  if (is_outvoted_by(snapshot)) return may_go(Worth::outvoted);
   if (!log.holds(snapshot.at) &&
       was_passed_over(log.members().version, std::max(leaders_version_, snapshot.members.version)))
     return may_go(Worth::unseen);

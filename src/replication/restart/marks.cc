@@ -6,10 +6,12 @@ namespace varde::replica {
 namespace {
 
 constexpr const char* kSeenMark = "overridden";
-constexpr std::string_view kLaterMark = "after-override-";
+constexpr std::string_view kLaterMark = "after-override-", kMissedMark = "missed-override-";
 constexpr Duration kAnswerTime = 1s, kCataloguePatience = 10s;
 
-std::string mark_of(uint64_t override_name) { return fmt::format("{}{:x}", kLaterMark, override_name); }
+std::string mark_of(uint64_t override_name, std::string_view kind = kLaterMark) {
+  return fmt::format("{}{:x}", kind, override_name);
+}
 
 }  // namespace
 
@@ -21,7 +23,7 @@ Marks::Marks(Hub& hub) : hub_(hub) {
 Status Marks::read() {
   for (std::string& name : TRY(hub_.env.disk().list())) {
     seen_ |= name == kSeenMark;
-    if (name.starts_with(kLaterMark)) files_.insert(std::move(name));
+    if (name.starts_with(kLaterMark) || name.starts_with(kMissedMark)) files_.insert(std::move(name));
   }
   return Done{};
 }
@@ -36,10 +38,22 @@ bool Marks::was_passed_over(GroupId group) const {
   return !seen_ && !unmarked_.empty() && !later_.contains(group);
 }
 
+bool Marks::missed_an_earlier_override(GroupId group) const {
+  return was_passed_over(group) && std::ranges::any_of(unmarked_, is_of_an_earlier_release);
+}
+
+// A disk that heard of an override under an earlier release has been overwritten by that release's rules.
+bool Marks::is_settled(uint64_t override_name) const {
+  return files_.contains(mark_of(override_name)) ||
+         (is_of_an_earlier_release(override_name) && known_at_start_.contains(override_name) &&
+          !files_.contains(mark_of(override_name, kMissedMark)));
+}
+
 void Marks::hear(const OverridesKnown& known) {
-  if (seen_) return;
+  if (known.at_start) known_at_start_ = known.names;
+  if (seen_ || known.at_start) return;
   for (const uint64_t name : known.names) {
-    if (files_.contains(mark_of(name)) || !unmarked_.insert(name).second) continue;
+    if (is_settled(name) || !unmarked_.insert(name).second) continue;
     // What has been asked so far was asked too early.
     catching_up_.emplace();
     later_.clear();
@@ -56,6 +70,10 @@ Task<> Marks::catch_up() {
     }
     return ids;
   };
+  for (const uint64_t name : std::set(unmarked_)) {
+    const std::string file = mark_of(name, kMissedMark);
+    if (is_of_an_earlier_release(name) && !files_.contains(file) && co_await make(file)) files_.insert(file);
+  }
   for (const GroupId id : earlier_copies()) co_await confirm(id);
   if (!earlier_copies().empty()) co_return;
   while (!unmarked_.empty()) {

@@ -1,7 +1,8 @@
 // Whether an override has given up disks without knowing of this one.
 //
 // Invariant: a mark is an empty file, and is made only once it is true. Either an override has taken stock of
-// this disk, or every copy on it has been found to be later than the override that the mark names.
+// this disk, or every copy on it has been found to be later than the override that the mark names. An
+// override of an earlier release took no stock, so a third mark says that this disk had not heard of it then.
 #pragma once
 
 #include "replication/restart/override_names.h"
@@ -27,9 +28,12 @@ class Marks {
   Task<Status> refresh();
   // Whether that copy may be older than an override that did not weigh it. As of the last refresh, or later.
   [[nodiscard]] bool was_passed_over(GroupId group) const;
+  // Likewise, of an earlier release's override, which left no other sign.
+  [[nodiscard]] bool missed_an_earlier_override(GroupId group) const;
 
  private:
   void hear(const OverridesKnown& known);
+  [[nodiscard]] bool is_settled(uint64_t override_name) const;
   Task<> catch_up();
   Task<> confirm(GroupId group);
   Task<Status> make(std::string file);
@@ -38,6 +42,7 @@ class Marks {
   Hub& hub_;
   bool seen_ = false;
   std::set<std::string> files_;
+  std::set<uint64_t> known_at_start_;
   std::set<uint64_t> unmarked_;  // The overrides that it has heard of, and has no mark for.
   std::set<GroupId> later_;      // The copies that are later than all of those.
   std::optional<Scope> catching_up_{std::in_place};

@@ -13,25 +13,35 @@ using testing::IsEmpty;
 using testing::Not;
 using testing::SizeIs;
 
+struct Course {
+  int lost = 3;
+  bool splits = false;
+  Duration idle{};            // Before the crash.
+  bool compacts_log = false;  // So that the third node needs a snapshot.
+  bool goes_back = true;
+};
+
 class Outvoted : public testing::TestWithParam<int> {
  protected:
-  explicit Outvoted(int lost = 3, bool splits = false) {
+  explicit Outvoted(Course course = {}) {
     build(1, 1);
     world_.run_for(2s);
     node(3).crash(Crash::process);
     world_.run_for(2s);
     SimNode::Image image = node(2).image();
     image.notes.emplace_back(machine(2).note().begin(), machine(2).note().end());
-    if (splits) {
+    if (course.splits) {
       stage_.split_at(town(0).east + 2, 0);
       world_.run_for(2s);
     }
-    build(lost, 1);
+    build(course.lost, 1);
+    if (course.idle > 0s) world_.run_for(course.idle);
     for (const NodeId id : {1, 2}) node(id).crash(Crash::process);
-    node(2).restore(image);
+    if (course.goes_back) node(2).restore(image);
     for (const NodeId id : {2, 3}) node(id).start();
     world_.run_for(10s);
     build(GetParam(), 2);
+    if (course.compacts_log) compact_logs();
     node(1).start();
     world_.run_for(20s);
   }
@@ -41,6 +51,17 @@ class Outvoted : public testing::TestWithParam<int> {
   void build(int houses, NodeId at) {
     for (int count = 0; count < houses; ++count)
       ASSERT_EQ(stage_.commit(at, {house_in(town(0))}).status, 200);
+  }
+  void compact_logs() {
+    world_.run_for(2s);
+    for (const NodeId id : {2, 3}) {
+      // NOLINTNEXTLINE(*-const-cast)
+      node(id).for_each_group([](const Group& group) { const_cast<Group&>(group).request_checkpoint(); });
+    }
+    world_.run_for(2s);
+    for (const NodeId id : {2, 3}) node(id).crash(Crash::process);
+    for (const NodeId id : {2, 3}) node(id).start();
+    world_.run_for(10s);
   }
   std::string status() { return stage_.ask(2, check::get("/cluster")).body; }
   std::vector<std::string> files_aside() {
@@ -87,7 +108,7 @@ TEST_P(Outvoted, ADamagedCopyIsNamedAndStopsNothing) {
 // The copy that is set aside has a later epoch than the shard that went on.
 class OutvotedSplit : public Outvoted {
  protected:
-  OutvotedSplit() : Outvoted(/*lost=*/3, /*splits=*/true) {}
+  OutvotedSplit() : Outvoted({.splits = true}) {}
 };
 
 INSTANTIATE_TEST_SUITE_P(Commits, OutvotedSplit, testing::Values(1, 20));
@@ -103,15 +124,49 @@ TEST_P(OutvotedSplit, IsNotRevivedByAnOverride) {
   EXPECT_THAT(files_aside(), testing::IsSupersetOf(files));
 }
 
+class OutvotedWhenIdle : public Outvoted {
+ protected:
+  OutvotedWhenIdle() : Outvoted({.lost = 1, .idle = 1s}) {}
+};
+
+INSTANTIATE_TEST_SUITE_P(Commits, OutvotedWhenIdle, testing::Values(0, 1, 20));
+
+TEST_P(OutvotedWhenIdle, TheLastCommitIsKept) { EXPECT_THAT(files_aside(), Not(IsEmpty())); }
+
+class OutvotedByASnapshot : public Outvoted {
+ protected:
+  OutvotedByASnapshot() : Outvoted({.compacts_log = true}) {}
+};
+
+INSTANTIATE_TEST_SUITE_P(Commits, OutvotedByASnapshot, testing::Values(20, 21));
+
+TEST_P(OutvotedByASnapshot, OfALaterTermAndIndexIsKept) {
+  EXPECT_THAT(files_aside(), Not(IsEmpty()));
+  EXPECT_THAT(stage_.search(1, town(0)).document.features, SizeIs(1 + GetParam()));
+}
+
+class NotOutvoted : public Outvoted {
+ protected:
+  NotOutvoted() : Outvoted({.idle = 1s, .compacts_log = true, .goes_back = false}) {}
+};
+
+INSTANTIATE_TEST_SUITE_P(Commits, NotOutvoted, testing::Values(0, 20));
+
+TEST_P(NotOutvoted, ASnapshotOfLaterTermsSetsNothingAside) {
+  EXPECT_THAT(files_aside(), IsEmpty());
+  EXPECT_THAT(stage_.search(1, town(0)).document.features, SizeIs(4 + GetParam()));
+}
+
 // Known issues.
 class OpenOutvoted : public Outvoted {
  protected:
-  OpenOutvoted() : Outvoted(/*lost=*/1) {}
+  OpenOutvoted() : Outvoted({.lost = 1}) {}
 };
 
 INSTANTIATE_TEST_SUITE_P(Commits, OpenOutvoted, testing::Values(1));
 
-// Only a later record of the log would have said that it was committed.
+// It crashes before it has logged that the entry is committed, so its disk is that of a leader whose last
+// entry reached nobody.
 TEST_P(OpenOutvoted, TheLastCommitBeforeACrashIsKept) {
   const bool is_kept = !files_aside().empty();
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_kept), "is_kept");
