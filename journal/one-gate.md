@@ -41,4 +41,4 @@ a dismissed copy that has missed members is refounded at once, covered or not. N
 
 ## Left
 
-No command reads an outvoted copy. The gate is not in the model, which has neither snapshots nor splits.
+[A command reads the copies](rescuing-a-copy.md). The gate is not in the model, which has neither snapshots nor splits.

@@ -54,6 +54,14 @@ def test_a_node_that_an_override_did_not_know_of_keeps_its_copies(machines):
 
     assert all((machines.root / "3" / name).exists() for name in wait_until(files_named))
 
+    def rescued():
+        shutil.rmtree(out := machines.root / "rescued", ignore_errors=True)
+        varde("admin", "rescue", "--data", machines.root / "3", "--url", survivor, out)
+        return next(out.glob("c.geojsonl"), None)
+
+    varde("import", "--collection=c", "--upsert", "--url", survivor, wait_until(rescued))
+    assert names(survivor) == {"first", "second"}
+
     def give_them_up():
         for file in machines.root.glob("3/lane-*/*.aside"):
             file.unlink()

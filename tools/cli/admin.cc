@@ -3,6 +3,7 @@
 
 #include "api/http/url.h"
 #include "cli/remote.h"
+#include "cli/rescue.h"
 #include "cli/settings.h"
 #include "map/feature/json.h"
 
@@ -15,6 +16,7 @@ struct Options {
   bool cancel = false, accept_loss = false;
   SettingsFlags settings;
   std::string area;
+  std::filesystem::path data, out;
 
   [[nodiscard]] std::string node_path() const { return fmt::format("/cluster/nodes/{}", node); }
 };
@@ -110,6 +112,13 @@ void add_admin_command(CLI::App& app) {
   admin.add("accept-loss", "Let an area that no disk has go on empty", accept_loss)
       ->add_option("area", options.area, "Its id, as `varde status` shows it")
       ->required();
+  CLI::App* rescuing =
+      admin.add("rescue", "Write the features that only a node's set-aside copies have",
+                [](const Options& given) { return rescue(given.remote, given.data, given.out); });
+  rescuing->add_option("--data", options.data, "The node's data folder")
+      ->required()
+      ->check(CLI::ExistingDirectory);
+  rescuing->add_option("folder", options.out, "A new or empty one, for the files")->required();
   options.settings.add_options(*admin.add("settings", "Show or change the cluster's settings", settings));
 }
 

@@ -9,9 +9,9 @@
 #include "map/feature/compact_rows.h"
 #include "map/feature/geojson.h"
 #include "runtime/disk/posix_disk.h"
+#include "runtime/inline_env.h"
 #include "store/cache/block_cache.h"
 #include "store/store.h"
-#include "storebench/inline_env.h"
 
 namespace varde {
 namespace {

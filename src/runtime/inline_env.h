@@ -7,7 +7,7 @@
 namespace varde {
 
 // A real disk under a loop that is turned by hand, so that work on the loop and off it can be timed apart.
-// It has neither timers nor a network.
+// Its timers never fire, and it has no network.
 class InlineEnv final : public Env {
  public:
   explicit InlineEnv(std::unique_ptr<Disk> disk) : disk_(std::move(disk)) {}
@@ -22,7 +22,7 @@ class InlineEnv final : public Env {
   Random& random() override { return random_; }
   void post(Callback callback) override { posted_.push_back(std::move(callback)); }
   void at_turn_end(Callback callback) override { post(std::move(callback)); }
-  TimerId start_timer(Duration /*delay*/, Callback /*callback*/) override { std::abort(); }
+  TimerId start_timer(Duration /*delay*/, Callback /*callback*/) override { return {}; }
   void cancel_timer(TimerId /*timer*/) override {}
   void offload(Work /*kind*/, Callback job, Callback done) override {
     post(std::move(job));

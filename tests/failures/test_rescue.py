@@ -1,0 +1,105 @@
+"""The manual's steps bring back the commits that only a copy which is set aside has."""
+
+import shutil
+import time
+
+import requests
+from cluster import notes_of, varde, wait_until
+
+CRS = "EPSG:25833"
+
+
+def point(name, east, value):
+    geometry = {"type": "Point", "coordinates": [500000.123 + east, 6650000.456]}
+    return {"type": "Feature", "geometry": geometry, "properties": {"name": name, "value": value}}
+
+
+class Map:
+    """Two collections with the same features: one has its clients' ids, and one the server's."""
+
+    def __init__(self):
+        self.ids = {}
+
+    def send(self, url, method, name, value=None):
+        for collection in ("named", "unnamed"):
+            items = f"{url}/collections/{collection}/items"
+            feature = point(name, len(name), value) if value else None
+            if method == "POST" and collection == "named":
+                feature["id"] = name
+            headers = {"Content-Crs": f"<{CRS}>", "Idempotency-Key": f"{collection}-{name}-{value}"}
+            target = items if method == "POST" else self.ids[collection, name].replace("URL", url)
+            request = requests.Request(method, target, json=feature, headers=headers).prepare()
+            reply = wait_until(lambda request=request: requests.Session().send(request))
+            if method == "POST":
+                self.ids[collection, name] = (
+                    "URL/collections" + reply.headers["Location"].split("/collections")[1]
+                )
+
+
+def contents(url, collection):
+    features = requests.get(f"{url}/collections/{collection}/items", params={"crs": CRS}).json()["features"]
+    for one in features:
+        assert one["geometry"] == point("", len(one["properties"]["name"]), 0)["geometry"]
+    return sorted((one["properties"]["name"], one["properties"]["value"]) for one in features)
+
+
+def test_outvoted_commits_are_brought_back_and_later_ones_stay(make_cluster, tmp_path):
+    cluster, edits = make_cluster(nodes=3), Map()
+    ahead, reverted, behind = cluster.nodes
+    for name, ids in (("named", "client"), ("unnamed", "server")):
+        assert requests.post(f"{ahead.url}/collections", json={"id": name, "ids": ids, "storageCrs": CRS}).ok
+    for name in ("deleted later", "changed", "deleted", "both", "untouched"):
+        edits.send(ahead.url, "POST", name, "old")
+    wait_until(lambda: varde("status", "--url", ahead.url, check=False).returncode == 0)
+    behind.stop()
+    wait_until(lambda: requests.get(f"{ahead.url}/collections/named/items").ok)
+    space = wait_until(lambda: requests.post(f"{ahead.url}/workspaces", json={"name": "w"})).json()["id"]
+    time.sleep(1)  # Until the follower has synced all that it was sent.
+    reverted.pause()
+    shutil.copytree(reverted.data, tmp_path / "image")
+    notes = {note: note.read_bytes() for note in notes_of(reverted.pid)}
+    reverted.resume()
+    edits.send(ahead.url, "POST", "new/1", "lost")
+    edits.send(ahead.url, "PUT", "changed", "lost")
+    edits.send(ahead.url, "PUT", "both", "lost")
+    edits.send(ahead.url, "DELETE", "deleted")
+    draft = {"type": "Feature", "id": "draft", "geometry": None, "properties": {}}
+    assert requests.post(f"{ahead.url}/workspaces/{space}/collections/named/items", json=draft).ok
+    for node in (reverted, ahead):
+        node.pause()
+    ahead.kill()
+    reverted.wipe()
+    (tmp_path / "image").rename(reverted.data)
+    for note, content in notes.items():
+        note.write_bytes(content)
+    reverted.start()
+    behind.start()
+    url = behind.url
+    edits.send(url, "PUT", "both", "later")
+    edits.send(url, "DELETE", "deleted later")
+    ahead.start()
+    wait_until(lambda: "`varde admin rescue`" in varde("status", "--url", url, check=False).stdout)
+    wait_until(lambda: "catch up" not in varde("status", "--url", url, check=False).stdout)
+
+    def rescue(out):
+        return varde("admin", "rescue", "--data", ahead.data, "--url", url, tmp_path / out, check=False)
+
+    assert f"named.geojsonl: 2 features, for --crs {CRS}" in rescue("first").stdout
+    assert "is not empty" in rescue("first").stderr
+    for name in ("named", "unnamed"):
+        file = tmp_path / f"first/{name}.geojsonl"
+        varde("import", "--collection", name, "--upsert", "--crs", CRS, "--url", url, file)
+        for each in (tmp_path / f"first/{name}.deleted").read_text().split():
+            assert requests.delete(f"{url}/collections/{name}/items/{each}").ok
+        expected = [("both", "later"), ("changed", "lost"), ("new/1", "lost"), ("untouched", "old")]
+        assert contents(url, name) == expected
+        doubtful = (tmp_path / f"first/{name}.doubtful.geojsonl").read_text().splitlines()
+        assert len(doubtful) == 2 and '"both"' in str(doubtful) and '"deleted later"' in str(doubtful)
+    assert '"draft"' in (tmp_path / f"first/named.workspace-{space}.geojsonl").read_text()
+    assert rescue("second").returncode == 0
+    assert not (tmp_path / "second/named.geojsonl").exists()
+
+    (ahead.data / "lane-0/7.aside").write_text("garbage")
+    damaged = rescue("third")
+    assert damaged.returncode == 1 and "7.aside (it is damaged)" in damaged.stderr
+    assert (tmp_path / "third/named.doubtful.geojsonl").exists()

@@ -1,0 +1,223 @@
+#include "cli/rescue.h"
+
+#include <fmt/format.h>
+
+#include "api/http/url.h"
+#include "base/numbers.h"
+#include "catalog/cache/view_file.h"
+#include "map/feature/geojson.h"
+#include "runtime/disk/posix_disk.h"
+#include "runtime/inline_env.h"
+#include "shard/state/replay.h"
+
+namespace varde {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr uint64_t kCacheBytes = 64 << 20;
+
+// A collection of the copies.
+struct Target {
+  std::string name;
+  bool exists = false;  // In the cluster.
+  bool client_ids = true;
+  std::string crs;  // That it is stored in, unless that is longitude and latitude.
+};
+
+// The last change that any copy has of one feature.
+struct Change {
+  Timestamp at{};
+  bool removes = false;
+  bool doubtful = false;  // The cluster may have gone on from it.
+  Bytes line;             // For the file. Empty if the cluster has the change.
+};
+
+struct Held {
+  Timestamp version{};
+  Bytes feature;  // With a zero id.
+};
+
+std::string name_of(Feature feature) {
+  return feature.client_id().empty() ? format_id(feature.id()) : name_of_client_id(feature.client_id());
+}
+
+Bytes without_id(Feature feature) {
+  Bytes text = to_geojson(feature);
+  const std::string member = fmt::format(R"("id":"{}",)", format_id(feature.id()));
+  return text.erase(text.find(member), member.size());
+}
+
+class Rescue {
+ public:
+  explicit Rescue(const Remote& remote)
+      : client_(io_, {.urls = {remote.url}, .route = false, .session = false, .http = remote.http}) {}
+
+  Status read_lane(const fs::path& folder);
+  Status write(const fs::path& out) const;
+
+ private:
+  Result<std::optional<HttpResponse>> get(std::string target);  // Nothing for 404.
+  Result<std::optional<Held>> look_up(const Target& target, Feature feature);
+  Status learn_collections(Env& env);
+  Status read_copy(Env& env, GroupId id);
+  Status compare(const ShardState& state);
+
+  boost::asio::io_context io_{1};
+  Client client_;
+  std::map<CollectionId, Target> targets_;
+  std::map<Layer, std::map<FeatureId, Change>> changes_;
+  size_t copies_ = 0;
+  std::vector<std::string> unread_;
+};
+
+Result<std::optional<HttpResponse>> Rescue::get(std::string target) {
+  HttpResponse reply = TRY(block_on(io_, client_.send(json_request("GET", std::move(target)))));
+  if (reply.status == 404) return std::optional<HttpResponse>();
+  if (reply.status != 200) return error_of(reply);
+  return std::optional(std::move(reply));
+}
+
+Result<std::optional<Held>> Rescue::look_up(const Target& target, Feature feature) {
+  if (!target.exists) return std::optional<Held>();
+  const std::optional<HttpResponse> reply = TRY(get(fmt::format(
+      "/collections/{}/items/{}{}", api::percent_encode(target.name), api::percent_encode(name_of(feature)),
+      target.crs.empty() ? "" : fmt::format("?crs={}:xy", target.crs))));
+  if (!reply) return std::optional<Held>();
+  std::string etag(find_header(reply->headers, "etag"));
+  std::erase(etag, '"');
+  const std::optional<uint64_t> version = parse_hex(etag);
+  if (!version) return fail(Errc::invalid, "the feature '{}' came without its ETag", name_of(feature));
+  const Bytes parsed = TRY(parse_feature(reply->body));
+  return std::optional(Held{Timestamp{*version}, with_id(Feature(parsed), {}, {})});
+}
+
+// Rows name their collections by numbers, which only the catalogue has.
+Status Rescue::learn_collections(Env& env) {
+  const catalog::CatalogState none;
+  const std::optional<catalog::CatalogState> cached = TRY(catalog::ViewFile(env, none).load());
+  if (!cached) return Error{Errc::not_found, "the folder has no list of collections: start its node first"};
+  for (const auto& [name, collection] : cached->view.collections) {
+    if (targets_.contains(collection.id)) continue;
+    const std::optional<HttpResponse> reply = TRY(get("/collections/" + api::percent_encode(name)));
+    Target& target = targets_[collection.id] = {name, reply.has_value(), collection.client_ids};
+    if (!reply) continue;
+    const Json described = TRY(Json::parse(reply->body));
+    if (const std::string_view uri = text_or_empty(described["storageCrs"]); uri.find("/EPSG/") != uri.npos)
+      target.crs = fmt::format("EPSG:{}", uri.substr(uri.rfind('/') + 1));
+  }
+  return Done{};
+}
+
+Status Rescue::compare(const ShardState& state) {
+  const Store& store = state.store();
+  Timestamp shared = kNever;  // Of the newest version that the cluster has too.
+  std::vector<Change*> absent;
+  const auto weigh = [&](const Layer& layer, const Version& row) -> Status {
+    const bool removes = row.end != kForever, is_draft = layer.space != kLiveMap;
+    const FeatureId id = row.feature.id();
+    // Elsewhere than at its home, a feature also ends when it moves away.
+    if (removes ? is_draft || !state.ledger().keys.contains(id.home) || store.find(layer, id)
+                : row.feature.is_stub())
+      return Done{};
+    Change& change = changes_[layer][id];
+    if ((removes ? row.end : row.begin) < change.at) return Done{};
+    const Target& target =
+        targets_.try_emplace(layer.collection, fmt::format("collection-{}", layer.collection)).first->second;
+    const std::optional<Held> held = TRY(look_up(target, row.feature));
+    change = {removes ? row.end : row.begin, removes};
+    const bool is_same_version = held && held->version == row.begin;
+    if (is_same_version && !is_draft) shared = std::max(shared, row.begin);
+    if (removes ? !held : held && (is_same_version || held->feature == with_id(row.feature, {}, {})))
+      return Done{};
+    change.doubtful = !is_draft && held && held->version > change.at;
+    change.line = removes                     ? api::percent_encode(name_of(row.feature))
+                  : held || target.client_ids ? to_geojson(row.feature)
+                                              : without_id(row.feature);
+    if (!held && !is_draft) absent.push_back(&change);
+    return Done{};
+  };
+  Status status = Done{};
+  for (const auto& [layer, info] : store.layers()) {
+    if (layer.kind != Layer::Kind::features || is_staging(layer.space)) continue;
+    store.scan(layer, kEverywhere, {}, {},
+               [&](const Version& row) { return bool(status = weigh(layer, row)); });
+    TRY(status);
+  }
+  // The cluster has what came later, so it has probably had these, and deleted them.
+  for (Change* change : absent) change->doubtful = change->at <= shared;
+  return Done{};
+}
+
+Status Rescue::read_copy(Env& env, GroupId id) try {
+  const replica::AsideFile copy = TRY(replica::AsideFile::load(env.disk(), id));
+  if (copy.label.group == kCatalogGroup) {
+    fmt::print("{} is of the catalogue, and has no features. Check your collections, accounts and pins.\n",
+               replica::AsideFile::name_of(id));
+    return Done{};
+  }
+  FilePool files(env);
+  files.keep_all();
+  const StoreContext context{env, files, make_block_cache(env, kCacheBytes)};
+  const std::vector<ShardState> states = TRY(replay(context, copy));
+  for (const ShardState& state : states) TRY(compare(state));
+  return Done{};
+} catch (const Damaged& damaged) {
+  return Error{Errc::invalid, damaged.what()};
+}
+
+Status Rescue::read_lane(const fs::path& folder) {
+  InlineEnv env(TRY(open_disk(folder)));
+  for (const std::string& name : TRY(env.disk().list())) {
+    const GroupId id = replica::AsideFile::id_in(name);
+    if (id == 0) continue;
+    ++copies_;
+    TRY(learn_collections(env));
+    const Status read = read_copy(env, id);
+    if (read) continue;
+    // One damaged copy must not cost the others.
+    if (!read.is(Errc::invalid) && !read.is(Errc::not_found)) return read;
+    const std::string& why = read.error().detail;
+    unread_.push_back(fmt::format("{} ({})", (folder / name).native(), why.empty() ? "it is damaged" : why));
+  }
+  return Done{};
+}
+
+Status Rescue::write(const fs::path& out) const {
+  if (copies_ == 0) return Error{Errc::not_found, "this data folder has no copy that is set aside"};
+  fs::create_directories(out);
+  size_t written = 0;
+  for (const auto& [layer, changes] : changes_) {
+    const Target& target = targets_.at(layer.collection);
+    const std::string space = layer.space == kLiveMap ? "" : fmt::format(".workspace-{:016x}", layer.space);
+    std::map<std::string, Bytes> files;
+    for (const auto& [id, change] : changes) {
+      if (change.line.empty()) continue;
+      files[fmt::format("{}{}{}{}", target.name, space, change.doubtful ? ".doubtful" : "",
+                        change.removes ? ".deleted" : ".geojsonl")] += change.line + '\n';
+    }
+    for (const auto& [name, text] : files) {
+      TRY(replace_file(out / name, text));
+      fmt::print("{}: {} features{}\n", (out / name).native(), std::ranges::count(text, '\n'),
+                 target.crs.empty() || name.ends_with(".deleted") ? "" : ", for --crs " + target.crs);
+    }
+    written += files.size();
+  }
+  if (!unread_.empty()) return fail(Errc::io, "cannot read {}", fmt::join(unread_, ", nor "));
+  if (written == 0) fmt::print("The cluster has every feature of these copies.\n");
+  return Done{};
+}
+
+}  // namespace
+
+Status rescue(const Remote& remote, const fs::path& data, const fs::path& out) {
+  if (fs::exists(out) && !fs::is_empty(out)) return fail(Errc::invalid, "{} is not empty", out.native());
+  Rescue rescue(remote);
+  for (const fs::directory_entry& entry : fs::directory_iterator(data)) {
+    if (entry.is_directory() && entry.path().filename().native().starts_with("lane-"))
+      TRY(rescue.read_lane(entry.path()));
+  }
+  return rescue.write(out);
+}
+
+}  // namespace varde
