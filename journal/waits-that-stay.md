@@ -19,7 +19,8 @@ Each was read again beside the code. Unless a row says so, nothing was built for
 Two others are not needed for safety.
 
 - **An unreadable sector of the log stops its node.** Taking it for corruption would repair it from the peers. But a read can fail for a while, and on every node at once, and a start would then give up sound commits for good. One node is a minority, and joins again when emptied.
-- **A damaged only replica keeps its host's log from being truncated.** Its entries since its checkpoint are nowhere else. Copying them forward needs them in memory, where they would count against the other shards' writes. `OpenFailedReads.*` shows it.
+- **Overruled shards wait for shards that were not.** A feature is compared with its home, which may be any shard, and a feature that moved in a lost commit has left no trace in the survivor.
+  So the shard that is down may hold the only sign that a region's answer is wrong. Opening by ids alone would be safe, and was not built.
 
 ## Old disks and clones
 

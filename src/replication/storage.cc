@@ -115,6 +115,22 @@ bool Replica::rewind(raft::Log stored) {
   return true;
 }
 
+// Any other replica gets a new base from a peer.
+bool Replica::holds_up_the_log() const {
+  return may_reload() && lone() && base_.checkpoint &&
+         oldest_batch_ < hub_.wal.start_of_newest(hub_.options.log_bytes + carried_bytes_ * 3 / 2);
+}
+
+void Replica::carry_forward(const raft::Log& stored) {
+  if (!holds_up_the_log() || stored.start() != base_.at || stored.last() != core_.log().last()) return;
+  carried_bytes_ = stored.bytes();
+  oldest_batch_ = hub_.wal.open_batch();
+  batches_ = {{base_.at.index + 1, oldest_batch_}};
+  write_base();
+  hub_.wal.append(EntriesRecord{id_, base_.at, stored.read(base_.at.index + 1)});
+  hub_.schedule_flush();
+}
+
 void Replica::found(const Membership& members, Checkpoint initial) {
   core_.trust();
   adopt({raft::kGenesis, members, std::move(initial)});

@@ -46,23 +46,41 @@ Result<Recovery> read_logs(Disk& disk, const std::vector<SegmentName>& segments,
   return recovery;
 }
 
-Task<> reload(Hub& hub) {
-  const Bases intact = co_await with_intact_files(hub);
-  if (intact.empty()) co_return;
+// Empty if the log cannot be read.
+Task<Recovery> read_back(Hub& hub, Bases groups) {
+  if (groups.empty()) co_return Recovery();
   const Future<Done> durable(hub.env);
   hub.wal.when_durable([durable] { durable.set(Done{}); });
   co_await durable;
   BatchNumber oldest = UINT64_MAX;
-  for (const auto& [id, at] : intact) {
+  for (const auto& [id, at] : groups) {
     if (const Replica* replica = hub.find(id)) oldest = std::min(oldest, replica->oldest_batch());
   }
   Result<Recovery> read = co_await offload(
-      hub.env, Work::background, [&disk = hub.env.disk(), segments = hub.wal.segments_from(oldest), intact] {
-        return read_logs(disk, segments, intact);
+      hub.env, Work::background, [&disk = hub.env.disk(), segments = hub.wal.segments_from(oldest), groups] {
+        return read_logs(disk, segments, groups);
       });
-  if (!read) co_return;
+  co_return read ? *std::move(read) : Recovery();
+}
+
+// Their entries since their checkpoints are nowhere else, and their files may yet be read again.
+Task<> carry_forward(Hub& hub) {
+  Bases stuck;
+  for (const auto& [id, replica] : hub.replicas()) {
+    if (replica->holds_up_the_log()) stuck[id] = replica->base().at;
+  }
+  Recovery read = co_await read_back(hub, std::move(stuck));
+  for (auto& [id, stored] : read.groups) {
+    if (Replica* replica = hub.find(id); replica && stored.base) replica->carry_forward(stored.take_log());
+  }
+}
+
+Task<> reload(Hub& hub) {
+  const Bases intact = co_await with_intact_files(hub);
+  if (intact.empty()) co_return;
+  Recovery read = co_await read_back(hub, intact);
   std::vector<GroupId> rewound;
-  for (auto& [id, stored] : read->groups) {
+  for (auto& [id, stored] : read.groups) {
     Replica* replica = hub.find(id);
     if (replica && stored.base && stored.base->at == intact.at(id) && replica->rewind(stored.take_log()))
       rewound.push_back(id);
@@ -83,6 +101,7 @@ Task<> reload_damaged(Hub& hub) {
     co_await sleep(hub.env, pause);
     const Instant began = hub.env.now();
     co_await reload(hub);
+    co_await carry_forward(hub);
     pause = std::clamp(kPausePerWork * (hub.env.now() - began), kShortestPause, kLongestPause);
   }
 }

@@ -93,6 +93,9 @@ class Replica final : public Group {
   [[nodiscard]] bool may_reload() const { return is<Repairing>() && !machine_ && !base_.lacks_files; }
   // Takes a damaged replica back to its base, as recovery leaves it. `stored` is its log as the disk has it.
   bool rewind(raft::Log stored);
+  // Copies a damaged replica's records to the end of the log. `stored` is as above.
+  void carry_forward(const raft::Log& stored);
+  [[nodiscard]] bool holds_up_the_log() const;
   void ask_to_be_forked_again();  // If it has been rewound to a base that only its parent can make.
   // Applies the forks that earlier lives applied, so that their children have state again.
   void replay_forks();
@@ -280,7 +283,8 @@ class Replica final : public Group {
   raft::Index replay_to_{}, replay_due_{};  // The second waits for its entries to be in the log.
   BatchNumber oldest_batch_ = UINT64_MAX;   // Recovery needs no record before it.
   std::deque<std::pair<raft::Index, BatchNumber>>
-      batches_;  // Where the entries from each index on were written.
+      batches_;                 // Where the entries from each index on were written.
+  uint64_t carried_bytes_ = 0;  // By the last carry_forward().
   Checkpointing checkpointing_;
   raft::Ballot written_ballot_;
   Instant checkpoint_not_before_;

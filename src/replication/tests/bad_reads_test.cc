@@ -156,16 +156,26 @@ TEST(FailedReads, OnEveryReplicaAreTriedAgain) {
 }
 
 // Its entries since its checkpoint are only in the log, and its files may yet be read again.
-TEST(OpenFailedReads, OfAnOnlyReplicaLetTheLogBeTruncated) {
+TEST(FailedReads, OfAnOnlyReplicaLetTheLogBeTruncated) {
   constexpr GroupId kChild = 8;
-  Cluster cluster(1, 1);
-  ASSERT_TRUE(cluster.write(kGroup, 0, kChild));
-  for (int i = 0; i < 100; ++i) ASSERT_TRUE(cluster.write(kGroup, 2000));
-  cluster.disk(1).faults.data_unreadable = true;
-  cluster.replicas(1).find(kGroup)->report_damage("read failed");
-  for (int i = 0; i < 500; ++i) ASSERT_TRUE(cluster.write(kChild, 2000));
-  const bool truncated = cluster.replicas(1).stats().log_bytes < 4 * Cluster::small_limits().log_bytes;
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(truncated), "truncated");
+  for (const bool restarts : {false, true}) {
+    Cluster cluster(1, 1);
+    ASSERT_TRUE(cluster.write(kGroup, 0, kChild));
+    for (int i = 0; i < 100; ++i) ASSERT_TRUE(cluster.write(kGroup, 2000));
+    cluster.disk(1).faults.data_unreadable = true;
+    cluster.replicas(1).find(kGroup)->report_damage("read failed");
+    for (int round = 0; round < 4; ++round) {
+      for (int i = 0; i < 500; ++i) ASSERT_TRUE(cluster.write(kChild, 2000));
+      cluster.world.run_for(3s);
+      EXPECT_LT(cluster.replicas(1).stats().log_bytes, 4 * Cluster::small_limits().log_bytes);
+    }
+    if (restarts) cluster.crash(1, sim::Crash::power);
+    cluster.disk(1).faults = {};
+    if (restarts) cluster.start(1);
+    cluster.world.run_for(5s);
+    ASSERT_TRUE(cluster.write()) << cluster.describe(kGroup);
+    EXPECT_TRUE(cluster.catches_up(1));
+  }
 }
 
 TEST(FailedReads, InAChildWithoutACheckpointMakeItsParentForkAgain) {
