@@ -15,6 +15,7 @@ WORKSPACE = "00000000000000ab"
 ARGUMENTS = {
     "account add": "kari --role reader",
     "account revoke": "kari",
+    "admin rescue": "--data . rescued",
     "admin accept-loss": "0-1",
     "admin drain": "4",
     "admin remove": "4",

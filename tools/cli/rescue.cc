@@ -212,6 +212,7 @@ Status Rescue::write(const fs::path& out) const {
 
 Status rescue(const Remote& remote, const fs::path& data, const fs::path& out) {
   if (fs::exists(out) && !fs::is_empty(out)) return fail(Errc::invalid, "{} is not empty", out.native());
+  TRY(remote.call("GET", "/conformance"));  // At a wrong address, every feature would seem to be lost.
   Rescue rescue(remote);
   for (const fs::directory_entry& entry : fs::directory_iterator(data)) {
     if (entry.is_directory() && entry.path().filename().native().starts_with("lane-"))
