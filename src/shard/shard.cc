@@ -42,7 +42,9 @@ void Shard::apply(const Command& command) {
   std::visit(
       [&]<class Kind>(const Kind& held) {
         if constexpr (std::is_same_v<Kind, command::Split>) {
-          ShardState upper = state_.split(held);
+          ShardState upper = held.lost ? ShardState(ledger_for(*held.lost, ledger()),
+                                                    std::make_unique<Store>(shards_.stores_))
+                                       : state_.split(held);
           group_.fork(held.child, [&](Group& child) {
             auto shard = std::make_unique<Shard>(shards_, child, std::move(upper));
             ShardInfo info = shard->info();

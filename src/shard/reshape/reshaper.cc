@@ -115,7 +115,7 @@ void Reshaper::look_for_successors() {
 }
 
 bool Reshaper::awaits_acceptance(const command::Reclaim& reclaim) {
-  const KeyRange keys{ledger().keys.end, reclaim.end};
+  const KeyRange keys{key_after(ledger().keys), reclaim.end};
   if (catalog_.release().format < 4) return false;
   if (!lost_area_ || lost_area_->keys != keys) {
     spdlog::error("no disk has the keys from {:x} to {:x}: see `varde status`", keys.begin, keys.end);
@@ -151,10 +151,14 @@ Task<> Reshaper::answer_successors() {
 
 Task<> Reshaper::take_on(ShardInfo shard, command::Reclaim lost) {
   if (awaits_acceptance(lost)) co_return;
-  const Status recorded = co_await record_loss(rpc_, catalog_, {shard.keys.end, lost.end});
+  const KeyRange keys{key_after(shard.keys), lost.end};
+  const Status recorded = co_await record_loss(rpc_, catalog_, keys);
   if (!recorded || !is_still(shard)) co_return;
-  tenure_.spawn(finish_parts_that_await({shard.keys.end, lost.end}, env_, router_, ledger()));
-  std::ignore = co_await reshape({lost}, kLostDrainPatience);
+  tenure_.spawn(finish_parts_that_await(keys, env_, router_, ledger()));
+  std::vector<Command> commands{lost};
+  if (keys.begin == 0 || keys.begin == kOffMap)
+    commands = {command::Split{.child = new_group_id(env_.random()), .lost = {{keys, lost.epoch}}}};
+  std::ignore = co_await reshape(std::move(commands), kLostDrainPatience);
 }
 
 // The mending needs every shard, so one that was lost whole would keep all the overruled ones closed.

@@ -59,12 +59,12 @@ bool is_settled(Key key, const Holdings& holdings, const ShardMap& map) {
   });
 }
 
-// Where the keys that follow the shard's, up to `limit`, are first on some disk.
-Key end_of_orphans(const ShardInfo& shard, const Holdings& holdings, Key limit) {
+// The first of the keys that is on some disk, or else their end.
+Key end_of_orphans(KeyRange keys, const Holdings& holdings) {
   for (const ShardInfo& held : holdings.replicas) {
-    if (overlap(held.keys, {shard.keys.end, limit})) limit = std::max(held.keys.begin, shard.keys.end);
+    if (overlap(held.keys, keys)) keys.end = std::max(held.keys.begin, keys.begin);
   }
-  return limit;
+  return keys.end;
 }
 
 // An override can still bring such keys back.
@@ -156,7 +156,7 @@ Task<std::optional<Command>> answer_to_successors(Rpc& rpc, Router& router, Cata
   const auto may_live = [&](const ShardInfo& claim) {
     return std::ranges::any_of(claim.replicas, is_silent);
   };
-  const Key end = end_of_orphans(shard, holdings, claimed_end);
+  const Key end = end_of_orphans({shard.keys.end, claimed_end}, holdings);
   if (outranked || std::ranges::any_of(successors, may_live) ||
       (end != shard.keys.end && !holdings.silent.empty()))
     co_return std::nullopt;
@@ -168,15 +168,14 @@ Task<std::optional<Command>> answer_to_successors(Rpc& rpc, Router& router, Cata
 
 Task<std::optional<command::Reclaim>> answer_to_neighbour(Rpc& rpc, Router& router, Catalog& catalog,
                                                           ShardInfo shard) {
-  const Key border = shard.keys.end;
-  if (border == kOffMap || border == kEndKey ||
-      co_await router.call(OwnerRequest{border}, rpc.env().now() + kAnswerTime) ||
+  const Key border = key_after(shard.keys);
+  if (co_await router.call(OwnerRequest{border}, rpc.env().now() + kAnswerTime) ||
       !co_await catalog.refresh(rpc.env().now() + kAnswerTime))
     co_return std::nullopt;
   const ShardMap::Cell next = router.map().at(border);
   if (next.shard.id == shard.id || next.shard.epoch == 0) co_return std::nullopt;
   const Holdings holdings = co_await ask_hosts(rpc, catalog.hosts(), shard, {border, next.keys.end});
-  const Key end = end_of_orphans(shard, holdings, next.keys.end);
+  const Key end = end_of_orphans({border, next.keys.end}, holdings);
   if (!holdings.silent.empty() || end == border ||
       std::ranges::count(holdings.replicas, next.shard.id, &ShardInfo::id) > 0 ||
       (end != next.keys.end && !is_settled(end, holdings, router.map())) ||

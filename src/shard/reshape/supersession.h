@@ -9,7 +9,8 @@
 //
 // Until then it serves nothing. Keys that it absorbed in the lost part of its log, and that no disk has any
 // more, it takes on empty, but only once an operator has accepted their loss. So does the
-// shard before one of which no disk has any copy.
+// shard before one of which no disk has any copy. No shard spans the map and the ids, so the last of either
+// makes a new, empty one in place of the other's first.
 #pragma once
 
 #include "catalog/catalog.h"
@@ -64,7 +65,10 @@ Task<Result<replica::AskSuccessors::Reply>> ask_successors(Env& env, Router& rou
 Task<std::optional<Command>> answer_to_successors(Rpc& rpc, Router& router, Catalog& catalog,
                                                   ShardInfo shard);
 
-// For any other leader, after an override: a Reclaim of the next shard's keys, if no disk has them.
+// Where the next shard begins. The first comes after the last.
+inline Key key_after(KeyRange keys) { return keys.end == kEndKey ? 0 : keys.end; }
+
+// For any other leader, after an override: the epoch and end of the next shard's keys, if no disk has them.
 Task<std::optional<command::Reclaim>> answer_to_neighbour(Rpc& rpc, Router& router, Catalog& catalog,
                                                           ShardInfo shard);
 

@@ -2,6 +2,21 @@
 
 namespace varde {
 
+// It knows of time and of the catalogue what the parent would, had that taken on the keys itself.
+Ledger ledger_for(const command::Split::Lost& lost, const Ledger& parent) {
+  return {.keys = lost.keys,
+          .epoch = lost.epoch,
+          .ceiling = parent.ceiling,
+          .newest = parent.newest,
+          .forgotten_below = parent.forgotten_below,
+          .dropped_edition = parent.dropped_edition,
+          .dropped_horizon = parent.dropped_horizon,
+          .restored_edition = parent.restored_edition,
+          .fence = parent.fence,
+          .restoring = parent.restoring,
+          .lost = {lost.keys}};
+}
+
 Bytes encode_command(const Command& command, Format format) {
   Bytes bytes = encode(uint32_t{format});
   encode_to(bytes, command);

@@ -133,7 +133,13 @@ struct Split {
   GroupId child = 0;
   uint64_t copy_bytes = 0;
   bool keeps_epoch = false;  // Neither part is to outrank the shards that the map has for its keys.
-  static constexpr std::tuple kAdded{Added{3, &Split::keeps_epoch}};
+  // If so, this shard keeps all its keys, and the child begins empty with those that no disk has.
+  struct Lost {
+    KeyRange keys;
+    uint64_t epoch = 0;
+  };
+  std::optional<Lost> lost;
+  static constexpr std::tuple kAdded{Added{3, &Split::keeps_epoch}, Added{5, &Split::lost}};
 };
 struct Freeze {};
 // Refuses an Absorb for good, after which the frozen shard may thaw.
@@ -188,6 +194,8 @@ using Command =
                  command::LowerCeiling, command::DropWorkspaces, command::Split, command::Freeze,
                  command::Absorb, command::SetHold, command::Restore, command::Decline, command::Thaw,
                  command::Fence, command::DropCollections, command::Reclaim>;
+
+Ledger ledger_for(const command::Split::Lost& lost, const Ledger& parent);
 
 // An entry starts with the cluster's format as its leader knew it. Replicas learn of a new format at
 // different times, so only this number may decide by which format's rules a command is applied.

@@ -12,7 +12,7 @@ Result<std::vector<ShardState>> replay(const StoreContext& context, const replic
     std::visit(
         [&]<class Kind>(const Kind& held) {
           if constexpr (std::is_same_v<Kind, command::Split>) {
-            states.push_back(state.split(held));
+            if (!held.lost) states.push_back(state.split(held));
           } else {
             state.apply(held);
           }

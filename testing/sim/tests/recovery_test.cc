@@ -1218,6 +1218,56 @@ TEST_F(Override, ALostAreaAnswersOnlyOnceItsLossIsAccepted) {
   EXPECT_GT(emptied, 0);
 }
 
+// No shard comes before them, to take on their keys.
+TEST_F(Override, LetsTheFirstShardsBeGivenUp) {
+  build_in_every_town();
+  lose_disks(team_);
+  for (const NodeId id : team_) stage_.cluster.introduce(id);
+  start_and_overrule(team_);
+  EXPECT_THAT(lost_areas(), testing::Contains(testing::StartsWith("0000000000000000-")));
+  EXPECT_EQ(stage_.search(1, town(0)).status, 503);
+  accept_losses();
+  EXPECT_TRUE(is_named_as_lost(0));
+  const Answered found = stage_.search(1, kValley);
+  ASSERT_EQ(found.status, 200) << found.body;
+  EXPECT_THAT(found.document.features, testing::Not(testing::IsEmpty()));
+  ASSERT_EQ(stage_.commit(1, {house_in(town(0))}).status, 200);
+  for (NodeId id = 1; id <= stage_.cluster.nodes(); ++id) node(id).crash(Crash::power);
+  for (NodeId id = 1; id <= stage_.cluster.nodes(); ++id) node(id).start();
+  world_.run_for(5min);
+  expect_houses(found.document.features.size() + 1);
+}
+
+class AnyTeam : public Recovery, public testing::WithParamInterface<int> {
+ protected:
+  AnyTeam() : Recovery({.nodes = 7, .settings = {.repair_after = 24h}}, GetParam() + 1) {}
+};
+
+INSTANTIATE_TEST_SUITE_P(Seeds, AnyTeam, testing::Range(0, 8));
+
+TEST_P(AnyTeam, ThatIsLostWithTheFirstShardOfTheMapOrOfTheIdsCanBeGivenUp) {
+  build_in_every_town();
+  const std::string first = fmt::format("{:016x}", GetParam() % 2 == 0 ? 0 : kOffMap);
+  std::vector<NodeId> team;
+  simdjson::dom::parser parser;
+  for (const auto shard : parser.parse(stage_.ask(1, check::get("/cluster")).body)["shards"]) {
+    if (std::string_view(shard["keys"].at(0)) != first) continue;
+    for (const auto id : shard["replicas"]) team.push_back(static_cast<NodeId>(uint64_t(id)));
+  }
+  if (std::ranges::is_permutation(
+          team, stage_.cluster.run(stage_.cluster.survey(1, 10s)).value().value().catalogue))
+    GTEST_SKIP() << "only a backup brings back a catalogue that was lost whole";
+  lose_disks(team);
+  for (const NodeId id : team) stage_.cluster.introduce(id);
+  start_and_overrule(team);
+  EXPECT_THAT(lost_areas(), testing::Contains(testing::StartsWith(first)));
+  for (int round = 0; round < 5; ++round) accept_losses();
+  const Answered found = stage_.search(1, kValley);
+  ASSERT_EQ(found.status, 200) << found.body;
+  build_in_every_town();
+  expect_houses(found.document.features.size() + kTowns);
+}
+
 TEST_F(Override, ALostAreaEndsThePinsAndWorkspacesThatItWouldLeaveInPart) {
   const std::string workspace = stage_.open_workspace();
   for (int32_t index = 0; index < kTowns; ++index) {
@@ -1620,17 +1670,6 @@ TEST_F(OpenOverride, MakesAPartlyLostCommitWholeOrRefusesItsKeyedRetry) {
   ASSERT_EQ(found.status, 200) << found.body;
   const bool is_true = status != 200 || found.document.features.size() == houses.size();
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_true), "is_true");
-}
-
-// No shard comes before it, to take on its keys. The mending waits, and the overruled shards with it.
-TEST_F(OpenOverride, LetsTheFirstShardBeGivenUp) {
-  build_in_every_town();
-  lose_disks(team_);
-  for (const NodeId id : team_) stage_.cluster.introduce(id);
-  start_and_overrule(team_);
-  accept_losses();
-  const int status = stage_.search(1, kValley).status;
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status, 200), "503");
 }
 
 TEST_F(OpenOverride, KeepsOrRefusesAPinOfAWhollyLostCommit) {
