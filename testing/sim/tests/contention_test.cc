@@ -1,6 +1,7 @@
 // Commits that want the same feature, or an area that is held.
 #include <fmt/ranges.h>
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "shard/protocol/messages.h"
 #include "sim/scenario.h"
@@ -16,7 +17,7 @@ using testing::Pair;
 
 class Contention : public testing::Test {
  protected:
-  Contention() {
+  explicit Contention(uint64_t seed = 1) : stage_({.nodes = kNodes}, seed) {
     stage_.world.watch = [this](HostId, HostId, BytesView message) {
       votes_ += Decoder(message).read<Verb>() == VoteRequest::kVerb ? 1 : 0;
     };
@@ -57,8 +58,22 @@ class Contention : public testing::Test {
     return commits;
   }
 
+  // A town, and two nodes whose loss stops its shard and not the first town's.
+  std::pair<int32_t, std::vector<NodeId>> town_to_lose() {
+    const ShardState home = stage_.shard_of(0);
+    std::vector<NodeId> lost;
+    int32_t other = 0;
+    while (lost.size() < 2 && ++other < kTowns) {
+      lost = stage_.shard_of(other).replicas;
+      std::erase(lost, home.leader);
+      std::ranges::sort(lost, {}, [&](NodeId node) { return std::ranges::count(home.replicas, node); });
+      lost.resize(std::ranges::count(home.replicas, lost[0]) == 0 ? 2 : 0);
+    }
+    return {other, lost};
+  }
+
   static constexpr uint32_t kNodes = 5;
-  Stage stage_{{.nodes = kNodes}};
+  Stage stage_;
   std::map<int, size_t> statuses_;
   size_t votes_ = 0;
   Scope scope_;
@@ -208,14 +223,7 @@ TEST_F(Contention, AQueueThatWaitsForAMajorityDoesNotPassForOverload) {
 
 TEST_F(Contention, NorDoesALineWhoseHeadWaitsForAnotherShard) {
   const ShardState home = stage_.shard_of(0);
-  std::vector<NodeId> lost;
-  int32_t other = 0;
-  while (lost.size() < 2 && ++other < kTowns) {
-    lost = stage_.shard_of(other).replicas;
-    std::erase(lost, home.leader);
-    std::ranges::sort(lost, {}, [&](NodeId node) { return std::ranges::count(home.replicas, node); });
-    lost.resize(std::ranges::count(home.replicas, lost[0]) == 0 ? 2 : 0);
-  }
+  const auto [other, lost] = town_to_lose();
   ASSERT_EQ(lost.size(), 2);
   const std::vector writes{update_of(house_in(town(0))), update_of(house_in(town(other)))};
   for (int client = 0; client < 60; ++client)
@@ -225,6 +233,40 @@ TEST_F(Contention, NorDoesALineWhoseHeadWaitsForAnotherShard) {
   stage_.world.run_for(20s);
   EXPECT_GT(statuses_[503], 0);
   EXPECT_EQ(statuses_[429], 0);
+}
+
+// Every fix needs the shard that stops.
+class HeldUpFixes : public Contention {
+ public:
+  explicit HeldUpFixes(uint64_t seed) : Contention(seed) {}
+  [[nodiscard]] size_t told_of_overload() { return statuses_[429]; }
+
+  void TestBody() override {
+    const auto [other, lost] = town_to_lose();
+    std::vector<Write> here, there;
+    for (int i = 0; i < 3; ++i) here.push_back(update_of(house_in(town(0))));
+    for (int i = 0; i < 3; ++i) there.push_back(update_of(house_in(town(other))));
+    for (NodeId client = 0; client < 170; ++client) {
+      const NodeId node = client % kNodes + 1;
+      const std::string body = check::transaction_body({}, {here[client % 3], there[client / 3 % 3]});
+      if (std::ranges::count(lost, node) == 0) start_client(node, check::post("/transactions", body), 10s);
+    }
+    stage_.world.run_for(1s);
+    for (const NodeId node : lost) stage_.cluster.node(node).crash(Crash::power);
+    stage_.world.run_for(20s);
+    ASSERT_GT(statuses_[503], 0);
+  }
+};
+
+// About every other seed shows it.
+TEST(OpenContention, ALineWhoseHeadIsYoungerNamesTheStoppedShard) {
+  size_t told_of_overload = 0;
+  for (uint64_t seed = 1; seed <= 20 && told_of_overload == 0; ++seed) {
+    HeldUpFixes fixes(seed);
+    fixes.TestBody();
+    told_of_overload = fixes.told_of_overload();
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(told_of_overload, 0), "told_of_overload");
 }
 
 TEST_F(Contention, TheQueueMovesOnWhenACoordinatorDies) {
