@@ -6,7 +6,7 @@
 
 **Cause.** The area's past was refused for searches, feeds and listed versions. A revert asks every shard for its part, and the empty shard had none.
 
-**Fix.** Nothing tells where a commit's features lay, so a revert of any commit from before the loss gets 410. A history in that area gets 410 if it is empty, and otherwise has `since`.
+**Fix.** Nothing tells where a commit's features lay, so a revert of any commit from before the loss gets 410. A history in that area gets 410 if it is empty, and otherwise has `since`. The record of the loss now lasts as long as a landing can be reverted, and also covers deleted collections.
 
 **Test.** `Override.ALostAreaEndsRevertsAndHistoriesThatItWouldLeaveInPart`.
 

@@ -3,6 +3,8 @@
 namespace varde::catalog {
 namespace {
 
+constexpr Format kLostUndoFormat = 5;
+
 constexpr Duration kHostsHearWithin = 1min;
 
 }  // namespace
@@ -58,6 +60,9 @@ void advance_history(CatalogState& state, TrailingTime::Mark now) {
   }
   const Timestamp first_pin = view.pins.empty() ? kForever : view.pins.begin()->first;
   std::erase_if(view.history.tears, [&](const Tear& tear) {
+    // A landing can be reverted for longer than its collections keep history.
+    if (tear.from == kNever && tear.until > view.history.undo_horizon && view.format >= kLostUndoFormat)
+      return false;
     return tear.until <= std::min(first_pin, view.horizon_of(tear.collection));
   });
 }

@@ -89,13 +89,18 @@ class Pass {
     for (const auto& [name, collection] : context_.catalog.view().collections) {
       for (auto edge = edges.begin(); *edge != kEndKey; ++edge)
         stretches_.push_back({live_layer(collection.id), {*edge, *std::next(edge)}});
-      for (const KeyRange keys : lost_) {
-        if (!is_recorded(collection.id, keys))
-          losses_.push_back(tear_of_lost_keys(collection.id, keys, context_.clock.now()));
-      }
+      note_losses_of(collection.id);
     }
+    for (const auto& [id, shelved] : context_.catalog.view().shelved) note_losses_of(id);
     begun_ = true;
     co_return Done{};
+  }
+
+  void note_losses_of(CollectionId collection) {
+    for (const KeyRange keys : lost_) {
+      if (!is_recorded(collection, keys))
+        losses_.push_back(tear_of_lost_keys(collection, keys, context_.clock.now()));
+    }
   }
 
   // A shard records a loss as it takes on the keys. Those from before kTearsFormat fall to the first pass

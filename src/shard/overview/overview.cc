@@ -218,19 +218,19 @@ void Overview::name_pending(const Question& question, Named& named) const {
     const auto is_written = [&](CollectionId collection) {
       charge(50ns);
       const auto matters = [&](const Pending& pending) {
-        try {
-          return pending.may_write(collection, question.sought);
-        } catch (const Damaged&) {
-          return true;
-        }
+        return pending.may_write(collection, question.sought);
       };
       return concurrency.blocker(time_of_the_map(question),
                                  Blocks(Region{live_layer(collection), question.area}, matters)) != nullptr;
     };
-    if ((question.confirm && concurrency.blocker(kForever, Blocks(question.area, accompanied))) ||
-        (question.at && std::ranges::any_of(question.collections, is_written)) ||
-        (question.overlay && concurrency.blocker(kForever, Blocks(question.overlay->space))))
+    try {
+      if ((question.confirm && concurrency.blocker(kForever, Blocks(question.area, accompanied))) ||
+          (question.at && std::ranges::any_of(question.collections, is_written)) ||
+          (question.overlay && concurrency.blocker(kForever, Blocks(question.overlay->space))))
+        named.insert(id);
+    } catch (const Damaged&) {  // A landing's writes are in the store.
       named.insert(id);
+    }
   }
 }
 
