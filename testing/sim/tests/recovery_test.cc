@@ -1286,6 +1286,38 @@ TEST_F(Override, ALostAreaEndsThePinsAndWorkspacesThatItWouldLeaveInPart) {
   EXPECT_EQ(stage_.ask(1, {"POST", workspace + "/commit"}).status, 200);
 }
 
+TEST_F(Override, ALostAreaEndsRevertsAndHistoriesThatItWouldLeaveInPart) {
+  const std::string roads = "/collections/" + std::string(check::collection_name("roads"));
+  ASSERT_EQ(stage_.ask(1, {"PATCH", roads, {}, R"({"historySeconds":86400})"}).status, 200);
+  std::vector<check::Write> houses;
+  for (int32_t index = 0; index < kTowns; ++index) houses.push_back(house_in(town(index)));
+  const check::Document built = stage_.commit(1, houses).document;
+  lose_an_area();
+  accept_losses();
+  const auto revert = [&](Timestamp commit) {
+    return stage_.ask(1, check::post(fmt::format("/commits/{:016x}/revert", raw(commit)))).status;
+  };
+  EXPECT_EQ(revert(built.commit.value()), 410);
+  std::set<int> histories;
+  for (const std::string& id : built.ids)
+    histories.insert(stage_.ask(1, check::get(roads + "/items/" + id + "/history")).status);
+  EXPECT_THAT(histories, testing::ElementsAre(200, 410));
+  EXPECT_EQ(revert(stage_.commit(1, houses).document.commit.value()), 201);
+}
+
+TEST_F(Override, ALostAreaEndsTheRevertOfALandingAlsoAfterTheRecentWindow) {
+  const std::string workspace = stage_.open_workspace();
+  for (int32_t index = 0; index < kTowns; ++index) {
+    const Bytes insert = check::transaction_body({}, {house_in(town(index))});
+    ASSERT_EQ(stage_.ask(1, check::post(workspace + "/transactions", insert)).status, 200);
+  }
+  const Timestamp landed = stage_.ask(1, {"POST", workspace + "/commit"}).document.commit.value();
+  lose_an_area();
+  accept_losses();
+  world_.run_for(15min);
+  EXPECT_EQ(stage_.ask(1, check::post(fmt::format("/commits/{:016x}/revert", raw(landed)))).status, 410);
+}
+
 TEST_F(Override, ACommitThatWaitsForALostAreaDoesNotLandInPart) {
   const std::string workspace = stage_.open_workspace();
   for (int32_t index = 0; index < kTowns; ++index) {
