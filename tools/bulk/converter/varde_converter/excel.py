@@ -21,6 +21,10 @@ _LOCAL_DATES = {*range(27, 37), *range(50, 59), *range(71, 82)}
 _EPOCHS = {False: datetime(1899, 12, 30), True: datetime(1904, 1, 1)}
 
 
+class Padded(str):
+    """A whole number that its format shows with leading zeros, such as a postcode."""
+
+
 @contextmanager
 def _reading() -> Iterator[None]:
     try:
@@ -53,6 +57,11 @@ def plain_number(number: float) -> float:
 def _shown(number: float, style: str, from_1904: bool) -> Json:
     """A date or a time is a number of days, which only its format tells from others."""
     codes = _LITERAL.sub(" ", style).split(";")[0].lower()
+    if re.fullmatch("[0 -]+", codes) and 0 <= number == int(number):
+        digits = str(int(number))
+        return (
+            Padded(digits.zfill(width)) if len(digits) < (width := codes.count("0")) else plain_number(number)
+        )
     codes = _NO_CODE.sub("", codes.replace("am/pm", " ").replace("general", "0"))
     if re.search("[0#?]", codes) and "yy" not in codes:  # The letters beside digits are a unit.
         return plain_number(number)

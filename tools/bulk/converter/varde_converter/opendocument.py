@@ -7,7 +7,7 @@ from datetime import timedelta
 from xml.etree.ElementTree import Element, iterparse
 
 from .archives import open_file
-from .excel import duration_text, plain_number
+from .excel import Padded, duration_text, plain_number
 from .fields import without_nan
 from .library import Json, Refusal
 from .tables import Row
@@ -39,6 +39,8 @@ def _value(cell: Element) -> Json:
     match cell.get(OFFICE + "value-type"):
         case "float" | "percentage" | "currency":
             number = cell.attrib[OFFICE + "value"]
+            if re.fullmatch("0[0-9]+", digits := re.sub("[ -]", "", shown)) and int(digits) == float(number):
+                return Padded(digits)
             return int(number) if number.lstrip("-").isdigit() else without_nan(plain_number(float(number)))
         case "boolean":
             return cell.get(OFFICE + "boolean-value") in ("true", "1")
