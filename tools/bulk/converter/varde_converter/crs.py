@@ -47,6 +47,12 @@ def flat_code(crs: osr.SpatialReference) -> int | None:
     return _epsg_code(_horizontal(crs))
 
 
+def is_north_first(crs: osr.SpatialReference) -> bool:
+    """In the order of axes that EPSG gives it."""
+    flat = _horizontal(crs)
+    return bool(flat.EPSGTreatsAsLatLong() or flat.EPSGTreatsAsNorthingEasting())
+
+
 def _projects_alike(declared: osr.SpatialReference, code: int) -> bool:
     """Whether a definition that calls itself by the code has that projection, whatever its datum."""
     named = _horizontal(system(code))

@@ -3,18 +3,22 @@
 import os
 import shutil
 import tempfile
-from collections.abc import Iterator
+from itertools import count
 from xml.etree import ElementTree
 
-from osgeo import gdal, ogr, osr
+from osgeo import gdal, ogr
 
 from . import crs
 from .archives import ARCHIVE, open_file
+from .as_written import TextReading
 from .fields import fields_of
-from .gml_survey import Survey, survey_of
-from .library import Refusal, beside, excerpt, note, trying
+from .gml_axes import must_swap, systems
+from .gml_groups import uneven_groups
+from .gml_survey import Contents, Survey, survey_of
+from .library import Json, Refusal, beside, excerpt, note
 from .opened import Opened, open_dataset
 
+_NIL = "___OGR_GML_NULL___"  # What GDAL puts in a list for xsi:nil.
 _UNCLEAR = "the positions may be pairs or triples; give each posList an srsDimension"
 
 
@@ -28,24 +32,12 @@ def _alone(path: str) -> str:
     return f"/proc/self/fd/{copy}"
 
 
-def _systems(names: set[str]) -> Iterator[osr.SpatialReference]:
-    for text in sorted(names):
-        system = osr.SpatialReference()
-        code = text.replace("http://www.opengis.net/gml/srs/epsg.xml#", "EPSG:")
-        # Other text might be taken for a file or an address to read.
-        is_code = code.startswith(("EPSG:", "urn:", "http://www.opengis.net/def/crs/"))
-        with trying():
-            is_known = is_code and system.SetFromUserInput(code) == 0
-        if is_known:
-            yield system
-
-
 def _has_unstated_heights(survey: Survey) -> bool:
     """With heights a list should have triples, but GDAL reads and writes pairs, except in CityGML."""
     if not survey.remainders or "CityModel" in survey.by_name:
         return False
     envelopes_say = "3" in survey.around | (survey.of_envelopes - survey.own - survey.inherited)
-    if not envelopes_say and all(system.GetAxesCount() < 3 for system in _systems(survey.crs_names)):
+    if not envelopes_say and all(system.GetAxesCount() < 3 for system in systems(survey.crs_names)):
         return False
     are_pairs, are_triples = survey.remainders <= {0, 2, 4}, survey.remainders <= {0, 3}
     some_are_flat = bool(survey.inherited - {"3"}) or survey.around >= {"2", "3"}
@@ -109,22 +101,31 @@ def _with_all_geometries(alone: str, found: gdal.Dataset, survey: Survey) -> gda
         return open_dataset(link, "FORCE_SRS_DETECTION=YES")
 
 
-def open_gml(path: str) -> gdal.Dataset:
+def open_gml(path: str, axes_as_written: bool = False) -> tuple[gdal.Dataset, gdal.Dataset]:
+    """The features, and a reading of them as text. These are one dataset unless a schema gives types."""
     survey = survey_of(path)
+    gdal.SetConfigOption("GML_SWAP_COORDINATES", "NO" if axes_as_written else None)
     # This also overrules the dimension that a list inherits.
     gdal.SetConfigOption("GML_SRS_DIMENSION_IF_MISSING", "3" if _lists_are_triples(survey) else None)
-    gdal.SetConfigOption("GML_ATTRIBUTES_TO_OGR_FIELDS", "YES" if survey.has_links else None)
     # A code such as 0301 is no number, and only a schema can tell.
     gdal.SetConfigOption("GML_FIELDTYPES", "ALWAYS_STRING")
     alone = _alone(path)
-    found = open_dataset(alone, "FORCE_SRS_DETECTION=YES")
-    if not (schema := beside(path, ".xsd")):
-        return _keep_dimensions(_with_all_geometries(alone, found, survey), found)
-    typed = open_dataset(alone, f"XSD={schema}", "FORCE_SRS_DETECTION=YES")
-    if _fields(found) <= _fields(typed):
-        return _keep_dimensions(typed, found)
-    note(f"{os.path.basename(schema)} lacks fields that the file has, so all are read as text")
-    return _keep_dimensions(_with_all_geometries(alone, found, survey), found)
+
+    def read(*options: str, with_attributes: bool) -> gdal.Dataset:
+        gdal.SetConfigOption("GML_ATTRIBUTES_TO_OGR_FIELDS", "YES" if with_attributes else None)
+        return open_dataset(alone, "FORCE_SRS_DETECTION=YES", *options)
+
+    has_more = survey.has_links or survey.has_attributes
+    found = read(with_attributes=has_more)
+    if schema := beside(path, ".xsd"):
+        # GDAL takes no attributes from a schema, so those come from the reading as text.
+        needed = found if has_more == survey.has_links else read(with_attributes=False)
+        typed = read(f"XSD={schema}", with_attributes=has_more)
+        if _fields(needed) <= _fields(typed):
+            return _keep_dimensions(typed, found), found
+        note(f"{os.path.basename(schema)} lacks fields that the file has, so all are read as text")
+    whole = _keep_dimensions(_with_all_geometries(alone, found, survey), found)
+    return whole, whole
 
 
 def _fields(dataset: gdal.Dataset) -> set[tuple[str, str]]:
@@ -133,19 +134,52 @@ def _fields(dataset: gdal.Dataset) -> set[tuple[str, str]]:
     return {(layer, name) for layer, name in found if name not in ("fid", "gml_id")}
 
 
-def open_layer(dataset: gdal.Dataset, path: str, name: str) -> Opened:
-    layer, survey = dataset.GetLayerByName(name), survey_of(path)
-    contents = survey.by_name[name]
-    if contents.most_shapes > max(layer.GetLayerDefn().GetGeomFieldCount(), 1):
+def _check_shapes(layer: ogr.Layer, contents: Contents, survey: Survey) -> None:
+    if contents.most_shapes > max(layer.GetLayerDefn().GetGeomFieldCount(), 1) or contents.has_other_shapes:
         raise Refusal(
             "a feature has several geometries, of which GDAL would keep one; give each a property of its "
             "own, also in any .xsd file, or remove the others"
         )
+    if contents.has_hidden_shapes:
+        raise Refusal("a feature has a geometry in its boundedBy, where GDAL does not look; move it out")
     if shared := contents.local_links & survey.shape_ids:
         raise Refusal(f"a feature only links to the geometry {excerpt(min(shared))}; give each its own")
-    systems = [own] if (own := layer.GetSpatialRef()) else []
-    systems += _systems(contents.crs_names)
-    if len(codes := {crs.flat_code(system) for system in systems} - {None}) > 1:
+    if contents.linked_part:
+        raise Refusal(f"a geometry only links to its part {excerpt(contents.linked_part)}; spell that out")
+
+
+def open_layer(path: str, name: str) -> Opened:
+    survey = survey_of(path)
+    contents = survey.by_name[survey.lone_shape or name]
+    swaps = must_swap(survey, contents)
+    dataset, texts = open_gml(path, axes_as_written=swaps is not None)
+    layer = dataset.GetLayerByName(name)
+    _check_shapes(layer, contents, survey)
+    named = [own] if (own := layer.GetSpatialRef()) else []
+    named += systems({one or survey.crs_name for _, one in contents.namings})
+    if len(codes := {crs.flat_code(system) for system in named} - {None}) > 1:
         listed = " and ".join(sorted(f"EPSG:{code}" for code in codes))
         raise Refusal(f"the geometries are in {listed}; convert them to one CRS, or part the file")
-    return Opened(dataset, layer, crs=systems[0] if systems else None)
+    if contents.unread:
+        listed = ", ".join(map(excerpt, sorted(contents.unread)))
+        note(f"attributes of a feature's own element, or beside xsi:nil, are not stored: {listed}")
+    written = texts.GetLayerByName(name)
+    check_types = TextReading(layer, texts) if written and texts is not dataset else None
+    groups = uneven_groups(path, name, written.GetFeatureCount()) if written and contents.has_repeats else {}
+    places = count()
+
+    def amend(feature: ogr.Feature, properties: Json) -> None:
+        for index in range(feature.GetGeomFieldCount() if swaps else 0):
+            if (shape := feature.GetGeomFieldRef(index)) is not None:
+                shape.SwapXY()
+        if check_types:
+            check_types(feature, properties)
+        more = groups.get(check_types.place if check_types else next(places), {})
+        for key, value in properties.items() if contents.has_repeats else ():
+            if isinstance(value, list):
+                properties[key] = [None if one == _NIL else one for one in value]
+        if taken := more.keys() & properties.keys():
+            raise Refusal(f"its repeated elements need the name {excerpt(min(taken))}, which a field has")
+        properties.update(more)
+
+    return Opened(dataset, layer, crs=named[0] if named else None, amend=amend)

@@ -13,23 +13,36 @@ from .archives import open_file
 from .library import Refusal, excerpt, trying
 
 _GML, _LINK = "{http://www.opengis.net/gml", "{http://www.w3.org/1999/xlink}href"
-_SHAPES = {"Point", "LineString", "Curve", "Polygon", "Surface", "Solid", "Geometry"}
-_SHAPES = {f"{kind}{shape}" for kind in ("", "Multi", "Composite", "Orientable") for shape in _SHAPES}
-_SHAPES |= {"Tin", "TriangulatedSurface", "PolyhedralSurface"}
+_NIL = "{http://www.w3.org/2001/XMLSchema-instance}nil"
+SHAPES = {"Point", "LineString", "Curve", "Polygon", "Surface", "Solid", "Geometry"}
+SHAPES = {f"{kind}{shape}" for kind in ("", "Multi", "Composite", "Orientable") for shape in SHAPES}
+SHAPES |= {"Tin", "TriangulatedSurface", "PolyhedralSurface", "Triangle", "GeometryCollection"}
+SHAPES |= {"SimplePolygon", "SimpleRectangle", "SimpleTriangle", "SimpleMultiPoint"}
+_POSITIONS = {"pos", "posList", "coordinates", "coord"}
+_REMARKS = {"metaDataProperty", "description", "descriptionReference"}  # Of a geometry, but no part of it.
 # GDAL looks for a geometry inside these, and heeds none of their attributes.
 _WRAPPERS = {"OrientableCurve", "OrientableSurface", "MultiSolid", "CompositeSolid"}
 _USUAL_MARKS = {"cs": ",", "ts": " ", "decimal": "."}
+
+
+def local(tag: str) -> str:
+    return tag.rpartition("}")[2]
 
 
 @dataclass
 class Contents:
     """Of all the elements that have one name, which may be a layer's."""
 
-    crs_names: set[str] = field(default_factory=set)  # Of their geometries.
+    # For their positions: the srsName of the outermost geometry, and the one that holds. Either may be "".
+    namings: set[tuple[str, str]] = field(default_factory=set)
     most_shapes: int = 0  # In one of them.
-    holders: dict[str, None] = field(default_factory=dict)  # The children that are a geometry, in order.
-    has_other_shapes: bool = False  # Deeper down, or in a second child of one name.
+    holders: dict[str, None] = field(default_factory=dict)  # The paths to their geometries, in order.
+    has_other_shapes: bool = False  # A second one at the same path.
+    has_hidden_shapes: bool = False  # In a boundedBy of the application's own, as in CityGML.
+    has_repeats: bool = False  # Two children of one name, at any depth outside the geometries.
     local_links: set[str] = field(default_factory=set)
+    linked_part: str = ""  # Of a geometry.
+    unread: set[str] = field(default_factory=set)  # The attributes that GDAL passes over.
 
 
 @dataclass
@@ -38,16 +51,24 @@ class _Open:
     contents: Contents
     is_in_shape: bool
     is_heeded: bool  # It is a part of what GDAL reads as a geometry.
+    envelope: str  # The dimension of the nearest one that tells it.
+    crs_name: str  # Its own, its envelope's or the one that it inherits.
+    outer_name: str  # The srsName of what GDAL reads as a geometry.
     shapes: int = 0
     holders: set[str] = field(default_factory=set)
-    envelope: str = ""  # The dimension of the nearest one that tells it.
+    children: set[str] = field(default_factory=set)
+    namings: set[tuple[str, str]] = field(default_factory=set)
 
 
 class Survey:
     def __init__(self, path: str) -> None:
         self.by_name: dict[str, Contents] = defaultdict(Contents)
         self.crs_names: set[str] = set()  # Also those of envelopes.
+        self.crs_name = ""  # The document's.
+        self.lone_shape = ""  # Its name, if the document is only a geometry.
+        self.is_from_fme = False
         self.has_links = False
+        self.has_attributes = False  # That GDAL reads only when told to.
         self.shape_ids: set[str] = set()  # As links name them.
         self.remainders: set[int] = set()  # The lengths of the lists that state no dimension, modulo 6.
         # The dimensions that lists and points have, that lists inherit or count, and that envelopes state.
@@ -60,35 +81,67 @@ class Survey:
         self._mix: set[str] = set()
         self._open: list[_Open] = []
         with open_file(path) as file:
+            self.is_from_fme = b'xmlns:fme="http://www.safe.com/gml/fme"' in file.read(4096)  # As GDAL tells.
+        with open_file(path) as file:
             for event, element in iterparse(file, ("start", "end")):
-                (self._start if event == "start" else self._end)(element, element.tag.rpartition("}")[2])
+                (self._start if event == "start" else self._end)(element, local(element.tag))
 
     def _start(self, element: Element, tag: str) -> None:
-        is_shape = tag in _SHAPES and element.tag.startswith(_GML)
-        is_in_shape = bool(self._open) and self._open[-1].is_in_shape
-        if is_shape:
-            self.shape_ids.update(f"#{id}" for key, id in element.items() if key.endswith("}id"))
-        if is_shape and not is_in_shape and len(self._open) > 1:
-            owner, holder = self._open[-2], self._open[-1].element.tag.rpartition("}")[2]
-            owner.holders.add(holder)
-            owner.contents.holders[holder] = None
-        name, link = element.get("srsName"), "" if is_in_shape else element.get(_LINK, "")
-        self.has_links |= bool(link)
+        above = self._open[-1] if self._open else _Open(element, Contents(), False, False, "", "", "")
+        is_shape = tag in SHAPES and element.tag.startswith(_GML)
+        name = element.get("srsName", "")
         if name:
             self.crs_names.add(name)
-        for parent in self._open if is_shape or name or link else ():
-            parent.shapes += is_shape and not is_in_shape
-            if name and tag not in ("Envelope", "Box"):
-                parent.contents.crs_names.add(name)
-            if link.startswith("#"):
-                parent.contents.local_links.add(link)
-        envelope = self._open[-1].envelope if self._open else ""
-        is_heeded = (is_shape and tag not in _WRAPPERS) or (is_in_shape and self._open[-1].is_heeded)
+        if is_shape:
+            self.shape_ids.update(f"#{id}" for key, id in element.items() if key.endswith("}id"))
+            self.lone_shape = self.lone_shape if self._open else tag
+        elif not above.is_in_shape:
+            self._take_property(element, tag, above)
+        is_outermost = is_shape and tag not in _WRAPPERS and not above.is_heeded
+        if is_outermost:
+            self._take_shape()
         if tag == "OrientableCurve" and element.get("orientation") == "-":
             raise Refusal("an OrientableCurve is reversed, which GDAL would ignore; reverse its positions")
         self._open.append(
-            _Open(element, self.by_name[tag], is_shape or is_in_shape, is_heeded, envelope=envelope)
+            _Open(
+                element,
+                self.by_name[tag],
+                is_in_shape=is_shape or above.is_in_shape,
+                is_heeded=is_outermost or above.is_heeded,
+                envelope=above.envelope,
+                crs_name=name or above.crs_name,
+                outer_name=name if is_outermost else above.outer_name,
+            )
         )
+
+    def _take_shape(self) -> None:
+        steps = [local(one.element.tag) for one in self._open]
+        for at, owner in enumerate(self._open, 1):
+            owner.shapes += 1
+            owner.holders.add(path := "|".join(steps[at:]))
+            owner.contents.holders[path] = None
+            owner.contents.has_hidden_shapes |= "boundedBy" in steps[at:]
+
+    def _take_property(self, element: Element, tag: str, above: _Open) -> None:
+        if tag in above.children:
+            for owner in self._open:
+                owner.contents.has_repeats = True
+        above.children.add(tag)
+        if not element.attrib:
+            return
+        if tag in ("Envelope", "Box") and above.element.tag.endswith("boundedBy") and len(self._open) > 1:
+            self._open[-2].crs_name = element.get("srsName") or self._open[-2].crs_name
+            return
+        link = element.get(_LINK, "")
+        keys = {local(key) for key in element.attrib if key != _NIL}
+        self.has_links |= bool(link)
+        self.has_attributes |= len(self._open) > 2 and bool(keys - {"uom", "id", "fid"})
+        self.by_name[tag].unread |= keys - {"id", "fid", "gid", "srsName", "srsDimension", "schemaLocation"}
+        for owner in self._open if link or _NIL in element.attrib else ():
+            if link.startswith("#"):
+                owner.contents.local_links.add(link)
+            if _NIL in element.attrib:
+                owner.contents.unread |= keys
 
     def _end(self, element: Element, tag: str) -> None:
         if tag in ("pos", "posList") and self._open[-1].is_in_shape:
@@ -110,6 +163,18 @@ class Survey:
             self.of_envelopes.add(dimension)
             self._take_envelope(dimension)
         ended = self._open.pop()
+        if ended.is_in_shape and tag in _POSITIONS:
+            ended.namings.add((ended.outer_name, ended.crs_name))
+        elif ended.is_in_shape and _LINK in element.attrib and not ended.namings and tag not in _REMARKS:
+            for owner in self._open:
+                owner.contents.linked_part = element.attrib[_LINK]
+        if ended.namings:
+            namings = {(outer, name or ended.crs_name) for outer, name in ended.namings}
+            ended.contents.namings |= namings
+            if self._open:
+                self._open[-1].namings |= namings
+        if not self._open:
+            self.crs_name = ended.crs_name
         ended.contents.most_shapes = max(ended.contents.most_shapes, ended.shapes)
         ended.contents.has_other_shapes |= ended.shapes > len(ended.holders)
         if self._open:

@@ -2,6 +2,7 @@
 that makes them text."""
 
 import re
+from itertools import count
 from xml.etree import ElementTree
 from xml.etree.ElementTree import Element
 
@@ -9,6 +10,8 @@ from osgeo import gdal, ogr
 
 from . import markup
 from .archives import open_file
+from .as_written import is_same_moment
+from .fields import fields_of
 from .library import Json, Refusal, excerpt, note
 from .opened import Opened, open_dataset
 
@@ -18,6 +21,10 @@ _NUMBER = re.compile(r"\s*[-+]?(\d+\.?\d*|\.\d+)([eE][-+]?\d+)?\s*", re.ASCII)
 _POINTS = {"waypoints": "wpt", "routes": "rtept", "route_points": "rtept"}
 _POINTS |= {"tracks": "trkpt", "track_points": "trkpt"}
 _MEASURES = {"ele", "course", "speed", "magvar", "geoidheight", "hdop", "vdop", "pdop", "ageofdgpsdata"}
+_OWNERS = _POINTS | {"routes": "rte", "tracks": "trk"}  # The elements that are features.
+_STRUCTURE = {"link", "extensions", "rtept", "trkseg"}
+_TIME = "varde_time"  # An extension for the text of a time that GDAL may misread.
+_PLAIN_TIME = re.compile(r"\d{4}-\d\d-\d\dT\d\d:\d\d:\d\d(\.\d{1,3})?(Z|[-+]\d\d:(00|15|30|45))?", re.ASCII)
 _PLAIN_NUMBER = re.compile(r"\s*-?((0|[1-9]\d{0,8})|(0|[1-9]\d*)\.\d+)\s*", re.ASCII)
 
 
@@ -27,10 +34,44 @@ def _needs_mark(text: str) -> bool:
     )
 
 
-def _unmark(_: ogr.Feature, properties: Json) -> None:
+def _amend(_: ogr.Feature, properties: Json) -> None:
     for name, value in properties.items():
         if isinstance(value, str):
             properties[name] = value.removeprefix(_MARK)
+    if (text := properties.pop(_TIME, None)) and not is_same_moment(properties.get("time") or "", str(text)):
+        properties["time"] = str(text)
+
+
+def _field_name(tag: str) -> str:
+    return tag.removeprefix("ogr:").replace(":", "_")
+
+
+def _gather(owner: Element, fields: set[str]) -> list[Element]:
+    """Makes an extension, with a name of its own, of each value that GDAL would drop or overwrite."""
+    names: set[str] = set()
+    others = owner.findall("extensions/*")
+    for one in list(owner):
+        if one.tag in fields and one.tag not in names and one.tag not in _STRUCTURE:
+            names |= {one.tag} if (one.text or "").strip() else set()
+        elif one.tag == "extensions" or one.tag not in _STRUCTURE:
+            others += [one] * (one.tag != "extensions")
+            owner.remove(one)
+    for one in list(others):
+        for key, value in one.items():
+            if not key.startswith(("xmlns", "xsi:")):
+                others.append(added := Element(f"{one.tag}_{key.replace(':', '_')}"))
+                added.text = value
+    if (time := owner.findtext("time", "").strip()) and "time" in names and not _PLAIN_TIME.fullmatch(time):
+        others.append(added := Element(_TIME))
+        added.text = time
+    for one in others:
+        if len(one) or (one.text or "").strip():
+            tags = (one.tag if number == 1 else f"{one.tag}_{number}" for number in count(1))
+            one.tag = next(tag for tag in tags if _field_name(tag) not in names)
+            names.add(_field_name(one.tag))
+    if others:
+        ElementTree.SubElement(owner, "extensions").extend(others)
+    return others
 
 
 def _has_value(text: str | None) -> bool:
@@ -64,13 +105,14 @@ def open_layer(path: str, name: str) -> Opened:
         root = markup.parse(file.read())
     _check_numbers(root, name)
     _choose_heights(root, name)
-    marked = [
-        one for one in root.iterfind(".//extensions/*") if len(one) == 0 and _needs_mark(one.text or "")
-    ]
-    if not marked:
-        dataset = open_dataset(path)
+    dataset = open_dataset(path)
+    fields = {field.GetName() for field in fields_of(dataset.GetLayerByName(name))}
+    extensions = [one for owner in list(root.iter(_OWNERS[name])) for one in _gather(owner, fields)]
+    if not extensions:
         return Opened(dataset, dataset.GetLayerByName(name))
-    for one in marked:
-        one.text = f"{_MARK}{one.text}"
+    for one in extensions:
+        if len(one) == 0 and _needs_mark(one.text or ""):
+            one.text = f"{_MARK}{one.text}"
+    root.insert(0, Element("extensions"))  # GDAL reads none unless it meets one early.
     dataset = markup.open_changed(path, ElementTree.tostring(root, encoding="utf-8", xml_declaration=True))
-    return Opened(dataset, dataset.GetLayerByName(name), amend=_unmark)
+    return Opened(dataset, dataset.GetLayerByName(name), amend=_amend)

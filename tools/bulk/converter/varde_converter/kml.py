@@ -106,6 +106,8 @@ def _take_unread(placemark: Element) -> list[tuple[str, Json]]:
         for one in [one for one in time if one.tag in _TIMES and "T" not in (one.text or "T")]:
             fields.append((_TIMES[one.tag], (one.text or "").strip()))
             time.remove(one)
+    if placemark.tag == "PhotoOverlay":
+        fields += [("icon", (one.text or "").strip()) for one in placemark.iterfind("Icon/href")]
     if placemark.get("id"):
         note("the placemarks' id attributes are not stored")
     return fields
@@ -168,9 +170,11 @@ def _stripped(text: bytes, taken: list[Fields]) -> bytes:
             types |= {(name, field): kind for field, kind in own.items()}
     for element in root.iter():
         element[:] = [child for child in element if child.tag != "Schema"]
+    if root.find(".//NetworkLink") is not None:
+        note("what a NetworkLink leads to is not imported")
     folders = [root, *root.iter("Document"), *root.iter("Folder")]
     kinds = [one for folder in folders for one in folder if one.tag in tags - {"Placemark"}]
-    for placemark in dict.fromkeys(root.findall(".//Placemark") + kinds):
+    for placemark in dict.fromkeys(root.findall(".//Placemark") + root.findall(".//PhotoOverlay") + kinds):
         taken.append(_fields(placemark, types))
         placemark.tag = "Placemark"
         for holder in placemark.findall(".//ExtendedData/.."):
