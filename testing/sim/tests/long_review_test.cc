@@ -1,6 +1,7 @@
 // A workspace whose review or whose rules take longer than a request has. A slow processor, or slow messages,
 // stand in for millions of features.
 #include <fmt/ranges.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "sim/stage.h"
@@ -9,6 +10,25 @@ namespace varde::sim {
 namespace {
 
 constexpr size_t kImported = 48'000;
+
+const std::string kPlots = R"({"id":"plots","enforce":true,"noOverlap":true})";
+
+std::string inserts(int count, FunctionRef<std::string(int)> feature) {
+  std::vector<std::string> writes(count);
+  for (int i = 0; i < count; ++i)
+    writes[i] = fmt::format(R"({{"op":"insert","collection":"plots","feature":{}}})", feature(i));
+  return fmt::format(R"({{"writes":[{}]}})", fmt::join(writes, ","));
+}
+
+// They lie aslant, so their boxes all meet.
+std::string strips() {
+  return inserts(800, [](int i) {
+    return fmt::format(
+        R"({{"type":"Feature","properties":{{}},"geometry":{{"type":"Polygon","coordinates":)"
+        "[[[10.{0:04}0,60],[10.{0:04}5,60],[11.{0:04}5,61],[11.{0:04}0,61],[10.{0:04}0,60]]]}}}}",
+        i);
+  });
+}
 
 class LongReview : public testing::Test {
  protected:
@@ -19,13 +39,9 @@ class LongReview : public testing::Test {
         stage_.ask(1, check::get(root_ + check::items_target({.area = town(1)}, 10) + more_query)).status,
         200);
   }
-  void insert_into(const std::string& definition, int count, FunctionRef<std::string(int)> feature) {
+  void insert_into(const std::string& definition, const std::string& writes) {
     ASSERT_EQ(stage_.ask(1, check::post("/collections", definition)).status, 201);
-    std::vector<std::string> writes;
-    for (int i = 0; i < count; ++i)
-      writes.push_back(fmt::format(R"({{"op":"insert","collection":"plots","feature":{}}})", feature(i)));
-    const std::string body = fmt::format(R"({{"writes":[{}]}})", fmt::join(writes, ","));
-    ASSERT_EQ(stage_.ask(1, check::post(root_ + "/transactions", body)).status, 200);
+    ASSERT_EQ(stage_.ask(1, check::post(root_ + "/transactions", writes)).status, 200);
   }
   // Over the whole town.
   void import() {
@@ -70,14 +86,19 @@ TEST_F(LongReview, LandsIfNothingClashes) {
 }
 
 TEST_F(LongReview, LandsPolygonsWhoseBoxesAllMeet) {
-  insert_into(R"({"id":"plots","enforce":true,"noOverlap":true})", 800, [](int i) {
-    return fmt::format(
-        R"({{"type":"Feature","properties":{{}},"geometry":{{"type":"Polygon","coordinates":)"
-        "[[[10.{0:04}0,60],[10.{0:04}5,60],[11.{0:04}5,61],[11.{0:04}0,61],[10.{0:04}0,60]]]}}}}",
-        i);
-  });
+  insert_into(kPlots, strips());
   const Answered landed = ask_slowly(check::post(root_ + "/commit"));
   EXPECT_EQ(landed.status, 200) << landed.body;
+}
+
+// Outside a workspace the rules have only the request's time.
+TEST(OpenLongCheck, OfATransactionsPolygonsEnds) {
+  Stage stage({.nodes = 1});
+  ASSERT_EQ(stage.ask(1, check::post("/collections", kPlots)).status, 201);
+  stage.world.costs = CpuCosts{.turn = 50ms};
+  const int status =
+      (*stage.cluster.run(stage.cluster.send(0, check::post("/transactions", strips()), 10min)))->status;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status, 200), "429");
 }
 
 enum class Upset { nothing, split, failover };
@@ -133,9 +154,10 @@ TEST_F(LongReviewOnThreeNodes, EndsSoonIfItsShardIsLost) {
 
 // Long keys fill a search with fewer of them.
 TEST_F(LongReviewOnThreeNodes, LandsKeysThatTakeManySearches) {
-  insert_into(R"({"id":"plots","indexes":[{"fields":["code"],"unique":true}]})", 2000, [](int i) {
-    return fmt::format(R"({{"type":"Feature","geometry":null,"properties":{{"code":"{:01000}"}}}})", i);
-  });
+  insert_into(R"({"id":"plots","indexes":[{"fields":["code"],"unique":true}]})", inserts(2000, [](int i) {
+                return fmt::format(
+                    R"({{"type":"Feature","geometry":null,"properties":{{"code":"{:01000}"}}}})", i);
+              }));
   stage_.for_each_env([](SimEnv& env) { env.send_delay = 100ms; });
   const Duration began = stage_.world.now();
   const HttpResponse landed =
