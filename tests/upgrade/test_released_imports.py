@@ -1,6 +1,8 @@
 """Exports that a release has made, and imports that it has begun."""
 
 import pytest
+from backup.test_restore_chains import backed_up
+from backup.test_restored_clients import restore
 from bulk.test_bulk import load
 from bulk.test_bulk_edited_exports import District
 from bulk.test_bulk_export_identity import Signs
@@ -40,6 +42,20 @@ def test_a_table_whose_base_has_no_types_is_refused_while_its_columns_are_moved(
     assert "has changed type" in refusal(wells.send()) and wells.text() == wells.before
     wells.save_table(swapped)
     wells.check_only_the_name_is_stored()
+
+
+@pytest.mark.parametrize("is_restored", [False, True])
+def test_what_a_release_has_added_is_found_on_the_map(make_cluster, tmp_path, is_restored):
+    live = Service((cluster := make_cluster(nodes=1)).url)
+    added = [point(2, 2, text="yield"), point(3, 3, text="slow")]
+    with V040.installed():
+        signs = Signs(cluster, live, live.collection(), tmp_path / "signs.ndjson")
+        assert signs.send(added).returncode == 0
+    if is_restored:
+        signs.cluster = restore(make_cluster, backed_up(live, tmp_path / "backup"))
+        signs.live = Service(signs.cluster.url)
+    assert signs.send([*added, point(4, 4, text="go")]).returncode == 0
+    assert signs.texts() == ["go", "slow", "stop", "yield"]
 
 
 def test_what_a_release_has_added_is_not_added_again(cluster, live, roads, tmp_path):

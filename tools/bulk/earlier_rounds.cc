@@ -14,7 +14,7 @@ namespace {
 
 using Landing = ExportBase::Landing;
 
-bool has_unknown_id(Feature added) { return is_stand_in(added.id()) && id_on_map(added) == FeatureId{}; }
+bool has_unknown_id(Feature added) { return is_stand_in(added) && id_on_map(added) == FeatureId{}; }
 
 // The map as it is, where the features that the file has added may have other ids than in the base.
 class LiveMap {
@@ -23,8 +23,8 @@ class LiveMap {
       : base_(base), client_(client), collection_(std::move(collection)) {
     ContentIds content_ids;
     for (const FeatureId id : base.added()) {
-      if (!is_stand_in(id)) continue;
       const Feature sent = base.find(id)->last_sent();
+      if (!is_stand_in(sent)) continue;
       const Bytes bare = with_id(sent, {}, {});
       names_[id] = format_id(has_unknown_id(sent) ? content_ids.next(Feature(bare)) : id_on_map(sent));
     }
@@ -68,7 +68,7 @@ class LiveMap {
 
  private:
   [[nodiscard]] std::string name_on_map(Feature feature) const {
-    return is_stand_in(feature.id()) ? names_.at(feature.id()) : name_of(feature);
+    return names_.contains(feature.id()) ? names_.at(feature.id()) : name_of(feature);
   }
 
   const ExportBase& base_;
@@ -134,7 +134,7 @@ Async<Status> follow_restore(ExportBase& base, Client& client, std::string colle
     const ExportBase::Entry& entry = *base.find(id);
     if (entry.stored.empty()) continue;
     Result<bool> has_arrived = co_await map.has(Feature(entry.stored));
-    if (CO_TRY(has_arrived) && !is_stand_in(id)) continue;  // It may lack later edits.
+    if (CO_TRY(has_arrived) && !is_stand_in(Feature(entry.stored))) continue;  // It may lack later edits.
     if (!*has_arrived && is_own_cluster)
       has_arrived = co_await map.shows_deletion(Feature(entry.stored), entry.sent_after);
     has_addition[id] = CO_TRY(has_arrived);

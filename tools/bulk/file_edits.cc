@@ -73,7 +73,7 @@ std::string describe_clash(const EditOrigin& origin, bool exists, const std::vec
 
 FeatureId id_on_map(Feature stand_in) {
   const uint64_t tag = stand_in.id().tag;
-  return tag > UINT32_MAX ? id_with_tag(stand_in, tag) : FeatureId{};
+  return tag > UINT32_MAX && stand_in.id() == stand_in_id(tag) ? id_with_tag(stand_in, tag) : FeatureId{};
 }
 
 void append_etag(Bytes& out, Feature feature, Timestamp version, EtagForm form) {
@@ -159,7 +159,8 @@ Status FileEdits::end_survey(std::optional<Timestamp> began) {
 Status FileEdits::settle_gone_addition() {
   if (!gone_ || has_other_edits_) return Done{};
   const FeatureId id = Feature(gone_->row).id();
-  if (!uses_of_ids_.contains(id) && (!is_stand_in(id) || std::ranges::count(absent_additions_, id) > 0))
+  if (!uses_of_ids_.contains(id) &&
+      (!is_stand_in(Feature(gone_->row)) || std::ranges::count(absent_additions_, id) > 0))
     return Done{};
   lacks_last_addition_ = !options_.wins_clashes;
   if (lacks_last_addition_) return Done{};

@@ -36,8 +36,8 @@ Result<std::optional<Timestamp>> etag_in(BytesView geojson);  // In either form.
 
 // In the base, of a feature that was added without an id. It has the tag of the feature's id on the map.
 inline FeatureId stand_in_id(uint64_t tag) { return {off_map_key(tag), tag}; }
-inline bool is_stand_in(FeatureId id) { return id == stand_in_id(id.tag); }
-// Zero if the tag only counts the additions, as with 0.4.0 or a cluster that takes no ids.
+inline bool is_stand_in(Feature added) { return added.client_id().empty() && added.id().home >= kOffMap; }
+// Zero if it does not tell, since it is 0.4.0's or was made for a cluster that takes no ids.
 FeatureId id_on_map(Feature stand_in);
 
 enum class Landed : uint8_t { no, perhaps, yes };

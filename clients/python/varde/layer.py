@@ -23,7 +23,7 @@ from itertools import accumulate
 
 from .cells import may_be_shifted
 from .columns import ID_FIELD, Kind, to_json
-from .differences import changed_paths, with_changes, with_values
+from .differences import changed_paths, overlap, with_changes, with_values
 from .exchange import Edit, Holding, narrowed, new_id, shape_of
 from .geopackage import Row, Table
 from .replaced import KEPT_SECONDS, Replaced
@@ -288,6 +288,25 @@ class Layer:
         if base is None and edit.mine and edit.name not in self._fids:
             self.write({edit.name: edit.mine})
         self.rebase(edit.name, with_changes(base or edit.mine, edit.mine, edit.base))
+
+    def take_as_landed(self, edit: Edit) -> bool:
+        """Undoes unsend(), where the row's edits still count from what that left. Returns whether any do."""
+        _, base = self._base_of(edit.name)
+        if not (base and edit.base):
+            result = edit.mine if base is edit.base else base
+        elif edit.mine:
+            since = changed_paths(edit.base, base)
+            paths = [
+                one
+                for one in changed_paths(edit.base, edit.mine)
+                if not any(overlap(one, other) for other in since)
+            ]
+            result = with_values(base, edit.mine, paths)
+        else:
+            result = base if edit.name in self._fids else None
+        if result is not base:
+            self.rebase(edit.name, result)
+        return result is not base
 
     def catch_up(self, holding: Holding) -> tuple[int, int]:
         """Takes on its snapshot. Returns how many features that changes in the file, and how many wait."""

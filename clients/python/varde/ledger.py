@@ -16,6 +16,7 @@ from .errors import VardeError
 from .exchange import Edit, Holding
 from .geopackage import add_index_functions, create_geopackage
 from .layer import REBASE, Layer
+from .restores import Line, era_of, has_commit
 from .sharing import leave_wal_if_alone, may_be_edited, without_users_rules
 from .unseen import Unseen
 from .values import Json
@@ -43,8 +44,13 @@ CREATE TABLE IF NOT EXISTS gpkgext_varde_rewrites (layer TEXT NOT NULL, fid INTE
 CREATE TABLE IF NOT EXISTS gpkgext_varde_replaced (collection TEXT NOT NULL, name TEXT NOT NULL,
   at REAL NOT NULL, paths TEXT NOT NULL, former TEXT NOT NULL);
 CREATE INDEX IF NOT EXISTS gpkgext_varde_replaced_by_name ON gpkgext_varde_replaced (collection, name);
+CREATE TABLE IF NOT EXISTS gpkgext_varde_lost (at TEXT NOT NULL, era TEXT NOT NULL, edits TEXT NOT NULL);
 CREATE TABLE IF NOT EXISTS gpkgext_varde_copies (tag TEXT NOT NULL, answers TEXT NOT NULL DEFAULT '{}');
 """
+
+
+def _edits_in(text: str) -> list[Edit]:
+    return [Edit(*edit) for edit in json.loads(text)]
 
 
 class Ledger:
@@ -169,36 +175,66 @@ class Ledger:
         )
         self.copies.part()
         oldest = f"{max(int(commit, 16) - _LANDED_NANOSECONDS, 0):016x}"
-        self.db.execute("DELETE FROM gpkgext_varde_landed WHERE at < ?", (oldest,))
+        for table in ("gpkgext_varde_landed", "gpkgext_varde_lost"):
+            self.db.execute(f"DELETE FROM {table} WHERE at < ?", (oldest,))
         self.db.execute("INSERT INTO gpkgext_varde_landed VALUES (?, ?)", (commit, to_json(edits)))
 
     def former_etags(self, collection: str) -> list[str]:
         """Of the versions that its landed edits were made to."""
         commits = self.db.execute("SELECT edits FROM gpkgext_varde_landed")
-        edits = (Edit(*edit) for (text,) in commits for edit in json.loads(text))
+        edits = (edit for (text,) in commits for edit in _edits_in(text))
         return [edit.etag for edit in edits if edit.collection == collection and edit.etag]
 
-    def go_back_to(self, snapshot: str, kept: Sequence[Json], resume: str) -> int:
-        """After a restore. Edits that landed later, and are not `kept`, count as unsent. Returns how many."""
-        query = "SELECT at, edits FROM gpkgext_varde_landed WHERE at > ? ORDER BY rowid DESC"
-        commits = [
-            (at, edits)
-            for at, edits in self.db.execute(query, (snapshot,))
-            if not any(span["from"] <= at <= span["to"] for span in kept)
-        ]
-        lost = [Edit(*edit) for _, edits in commits for edit in json.loads(edits)]
-        layers = self.layers()
-        for edit in lost:
-            layers[edit.collection].unsend(edit)
-        self.db.executemany("DELETE FROM gpkgext_varde_landed WHERE at = ?", [(at,) for at, _ in commits])
-        for about in self.state["layers"].values():
-            about["since"] = resume
-        return len(lost)
+    def _note_line(self, line: Line | None) -> None:
+        """Of the file's present cluster. It holds until 0.4.0 syncs the file, perhaps with another."""
+        self.state["line"] = [self.state["synced"], line]
 
-    def catch_up(self, holdings: Mapping[str, Holding]) -> tuple[int, int, int]:
+    def go_back_to(self, notice: Json) -> int:
+        """After a restore. Edits that this cluster lacks count as unsent. Returns how many.
+
+        Their commits are kept as lost, since a later restore may have them after all.
+        """
+        noted, own = self.state.get("line", (None, None))
+        line = notice.get("restores")
+        is_exact = noted == self.state["synced"] and own is not None and line is not None
+
+        def is_there(at: str) -> bool:
+            if is_exact:
+                return has_commit(line, era_of(at, own), at)
+            return at <= notice["restoredTo"] or any(
+                span["from"] <= at <= span["to"] for span in notice.get("kept", ())
+            )
+
+        landed = self.db.execute("SELECT at, edits FROM gpkgext_varde_landed ORDER BY rowid DESC")
+        lost = [(at, edits) for at, edits in landed if not is_there(at)]
+        earlier = self.db.execute("SELECT at, era, edits FROM gpkgext_varde_lost ORDER BY at")
+        found = [one for one in earlier if line is not None and has_commit(line, one[1], one[0])]
+        layers, count = self.layers(), 0
+        for at, edits in lost:
+            for edit in _edits_in(edits):
+                layers[edit.collection].unsend(edit)
+                count += 1
+            self.db.execute("DELETE FROM gpkgext_varde_landed WHERE at = ?", (at,))
+            if is_exact:
+                self.db.execute(
+                    "INSERT INTO gpkgext_varde_lost VALUES (?, ?, ?)", (at, era_of(at, own), edits)
+                )
+        for at, era, edits in found:
+            count -= sum(layers[edit.collection].take_as_landed(edit) for edit in _edits_in(edits))
+            self.db.execute("DELETE FROM gpkgext_varde_lost WHERE at = ? AND era = ?", (at, era))
+            self.db.execute("INSERT INTO gpkgext_varde_landed VALUES (?, ?)", (at, edits))
+        if lost or found:
+            self.state["batch"] = None  # It came after those that are lost, or repeats those that are found.
+        for about in self.state["layers"].values():
+            about["since"] = notice["resume"]
+        self._note_line(line)
+        return max(count, 0)
+
+    def catch_up(self, holdings: Mapping[str, Holding], line: Line | None) -> tuple[int, int, int]:
         """Returns how many features have changed in the file, must wait, and have unsent edits."""
         layers = self.layers()
         self.state["synced"] = time.time()
+        self._note_line(line)
         counts = [(*layer.catch_up(holdings[name]), len(layer.edits)) for name, layer in layers.items()]
         received, waiting, unsent = map(sum, zip(*counts, strict=True))
         if not unsent:

@@ -90,6 +90,7 @@ class _Download:
         self._transport, self._area, self.holdings = transport, area, holdings
         self.snapshot: str | None = None  # Once all are there.
         self.introductions: dict[str, Json] = {}
+        self.restores: list[Json] | None = None  # That the cluster comes from. 0.4.0 does not tell them.
 
     def query(self, *names: str) -> Json:
         names = names or tuple(self.holdings)
@@ -111,6 +112,7 @@ class _Download:
 
     def take(self, answer: Json, edits: Sequence[Edit] = ()) -> None:
         exact, self._headers = 0, _HEADERS
+        self.restores = answer.get("restores", self.restores)
         for part in answer["collections"]:
             name, holding = part["id"], self.holdings[part["id"]]
             self.introductions.setdefault(name, part)
@@ -193,7 +195,7 @@ def check_out(transport: Transport, path: str, collections: list[str], area: Jso
         ):
             for name, holding in download.holdings.items():
                 _add_layer(ledger, name, holding, download.introductions[name], schemas[name])
-            received, _, _ = ledger.catch_up(download.holdings)
+            received, _, _ = ledger.catch_up(download.holdings, download.restores)
         check_is_free()
         os.rename(draft, path)
     if os.name == "posix":  # Elsewhere a folder cannot be opened.
@@ -240,7 +242,9 @@ class _Sync:
         result = self._result
         result.snapshot = self._download.finish()
         with self._ledger.transaction():
-            result.received, result.waiting, result.unsent = self._ledger.catch_up(self._download.holdings)
+            result.received, result.waiting, result.unsent = self._ledger.catch_up(
+                self._download.holdings, self._download.restores
+            )
             if not result.unsent:
                 self._state.pop("sharing", None)
         return result
@@ -462,8 +466,7 @@ class _Sync:
                     "the file's. Check out anew, and carry any unsent edits over",
                 )
         with self._ledger.transaction():
-            if lost := self._ledger.go_back_to(snapshot, reply.json.get("kept", ()), reply.json["resume"]):
-                self._state["batch"] = None  # It came after those, so the backup lacks it too.
+            lost = self._ledger.go_back_to(reply.json)
         self._result.recovered += lost
         self._download = _Download(self._transport, self._state["area"], self._ledger.holdings())
         return True
@@ -476,10 +479,10 @@ class _Sync:
 
         name = now["id"]
         about, holding = self._state["layers"][name], self._download.holdings[name]
-        if about.get("identity"):
-            return True
         if (about["epsg"], about["ids"]) != (now["epsg"], now["ids"]):
             return False
+        if about.get("identity"):
+            return True
         if not holding.etags or any(
             map(is_in_backup, [*holding.etags.values(), *self._ledger.former_etags(name)])
         ):

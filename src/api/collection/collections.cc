@@ -256,7 +256,7 @@ Task<Result<Collection>> make(Call& call, const JsonObject& body, Collection& wa
                       "the deletion of the last collection of that name has yet to reach every shard"};
     made = co_await call.catalog.create_collection(wanted, call.errand(deadline));
   }
-  if (made || wanted.request == 0) co_return made;
+  if (made || CO_TRY(call.retry_key()).empty()) co_return made;
   const Result<Collection> earlier = made_by(call, wanted);
   co_return earlier ? earlier : made;
 }
@@ -282,8 +282,11 @@ Reply create_collection(Call& call) {
                          "notCrossedBy", "historySeconds", "requireApproval", "tiles", "indexes"}));
   Collection wanted = CO_TRY(parse_collection(call, body));
   CO_TRY(require_role(call.session, Account::Role::editor, wanted.name));
-  if (const std::string key = CO_TRY(call.retry_key_with_body()); !key.empty())
-    wanted.request = hash128(key + call.session.user)[0];
+  // Even without a key it must tell this collection from one that a restore has lost, and that had its
+  // number.
+  const std::string key = CO_TRY(call.retry_key_with_body());
+  const Bytes occasion = call.catalog.view().secret + wanted.name + encode(call.env.now().time_since_epoch());
+  wanted.request = hash128(key.empty() ? occasion : key + call.session.user)[0];
   const Instant deadline = call.deadline();
   const Collection made =
       CO_TRY(call.earlier ? made_by(call, wanted) : co_await make(call, body, wanted, deadline));

@@ -75,6 +75,7 @@ class Pull {
     Bytes body = JsonText::object({{"commit", pushed_.commit},
                                    {"snapshot", at_},
                                    {"resume", resume_token(call_.catalog, at_)},
+                                   {"restores", list_restores(call_.catalog.view())},
                                    {"collections", parts}})
                      .text();
     if (!call_.wants_compact()) co_return respond(200, kJson, std::move(body));
@@ -171,6 +172,19 @@ class Pull {
 };
 
 }  // namespace
+
+JsonText list_restores(const CatalogView& view) {
+  std::vector<JsonText> restores;
+  const auto add = [&](const Gap& gap) {
+    // Early releases did not record where time went on.
+    restores.push_back(JsonText::object({{"to", gap.at}, {"resumed", std::max(gap.at, gap.resumed)}}));
+  };
+  if (view.restore) {
+    std::ranges::for_each(view.restore->earlier, add);
+    add({view.restore->at, view.restore->resumed});
+  }
+  return restores;
+}
 
 Reply pull_changes(Call& call, OfflineCopy copy, const Pushed& pushed, Instant deadline) {
   constexpr Duration kGrace = 1s;  // So that a shard without a leader is named first.

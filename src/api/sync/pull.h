@@ -24,6 +24,9 @@ struct OfflineCopy {
   std::optional<Timestamp> foreign;  // Its time, if it is of another cluster.
 };
 
+// Those that the cluster comes from.
+JsonText list_restores(const CatalogView& view);
+
 Reply pull_changes(Call& call, OfflineCopy copy, const Pushed& pushed, Instant deadline);
 
 }  // namespace varde::api

@@ -42,15 +42,16 @@ Result<OfflineCopy> parse_copy(Call& call) {
     Holding& holding =
         copy.holdings.emplace_back(std::string(name), dataset, TRY(parse_query(call, dataset)));
     holding.identity = identity_of(call.catalog.view().collections.at(holding.name));
+    std::string_view part = take_until(have, ',');
+    const bool has_nothing = part.empty();
+    const std::optional<uint32_t> count = parse_number<uint32_t>(take_until(part, ':'));
+    const std::optional<Resumed> since = read_resume_token(call.catalog, part);
+    if (since && !since->shares_origin) return Error{Errc::history_gone, kOtherCluster};
     if (const std::string_view meant = take_until(identities, ',');
         !meant.empty() && meant != holding.identity)
       return another_collection(name);
-    std::string_view part = take_until(have, ',');
-    if (part.empty()) continue;
-    const std::optional<uint32_t> count = parse_number<uint32_t>(take_until(part, ':'));
-    const std::optional<Resumed> since = read_resume_token(call.catalog, part);
+    if (has_nothing) continue;
     if (!count || !since) return Error{Errc::invalid, "each part of have is COUNT:RESUME, or empty"};
-    if (!since->shares_origin) return Error{Errc::history_gone, kOtherCluster};
     if (!since->is_ours) copy.foreign = std::min(since->at, copy.foreign.value_or(kForever));
     if (dataset.succession && since->is_ours && since->at < dataset.succession->since)
       return another_collection(name);
@@ -86,6 +87,7 @@ HttpResponse refuse_foreign_copy(const Call& call, const OfflineCopy& copy) {
   return problem(410, "history-gone", "this cluster has been restored since the copy was taken",
                  {{"restoredTo", restored_to},
                   {"kept", kept},
+                  {"restores", list_restores(call.catalog.view())},
                   {"resume", resume_token(call.catalog, std::min(*copy.foreign, restored_to))},
                   {"collections", collections}});
 }
