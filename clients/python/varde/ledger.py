@@ -195,12 +195,12 @@ class Ledger:
         Their commits are kept as lost, since a later restore may have them after all.
         """
         noted, own = self.state.get("line", (None, None))
-        line = notice.get("restores")
+        line: Line | None = notice.get("restores")
         is_exact = noted == self.state["synced"] and own is not None and line is not None
 
         def is_there(at: str) -> bool:
             if is_exact:
-                return has_commit(line, era_of(at, own), at)
+                return has_commit(line or (), era_of(at, own), at)
             return at <= notice["restoredTo"] or any(
                 span["from"] <= at <= span["to"] for span in notice.get("kept", ())
             )
