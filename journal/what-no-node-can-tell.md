@@ -18,3 +18,9 @@ Refusing either of these would refuse dates with right clocks, which 0.4.0 answe
 | Nodes that started apart with wrong clocks answer by date before they meet a majority (`OpenDates.*`) | Their clocks are right, and their stop was that much shorter or longer |
 | Their clocks are set during a reboot before that meeting (`OpenDates.*`) | Their clocks were right, and the reboot took that much longer or shorter |
 | Clocks start fast, are right for under a minute, and are fast again at present (`OpenDatesAfterAFastStart.*`) | They are right, and were slow for that minute, whose dates are mended |
+
+## A founder's old image and the archive
+
+A founder that returns from an image of its days alone, and that no peer reaches, goes on by itself. If the archive has no link from after the growth, it matches that image, and the founder adds its own past to it.
+Its twin is a single node that rebooted. The true cluster could later disown those links, but would have to tell them from a deposed archiver's, and was not taught to.
+The simulator found it (`--archive --seed 26027122` at 51eec3c5), and `test_a_founder_from_its_days_alone_archives_no_false_moments` shows it.

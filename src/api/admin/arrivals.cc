@@ -9,6 +9,7 @@
 #include "api/names.h"
 #include "api/read/binary.h"
 #include "api/read/dates.h"
+#include "catalog/state/known_dates.h"
 #include "coordinator/backup/backups.h"
 
 namespace varde::api {
@@ -107,6 +108,24 @@ Status bind_lines(const CatalogView& view, NameOf name_of, Collection& copy) {
   return Done{};
 }
 
+// The copy keeps its timestamps, and this cluster's eras will be asked for their dates.
+void withhold_false_dates(const LongHistory& ours, const Manifest& theirs, Collection& copy) {
+  const std::optional<Timestamp> after = dates_part_after(ours, theirs.history, theirs.at);
+  if (!after) return;
+  copy.undated_after = copy.undated_until == kNever ? *after : std::min(copy.undated_after, *after);
+  copy.undated_until = theirs.at;
+}
+
+std::vector<Tear> tears_of(const Manifest& manifest, CollectionId collection) {
+  std::vector<Tear> tears;
+  for (Tear tear : manifest.history.tears) {
+    tear.until = std::min(tear.until, manifest.at + 1ns);  // What follows is this cluster's own.
+    if (tear.space == kLiveMap && tear.collection == collection && tear.from < tear.until)
+      tears.push_back(tear);
+  }
+  return tears;
+}
+
 Error too_old() {
   return {Errc::unprocessable,
           "this `varde` is older than the node: upgrade every node, and run the command of their release"};
@@ -148,6 +167,7 @@ Reply begin_arrival(Call& call) {
   Collection& collection = manifest.collections.front();
   CO_TRY(check_collection_name(collection.name));
   CO_TRY(check_collection(collection));
+  CO_TRY(check_times(manifest));
   CO_TRY(co_await fix_conversions(call.env, call.catalog, manifest.collections));
   CO_TRY(harmless(co_await call.catalog.refresh(deadline)));
   const auto name_of = [&](CollectionId id) {
@@ -155,10 +175,12 @@ Reply begin_arrival(Call& call) {
     return found == lines.end() ? "" : found->name;
   };
   CO_TRY(bind_lines(call.catalog.view(), name_of, collection));
+  withhold_false_dates(call.catalog.view().history, manifest, collection);
   const Timestamp horizon = manifest.history.horizons.try_emplace(collection.id, manifest.at).first->second;
   const Timestamp whole_from = std::min(manifest.history.whole_since(collection.id, horizon), manifest.at);
-  const uint64_t number = CO_TRY(co_await arrivals_of(call).begin_restore(
-      {.collection = collection, .at = manifest.at, .restore = run}, whole_from, deadline));
+  const uint64_t number = CO_TRY(
+      co_await arrivals_of(call).begin_restore({.collection = collection, .at = manifest.at, .restore = run},
+                                               whole_from, tears_of(manifest, collection.id), deadline));
   co_return respond(200, binary::kMediaType, binary::write(number));
 }
 

@@ -107,10 +107,13 @@ Task<> close_misplaced_collections(Services services) {
     co_await sleep(services.env, 1s);
     const CatalogView& view = services.catalog.view();
     if (!services.catalog.leading() || services.catalog.format() < Description::kDoubtFormat ||
-        view.restoring() || view.definitions.old_keys_until == kNever)  // No node of 0.3.0 has had this map.
+        view.restoring())
       continue;
+    // If no node of 0.3.0 has had this map, only a collection that has arrived can be from one.
+    const bool is_young = view.definitions.old_keys_until == kNever;
     std::vector<CollectionId> due;
     for (const auto& [name, collection] : view.collections) {
+      if (is_young && !collection.succession) continue;
       if (!checked.contains(collection.id) && may_be_misplaced(collection)) due.push_back(collection.id);
     }
     if (due.empty()) continue;

@@ -16,22 +16,41 @@ namespace {
 constexpr uint32_t kDefaultLimit = 100;
 constexpr size_t kCandidatesListed = 100;
 
-// RFC 3339, rounded up, so that a search at that date shows the commit.
-JsonText date_if_known(const Call& call, Timestamp at) {
-  const std::optional<Timestamp> date = known_date_of(call.catalog.view().history, at);
-  return date ? JsonText(format_date(*date)) : JsonText();
-}
+// Gives the dates of one collection's commits.
+class Calendar {
+ public:
+  Calendar(const Call& call, CollectionId id, bool is_dated) : catalog_(call.catalog), is_dated_(is_dated) {
+    const Collection* collection = catalog_.view().collection_with(id);
+    if (collection == nullptr || !collection->succession) return;
+    foreign_ = {collection->undated_after, collection->undated_until};
+    arrived_ = collection->succession->since;
+  }
 
-std::string date_of(const Call& call, Timestamp at) {
-  return format_date(call.catalog.view().history.date_of(at));
-}
+  // RFC 3339, rounded up, so that a search at that date shows the commit.
+  [[nodiscard]] JsonText date_if_known(Timestamp at) const {
+    const std::optional<Timestamp> date = known_date_of(catalog_.view().history, at);
+    return date && is_dated_ && !is_foreign(at) ? JsonText(format_date(*date)) : JsonText();
+  }
+  // Or a later one. Clients take a history without this for a whole one.
+  [[nodiscard]] std::string date_of_start(Timestamp since) const {
+    return format_date(catalog_.view().history.date_of(is_foreign(since) ? arrived_ : since));
+  }
+
+ private:
+  [[nodiscard]] bool is_foreign(Timestamp at) const { return foreign_.since < at && at <= foreign_.until; }
+
+  const Catalog& catalog_;
+  bool is_dated_;
+  TimeSpan foreign_;
+  Timestamp arrived_{};
+};
 
 // Open-ended, for the feature to follow.
-Bytes describe(const Call& call, const PastVersion& version, bool is_dated) {
+Bytes describe(const Calendar& calendar, const PastVersion& version) {
   Bytes text =
       JsonText::object({{"commit", version.commit},
                         {"pick", version.pick ? JsonText(format_hex(*version.pick)) : JsonText()},
-                        {"time", is_dated ? date_if_known(call, version.commit) : JsonText()},
+                        {"time", calendar.date_if_known(version.commit)},
                         {"author", unless_empty(version.author)},
                         {"coAuthors", version.credits.co_authors.empty()
                                           ? JsonText()
@@ -87,6 +106,7 @@ Result<Revert> parse_revert(const Call& call) {
 
 Reply history_of_feature(Call& call, bool is_dated) {
   const Dataset dataset = CO_TRY(co_await dataset_of(call));
+  const Calendar calendar(call, dataset.id, is_dated);
   // GIS clients do not escape slashes, so the path may be that of a feature such as museum/history.
   if (dataset.client_ids && !call.parameter("limit") && !call.parameter("cursor")) {
     const std::string id = std::exchange(call.id, call.id + "/history");
@@ -105,7 +125,7 @@ Reply history_of_feature(Call& call, bool is_dated) {
     co_return fail(Errc::not_found, "'{}' has had no feature '{}'{}", call.collection, call.id,
                    page.since == kNever
                        ? ""
-                       : " since " + date_of(call, page.since) + ", and older history is not kept");
+                       : " since " + calendar.date_of_start(page.since) + ", and older history is not kept");
   }
 
   std::vector<std::pair<Bytes, Bytes>>
@@ -115,7 +135,7 @@ Reply history_of_feature(Call& call, bool is_dated) {
   for (PastVersion& version : page.versions) {
     co_await meter.pace();
     charge(2us);
-    Bytes start = describe(call, version, is_dated), feature = std::move(version.feature).value_or("");
+    Bytes start = describe(calendar, version), feature = std::move(version.feature).value_or("");
     if (!feature.empty()) CO_TRY(check_geometry(Feature(feature)));
     if (!feature.empty() && !conversion.changes_nothing())
       feature = CO_TRY(co_await conversion.apply(call.env, Feature(feature)));
@@ -127,9 +147,10 @@ Reply history_of_feature(Call& call, bool is_dated) {
   }
   const JsonText next = page.next.empty() ? JsonText() : link("next", kJson, call.page_url(page.next));
   const bool bounded = page.since != kNever;
-  JsonText rest = JsonText::object({{"since", bounded ? JsonText(page.since) : JsonText()},
-                                    {"sinceTime", bounded ? JsonText(date_of(call, page.since)) : JsonText()},
-                                    {"links", JsonText::array({next})}});
+  JsonText rest =
+      JsonText::object({{"since", bounded ? JsonText(page.since) : JsonText()},
+                        {"sinceTime", bounded ? JsonText(calendar.date_of_start(page.since)) : JsonText()},
+                        {"links", JsonText::array({next})}});
   const size_t steps = 2 * entries.size();
   auto write = [entries = std::move(entries)](size_t step, Bytes& text) {
     const auto& [start, feature] = entries[step / 2];

@@ -45,7 +45,7 @@ struct Collection {
   std::string name;
   bool client_ids = false;
   SharedBytes description;  // Owned by api/: title, storage CRS, schema.
-  uint64_t request = 0;     // A digest of the request that made it, if that had a retry key.
+  uint64_t request = 0;     // A digest of the request that made it, or random if that had no retry key.
   std::optional<Succession> succession;
   std::optional<Rules> rules;  // Every feature obeys them.
   std::optional<Proposal> proposal;
@@ -54,6 +54,8 @@ struct Collection {
   Ending ending;
   std::optional<FixedConversion> conversion;  // See catalog/state/conversions.h.
   bool confused = false;  // Some host has taken it for another. It is closed until an admin opens it.
+  // Its versions after the first of these, up to the second, are from a cluster whose dates were others.
+  Timestamp undated_after{}, undated_until{};
   static constexpr std::tuple kAdded{Added{2, &Collection::succession}, Added{4, &Collection::ending},
                                      Added{kDigestFormat, &Collection::confused}};
   bool operator==(const Collection&) const = default;

@@ -171,6 +171,11 @@ Status begin_arrival(CatalogState& state, const command::BeginArrival& begin) {
       other.left = 0s;
   }
   shelve(state, std::move(copy), begin.whole_from);
+  for (Tear tear : begin.tears) {
+    tear.collection = state.last_collection;
+    view.history.tears.push_back(tear);
+  }
+  if (!begin.tears.empty()) coarsen(view.history.tears);
   return Done{};
 }
 

@@ -124,6 +124,30 @@ std::optional<Timestamp> known_date_of(const LongHistory& history, Timestamp at)
   return has_leapt && at + kEdgeOfEra >= next->from ? std::optional(date) : std::nullopt;
 }
 
+// Between the edges of eras, dates run evenly.
+std::optional<Timestamp> dates_part_after(const LongHistory& ours, const LongHistory& theirs,
+                                          Timestamp until) {
+  std::set<Timestamp> edges{until};
+  for (const LongHistory* history : {&ours, &theirs}) {
+    for (Era before; const Era& era : history->eras) {
+      const Timestamp end = end_of(std::exchange(before, era), era);
+      edges.insert({end, end + 1ns, era.from - 1ns, era.from});
+    }
+  }
+  edges.erase(edges.upper_bound(until), edges.end());
+  Timestamp agreed = kNever, first_misdated = kForever;
+  for (const auto& [first, last] : theirs.misdated) {
+    if (!ours.is_misdated(first)) first_misdated = std::min(first_misdated, first);  // No lead is negative.
+  }
+  for (const Timestamp at : edges) {
+    const std::optional<Timestamp> told = known_date_of(ours, at), known = known_date_of(theirs, at);
+    if (told && (!known || *told > *known + kSameMoment || *known > *told + kSameMoment))
+      return std::min(agreed, first_misdated);
+    if (told) agreed = at;
+  }
+  return first_misdated < until ? std::optional(first_misdated) : std::nullopt;
+}
+
 Timestamp LongHistory::date_of(Timestamp at) const {
   const auto next = std::ranges::upper_bound(eras, at, {}, &Era::from);
   const Timestamp date = next == eras.begin() ? at : at - std::prev(next)->lead;

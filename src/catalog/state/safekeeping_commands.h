@@ -29,7 +29,9 @@ struct NoteRestore {
 // `restore`. See arrivals.h.
 struct BeginArrival {
   Shelved copy;
-  Timestamp whole_from{};  // It will have every version that ended after this.
+  Timestamp whole_from{};   // It will have every version that ended after this.
+  std::vector<Tear> tears;  // Of a backup's collection, whatever its number was there.
+  static constexpr std::tuple kAdded{Added{5, &BeginArrival::tears}};
 };
 // Gives it its name. Errc::stale while the deletion of a predecessor awaits the fence.
 struct FinishArrival {

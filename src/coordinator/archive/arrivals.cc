@@ -53,13 +53,15 @@ Task<Status> Arrivals::prepare(Instant deadline) {
   co_return co_await await_format(context_, catalog::kArrivalsFormat, deadline);
 }
 
-Task<Status> Arrivals::begin(Shelved copy, Timestamp whole_from, Errand errand) {
+Task<Status> Arrivals::begin(Shelved copy, Timestamp whole_from, std::vector<Tear> tears, Errand errand) {
   Collection& collection = copy.collection;
   collection.ending = {};
-  return context_.catalog.safekeep({command::BeginArrival{std::move(copy), whole_from}}, std::move(errand));
+  return context_.catalog.safekeep({command::BeginArrival{std::move(copy), whole_from, std::move(tears)}},
+                                   std::move(errand));
 }
 
-Task<Result<uint64_t>> Arrivals::begin_restore(Shelved copy, Timestamp whole_from, Instant deadline) {
+Task<Result<uint64_t>> Arrivals::begin_restore(Shelved copy, Timestamp whole_from, std::vector<Tear> tears,
+                                               Instant deadline) {
   CO_TRY(co_await prepare(deadline));
   if (copy.at > context_.clock.now()) {
     co_return Error{
@@ -67,7 +69,7 @@ Task<Result<uint64_t>> Arrivals::begin_restore(Shelved copy, Timestamp whole_fro
         "its timestamps are ahead of this cluster's: restore it to a new cluster, and export it from there"};
   }
   const uint64_t run = copy.restore;
-  CO_TRY(co_await begin(std::move(copy), whole_from, deadline));
+  CO_TRY(co_await begin(std::move(copy), whole_from, std::move(tears), deadline));
   const Shelved* begun = catalog::arrival_for(context_.catalog.view(), run);
   if (begun == nullptr) co_return catalog::try_has_ended();
   co_return begun->restore;
@@ -130,7 +132,8 @@ Task<Result<bool>> Arrivals::begin_undeleting(CollectionId id, std::string name,
       proposal && proposal->id != hash64(encode(id), copy.collection.request))
     proposal.reset();
   CO_TRY(adapt(*original, copy.collection));
-  const Status begun = co_await begin(std::move(copy), catalog.view().history_since(id), std::move(errand));
+  const Status begun =
+      co_await begin(std::move(copy), catalog.view().history_since(id), {}, std::move(errand));
   if (begun.is(Errc::exists) && is_back(catalog.view(), id, name)) co_return false;
   CO_TRY(begun);
   co_return true;

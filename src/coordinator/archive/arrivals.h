@@ -13,7 +13,8 @@ class Arrivals {
   Arrivals(const Context& context, archive::Scribe& scribe);
 
   // Gives the number of a try, which its pages and its finish carry. A repeat has the same Shelved::restore.
-  Task<Result<uint64_t>> begin_restore(Shelved copy, Timestamp whole_from, Instant deadline);
+  Task<Result<uint64_t>> begin_restore(Shelved copy, Timestamp whole_from, std::vector<Tear> tears,
+                                       Instant deadline);
   // Every page must have been acknowledged. The try ends unless the copy has so many features.
   Task<Status> finish(uint64_t number, uint64_t features);
 
@@ -29,7 +30,7 @@ class Arrivals {
 
  private:
   Task<Status> prepare(Instant deadline);
-  Task<Status> begin(Shelved copy, Timestamp whole_from, Errand errand);
+  Task<Status> begin(Shelved copy, Timestamp whole_from, std::vector<Tear> tears, Errand errand);
   Task<Status> check_whole(Reader& reader, uint64_t number, CollectionId copy, uint64_t features);
   Task<> keep_undeleting();
 

@@ -74,7 +74,11 @@ Status restore_collection(const BackupOptions& options, RestoreSource& source, R
   Manifest one{.at = chosen.at,
                .collections = chosen.collections,
                .format = catalog::kArrivalsFormat,
-               .history = {.horizons = chosen.history.horizons, .whole_from = chosen.history.whole_from}};
+               .history = {.horizons = chosen.history.horizons,
+                           .eras = chosen.history.eras,
+                           .tears = chosen.history.tears,
+                           .misdated = chosen.history.misdated,
+                           .whole_from = chosen.history.whole_from}};
   one.collections.front().name = options.name;
   BlockingLine line(target.cluster);
   TRY(check_is_upgraded(line));

@@ -1,0 +1,43 @@
+"""Known issues of archives."""
+
+import shutil
+from contextlib import ExitStack
+
+from cluster import varde, wait_until
+from failures.test_lost_disks import Machines, replicas
+from known import ever, fails_from_here
+from service import Service
+
+from backup.test_archive import start
+from backup.test_kept_moments import add_road, roads_in
+from backup.test_lost_parts import is_listed
+
+
+def test_a_founder_from_its_days_alone_archives_no_false_moments(tmp_path, state_home, request):
+    folder, disk = tmp_path / "archive", tmp_path / "0"
+    with ExitStack() as stack:
+        machines = Machines(tmp_path, stack)
+        machines.start(0)
+        live = Service(machines.urls[0])
+        live.collection(id="roads")
+        start(live, folder)
+        folder.rename(tmp_path / "unmounted")  # So that no link tells of the growth.
+        machines.kill(0)
+        shutil.copytree(disk, tmp_path / "image")
+        machines.start(0)
+        for index in (1, 2):
+            machines.start(index, *machines.join)
+        wait_until(lambda: replicas(live.url) == {3})
+        commit = add_road(live)
+        for index in (0, 1, 2):
+            machines.kill(index, reboot=True)
+        for gone in (disk, state_home):
+            shutil.rmtree(gone)
+        (tmp_path / "image").rename(disk)
+        (tmp_path / "unmounted").rename(folder)
+        machines.start(0)
+        wait_until(lambda: live.call("GET", "/cluster/archive", None).ok)
+        listed = ever(lambda: is_listed(live, commit))
+    varde("backup", "verify", folder)
+    fails_from_here(request, "neither its disk nor the archive knows that the cluster grew")
+    assert not listed or roads_in(folder, "--at", commit) == 1
