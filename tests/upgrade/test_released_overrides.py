@@ -54,7 +54,7 @@ def test_a_node_that_first_returns_after_the_upgrade_keeps_its_copies(machines):
         machines.start(index, *machines.join)
         wait_until(lambda: status(survivor).returncode == 0, 60)
     assert names(survivor) == {"first"}
-    for key in (2, 3, 4):  # The shard that only node 4 has is now outranked.
+    for key in (3, 2, 1, 4):  # New shards then outrank the shard that only node 4 has.
         wait_until(lambda key=key: split(survivor, key))
     assert not list(machines.root.glob("*/lane-*/*.aside"))
     machines.start(3, "--join", other)
