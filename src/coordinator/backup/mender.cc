@@ -68,6 +68,7 @@ class Pass {
       context_.clock.observe(shard.at);
       landed.insert(shard.landed.begin(), shard.landed.end());
       std::ranges::copy(shard.lost, std::back_inserter(lost_));
+      newest_[shard.end] = shard.newest.value_or(kForever);
     }
     for (const auto& [name, collection] : context_.catalog.view().collections)
       left_.push_back({live_layer(collection.id), {0, kEndKey}});
@@ -206,6 +207,12 @@ class Pass {
     return std::ranges::any_of(lost_, [&](KeyRange keys) { return keys.contains(key); });
   }
 
+  // Its home has had no commit since that version, so it has missed the feature, and not deleted it.
+  [[nodiscard]] bool is_later_than_its_home(const Row& row) const {
+    const auto home = newest_.upper_bound(row.feature().id().home);
+    return layer_.space == kLiveMap && home != newest_.end() && row.version > home->second;
+  }
+
   Task<Result<Plan>> plan(const std::vector<Torn>& torn) {
     std::vector<FetchRequest::Wanted> wanted;
     wanted.reserve(torn.size());
@@ -269,8 +276,9 @@ class Pass {
     } else if (torn.home.stub) {
       // A shard has taken on the keys of its lost home, and had only a stub.
       change.before = Row{torn.row.bytes, torn.home.version};
-    } else if (torn.home.version == kNever && was_lost(key.id.home) && !torn.row.feature().is_stub()) {
-      change.after = torn.row.bytes;  // Its home is empty because it was lost, so this may be the last copy.
+    } else if (torn.home.version == kNever && (was_lost(key.id.home) || is_later_than_its_home(torn.row)) &&
+               !torn.row.feature().is_stub()) {
+      change.after = torn.row.bytes;  // Its home has lost it, so this may be the last copy.
     }
     return change;
   }
@@ -281,6 +289,7 @@ class Pass {
   Layer layer_;
   bool begun_ = false;
   std::vector<KeyRange> lost_;
+  std::map<Key, Timestamp> newest_;  // Of each shard when the pass began, by the end of its keys.
   std::vector<Tear> losses_;
   std::vector<TearFinder::Stretch> stretches_;
   std::list<Stretch> left_;  // The next is last.

@@ -14,6 +14,8 @@ struct InventoryRequest {
     std::vector<WorkspaceId> landed;  // As in Ledger,
     std::vector<KeyRange> lost;       // and likewise.
     Timestamp at{};                   // Above every commit here.
+    std::optional<Timestamp> newest;  // As in Ledger.
+    static constexpr std::tuple kAdded{Added{5, &Reply::newest}};
   };
   Key key = 0;
 };

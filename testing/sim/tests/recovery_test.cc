@@ -1620,6 +1620,36 @@ TEST_F(TornPast, IsRefusedOnlyWhereAndWhenCopiesDisagree) {
   EXPECT_EQ(feed_since(after, kValley), 200);
 }
 
+TEST_F(TornPast, LeavesAFeatureThatOnlyItsHomeHasMissed) {
+  fall_behind();
+  const std::string id = commit(river()).document.ids.at(0);
+  lose_and_mend();
+  EXPECT_EQ(ask(check::get("/collections/" + check::collection_name("roads") + "/items/" + id)).status, 200);
+  for (int32_t index = 0; index < kTowns; ++index)
+    EXPECT_THAT(stage_.search(team_[1], town(index)).document.features, testing::SizeIs(1));
+}
+
+TEST_F(TornPast, RevivesNoFeatureWhoseDeletionOnlyItsCopiesHaveMissed) {
+  const std::string id = commit(river()).document.ids.at(0);
+  const std::vector<NodeId>& home = team_;
+  std::vector<NodeId> far;
+  for (int32_t index = 1; index < kTowns; ++index) {
+    const std::vector<NodeId> team = stage_.shard_of(index).replicas;
+    const auto is_at_home = [&](NodeId each) { return std::ranges::count(home, each) > 0; };
+    if (std::ranges::count_if(team, is_at_home) <= 1) far = team;
+  }
+  ASSERT_THAT(far, testing::SizeIs(3));
+  world_.run_for(2s);
+  node(far[0]).crash(Crash::process);
+  world_.run_for(5s);
+  ASSERT_EQ(stage_.commit(far[1], {{Op::erase, {.id = id}}}).status, 200);
+  world_.run_for(2s);
+  lose_disks({far[1], far[2]});
+  for (const NodeId each : far) stage_.cluster.introduce(each);
+  start_and_overrule(far);
+  expect_houses(0);
+}
+
 // No row of the present shows that.
 TEST_F(TornPast, IsRefusedWhereAFeatureCameAndWentInTheLostTime) {
   fall_behind();
@@ -1670,6 +1700,27 @@ TEST_F(TornPast, LetsAWorkspaceOfThatTimeRebaseAndLand) {
 
 // Known issues.
 using OpenOverride = Override;
+
+using OpenTornPast = TornPast;
+
+// The mending passes over deleted collections, whose rows no shard serves, and an undeletion copies homes.
+TEST_F(OpenTornPast, LeavesAFeatureOfADeletedCollectionThatOnlyItsHomeHasMissed) {
+  const std::string name = check::collection_name("roads");
+  fall_behind();
+  const std::string id = commit(river()).document.ids.at(0);
+  ASSERT_EQ(ask({"DELETE", "/collections/" + name}).status, 204);
+  lose_and_mend();
+  simdjson::dom::parser parser;
+  const uint64_t number =
+      parser.parse(ask(check::get("/cluster/deleted-collections")).body)["collections"].at(0)["number"];
+  const HttpRequest undelete = check::post(fmt::format("/cluster/deleted-collections/{}/undelete", number),
+                                           fmt::format(R"({{"as":"{}"}})", name));
+  ASSERT_EQ(ask(undelete).status / 100, 2);
+  world_.run_for(10s);
+  ASSERT_EQ(stage_.search(team_[1], kValley).status, 200);
+  const int status = ask(check::get("/collections/" + name + "/items/" + id)).status;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status, 200), "404");
+}
 
 TEST_F(OpenOverride, KeepsAllOfACommitOrNone) {
   node(team_[0]).crash(Crash::process);
