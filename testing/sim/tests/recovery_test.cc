@@ -1300,7 +1300,7 @@ TEST_F(Override, ALostAreaEndsRevertsAndHistoriesThatItWouldLeaveInPart) {
   EXPECT_EQ(revert(built.commit.value()), 410);
   std::set<int> histories;
   for (const std::string& id : built.ids)
-    histories.insert(stage_.ask(1, check::get(roads + "/items/" + id + "/history")).status);
+    histories.insert(stage_.ask(1, check::get(fmt::format("{}/items/{}/history", roads, id))).status);
   EXPECT_THAT(histories, testing::ElementsAre(200, 410));
   EXPECT_EQ(revert(stage_.commit(1, houses).document.commit.value()), 201);
 }
