@@ -48,3 +48,31 @@ def test_stray_holes_are_drawn_as_a_search_reads_them(own_map, zoom):
     for x, is_inside in ((9.995, True), (10.007, False), (10.014, False), (10.03, False)):
         assert bool(own_map.ids("roads", bbox=f"{x},60,{x},60")) == is_inside
         assert bool(covered(Tile(own_map, "roads", place_of(x, 60, zoom)), [(x, 60)])) == is_inside, x
+
+
+def test_a_valid_lake_is_not_taken_for_one_with_stray_holes(own_map):
+    frame = place_of(10, 60, 12)
+
+    def diamond(x, y, reach):
+        return [degrees(frame, *vertex) for vertex in ring(x, y, [reach] * 4)]
+
+    # Just beyond the buffer, at each distance at which the grid of that test could end.
+    beyond = [
+        [
+            degrees(frame, x, y)
+            for x, y in (
+                (4160.1, 200 * n),
+                (4300, 200 * n),
+                (4300, 200 * n + 150),
+                (4160.1, 200 * n + 150),
+                (4160.1, 200 * n),
+            )
+        ]
+        for n in (6, 7, 8)
+    ]
+    for shift in range(17):
+        holes = [diamond(500 + shift / 2, 500, 200), diamond(4100, 3000, 200), *beyond]
+        own_map.add("roads", feature({"type": "Polygon", "coordinates": [diamond(2048, 2048, 9000), *holes]}))
+    lakes = [one.shape for one in Tile(own_map, "roads", frame).drawn]
+    assert len(lakes) == 17
+    assert all(len(ring.coords) < 12 for lake in lakes for part in lake.geoms for ring in part.interiors)

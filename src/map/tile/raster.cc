@@ -144,19 +144,18 @@ int64_t cells_within(std::span<const Path> rings, const Grid& grid) {
 // holes'.
 bool has_stray_holes(const Geometry& part, const Box& view) {
   if (part.type != GeometryType::polygon || part.paths.size() < 2) return false;
+  constexpr double kCells = 512;
+  const double cell = std::min(view.max_x - view.min_x, view.max_y - view.min_y) / kCells;
   std::vector<const Path*> holes;
   std::optional<Box> reach;
   for (const Path& hole : std::span(part.paths).subspan(1)) {
     spend(kStep * hole.size());
     const Box box = bounds_of(hole);
-    if (!box.touches(view)) continue;
-    holes.push_back(&hole);
-    reach = reach ? reach->merged(box) : box;
+    if (box.touches(view.grown(cell))) holes.push_back(&hole);  // The last cells reach beyond the view.
+    if (box.touches(view)) reach = reach ? reach->merged(box) : box;
   }
   if (!reach) return false;
-  constexpr double kCells = 512;
   const Box box = reach->clipped(view);
-  const double cell = std::min(view.max_x - view.min_x, view.max_y - view.min_y) / kCells;
   const Grid grid{{box.min_x, box.min_y},
                   cell,
                   int((box.max_x - box.min_x) / cell) + 1,
