@@ -153,3 +153,8 @@ def test_repeated_groups_that_differ_in_their_parts_are_stored_whole(read, tmp_p
     whole = [{"N": {"text": "A", "lang": None}}, {"N": {"text": "B", "lang": "b"}}]
     assert uneven["properties"]["n_all"] == whole
     assert nil["properties"]["k_all"] == ["1", {"@nil": "true"}] and "GML_NULL" not in str(nil)
+
+
+def test_an_attribute_does_not_take_the_name_of_a_field(read, tmp_path):
+    (found,) = read(gml(tmp_path, spot() + '<a:width unit="m">4</a:width><a:width_unit>feet</a:width_unit>'))
+    assert found["properties"]["width_unit"] == "feet" and "width_unit_" not in found["properties"]

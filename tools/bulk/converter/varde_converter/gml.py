@@ -3,6 +3,8 @@
 import os
 import shutil
 import tempfile
+from collections.abc import Callable
+from functools import partial
 from itertools import count
 from xml.etree import ElementTree
 
@@ -117,9 +119,13 @@ def open_gml(path: str, axes_as_written: bool = False) -> tuple[gdal.Dataset, gd
 
     has_more = survey.has_links or survey.has_attributes
     found = read(with_attributes=has_more)
+    if taken := _taken_names(found, partial(read, with_attributes=False)) if has_more else None:
+        note(f"XML attributes are left out, since one would take the name of the field {excerpt(min(taken))}")
+        has_more = False
+        found = read(with_attributes=False)
     if schema := beside(path, ".xsd"):
         # GDAL takes no attributes from a schema, so those come from the reading as text.
-        needed = found if has_more == survey.has_links else read(with_attributes=False)
+        needed = found if survey.has_links or not has_more else read(with_attributes=False)
         typed = read(f"XSD={schema}", with_attributes=has_more)
         if _fields(needed) <= _fields(typed):
             return _keep_dimensions(typed, found), found
@@ -132,6 +138,14 @@ def _fields(dataset: gdal.Dataset) -> set[tuple[str, str]]:
     layers = map(dataset.GetLayer, range(dataset.GetLayerCount()))
     found = {(layer.GetName(), field.GetName()) for layer in layers for field in fields_of(layer)}
     return {(layer, name) for layer, name in found if name not in ("fid", "gml_id")}
+
+
+def _taken_names(attributed: gdal.Dataset, read_plain: Callable[[], gdal.Dataset]) -> set[str]:
+    """GDAL calls an attribute ELEMENT_ATTRIBUTE, and appends _ to the later of two with one name."""
+    fields = _fields(attributed)
+    doubled = {(layer, name) for layer, name in fields if (layer, name + "_") in fields}
+    plain = _fields(read_plain()) if doubled else set()
+    return {name for layer, name in doubled & plain if (layer, name + "_") not in plain}
 
 
 def _check_shapes(layer: ogr.Layer, contents: Contents, survey: Survey) -> None:
