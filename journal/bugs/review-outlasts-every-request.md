@@ -12,3 +12,6 @@
   A review's findings now count in the request's memory, so it can get 429 beside other large requests. Reviews in parts need format 5.
 - **Not reproduced** on real nodes: the 503 for unique keys. Before the fix, 300,000 new keys on 960 shards landed in 6.5 s. The test makes the searches slow instead.
 - **Left.** A plain transaction still has 8 s for its rules.
+
+**What a tester of the fix (a model) found.** Sixty detailed polygons still got 429, since only 1,024 pairs earned time, whatever they cost. A batch now also ends at a second of work (`LongReview.LandsAFewDetailedPolygonsWhoseBoxesAllMeet`).
+And a planned stop waited for such a commit, and then dropped it unanswered. A stopping host now earns no time (`LongReview.IsAnsweredByANodeThatStops`).

@@ -29,6 +29,7 @@ struct Context {
   mutable Recent<std::vector<Finding>> listings;  // Their clashes.
   mutable Recent<ChangeRun> feeds;
   mutable SharedRound fresh_everywhere{env}, settled_everywhere{env};
+  bool is_stopping = false;
 
   [[nodiscard]] Instant deadline() const { return env.now() + kRequestTime; }
 };

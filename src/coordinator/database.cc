@@ -32,6 +32,8 @@ Database::Database(Rpc& rpc, Router& router, Catalog& catalog, std::shared_ptr<M
 
 Database::~Database() = default;
 
+void Database::retire() { parts_->context.is_stopping = true; }
+
 Backups& Database::backups() { return parts_->backups; }
 
 Keys& Database::keys() { return parts_->keys; }

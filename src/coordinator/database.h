@@ -282,6 +282,8 @@ class Database {
            size_t overview_bytes, size_t largest_commit);
   ~Database();
 
+  void retire();  // The host is stopping, so no request earns more time.
+
   // As in coordinator/rules/fence.h. A request that finds its change made already must still fence, since it
   // may be a repeat.
   Task<Status> fence(Instant deadline);

@@ -145,6 +145,7 @@ Task<HttpResponse> Host::handle(const HttpRequest& request) {
 Task<> Host::retire() {
   const Instant deadline = parts_->env.now() + kAnswerWithin;
   parts_->member.catalog().retire();
+  if (parts_->database) parts_->database->retire();
   co_await parts_->member.replicas().retire();
   while (parts_->requests > 0 && parts_->env.now() < deadline) co_await sleep(parts_->env, 5ms);
 }

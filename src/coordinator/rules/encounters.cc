@@ -6,6 +6,7 @@ namespace {
 using rules::Shape;
 
 constexpr size_t kPairsInABatch = 1024, kBatchesAtOnce = 3;
+constexpr Duration kCostOfABatch = 1s;  // Each batch earns the request time.
 
 Error too_slow() {
   return {Errc::overloaded, "its rules take too long to check: write fewer features at once"};
@@ -21,10 +22,12 @@ void Encounters::add(const SharedSuspect& written, const SharedSuspect& other) {
   const Ruling& ruling = *written->ruling;
   const CollectionId theirs = other->key.collection;
   charge(50ns);
+  const size_t before = pairs_.size();
   if (ruling.no_overlap && theirs == written->key.collection)
     pairs_.push_back({written, other, Shape::Kind::polygons});
   if (ruling.crossers.contains(theirs)) pairs_.push_back({written, other, Shape::Kind::lines});
   if (ruling.obstacles.contains(theirs)) pairs_.push_back({written, other, Shape::Kind::lines, true});
+  cost_ += cost_to_compare(*written, *other) * static_cast<int64_t>(pairs_.size() - before);
 }
 
 Encounters::Clashes Encounters::find_clashes(std::span<const Pair> pairs) {
@@ -45,8 +48,7 @@ Encounters::Clashes Encounters::find_clashes(std::span<const Pair> pairs) {
 }
 
 void Encounters::start_batch() {
-  Duration cost{};
-  for (const Pair& pair : pairs_) cost += cost_to_compare(*pair.written, *pair.other);
+  const Duration cost = std::exchange(cost_, {});
   if (!is_too_long(context_.env, cost)) charge(cost);
   auto job = [pairs = std::exchange(pairs_, {})]() -> Result<Clashes> { return find_clashes(pairs); };
   batches_.push_back(start(context_.env, scope_, run_whole(context_.env, cost, std::move(job))));
@@ -57,16 +59,19 @@ Task<Status> Encounters::await_all_but(size_t batches) {
     const Clashes clashes = CO_TRY(
         co_await within(context_.env, leeway_.deadline() - context_.env.now(), batches_.front(), too_slow()));
     for (const Clash& clash : clashes) note(clash);
+    if (batches_.size() > 1) leeway_.note_progress();
   }
   co_return Done{};
 }
 
-bool Encounters::needs_a_pause() { return pairs_.size() >= kPairsInABatch || meter_.spent(); }
+bool Encounters::has_a_batch() const { return pairs_.size() >= kPairsInABatch || cost_ >= kCostOfABatch; }
+
+bool Encounters::needs_a_pause() { return has_a_batch() || meter_.spent(); }
 
 Task<Status> Encounters::pause() {
   co_await meter_.pace();
   if (context_.env.now() >= leeway_.deadline()) co_return too_slow();
-  if (pairs_.size() < kPairsInABatch) co_return Done{};
+  if (!has_a_batch()) co_return Done{};
   start_batch();
   CO_TRY(co_await await_all_but(kBatchesAtOnce - 1));
   leeway_.note_progress();

@@ -39,6 +39,7 @@ class Encounters {
   using Clashes = std::vector<Clash>;
 
   static Clashes find_clashes(std::span<const Pair> pairs);
+  [[nodiscard]] bool has_a_batch() const;
   void start_batch();
   Task<Status> await_all_but(size_t batches);
   void note(const Clash& clash);
@@ -48,6 +49,7 @@ class Encounters {
   Meter meter_{context_.env};
   boost::unordered_flat_set<FeatureKey, FeatureKeyHash> seen_;
   std::vector<Pair> pairs_;
+  Duration cost_{};  // Of those.
   Violations violations_;
   std::deque<Future<Result<Clashes>>> batches_;
   Scope scope_;

@@ -4,22 +4,22 @@
 // stuck ends as soon as any other, and leaves the later steps their time.
 #pragma once
 
-#include "coordinator/database.h"
+#include "coordinator/context.h"
 
 namespace varde {
 
-// Puts off a request's deadline, for as long as its client waits.
+// Puts off a request's deadline, for as long as its client waits and its host is not stopping.
 class Headway {
  public:
-  Headway(Env& env, Session& session, Instant& deadline)
-      : env_(env), session_(session), deadline_(deadline) {}
+  Headway(const Context& context, Session& session, Instant& deadline)
+      : context_(context), session_(session), deadline_(deadline) {}
 
   void stop() { stopped_ = true; }  // It earns no more.
 
  private:
   friend class Leeway;
 
-  Env& env_;
+  const Context& context_;
   Session& session_;
   Instant& deadline_;
   Instant earned_until_{};
@@ -30,16 +30,16 @@ class Headway {
 class Leeway {
  public:
   Leeway(Instant fixed) : instant_(fixed) {}
-  explicit Leeway(Headway& headway) : headway_(&headway), instant_(headway.env_.now()) {}
+  explicit Leeway(Headway& headway) : headway_(&headway), instant_(headway.context_.env.now()) {}
 
   [[nodiscard]] Instant deadline() const { return headway_ != nullptr ? headway_->deadline_ : instant_; }
 
   // For a step that has done a part of its work, and has more to do.
   void note_progress() const {
-    if (headway_ == nullptr || headway_->stopped_) return;
+    if (headway_ == nullptr || headway_->stopped_ || headway_->context_.is_stopping) return;
     Session& session = headway_->session_;
     if (session.gone && session.gone()) return;
-    const Instant now = headway_->env_.now();
+    const Instant now = headway_->context_.env.now();
     const Duration more = now - std::max(instant_, std::exchange(headway_->earned_until_, now));
     headway_->deadline_ += more;
     session.headway += more;

@@ -103,7 +103,7 @@ class Lander {
   Session& session_;
   WorkspaceId id_;
   Instant deadline_;
-  Headway headway_{context_.env, session_, deadline_};
+  Headway headway_{context_, session_, deadline_};
   int attempts_ = 0;
   Timestamp permitted_{};  // The revision whose edits the session has been found to have the rights to.
   bool has_more_time_ = false;

@@ -92,6 +92,36 @@ TEST_F(LongReview, LandsPolygonsWhoseBoxesAllMeet) {
 }
 
 // Outside a workspace the rules have only the request's time.
+TEST_F(LongReview, LandsAFewDetailedPolygonsWhoseBoxesAllMeet) {
+  constexpr int kVertices = 8000;
+  insert_into(kPlots, inserts(100, [](int i) {
+                const double west = 10 + i / 100.0;
+                std::string edge;
+                for (int n = 0; n <= kVertices; ++n)
+                  edge += fmt::format("[{},{}],", west + double(n) / kVertices + 1e-5 * (n % 2),
+                                      60 + double(n) / kVertices);
+                return fmt::format(
+                    R"({{"type":"Feature","properties":{{}},"geometry":{{"type":"Polygon","coordinates":)"
+                    "[[{}[{},61],[{},60],[{},60]]]}}}}",
+                    edge, west + 1.005, west + 0.005, west);
+              }));
+  const Answered landed = ask_slowly(check::post(root_ + "/commit"));
+  EXPECT_EQ(landed.status, 200) << landed.body;
+}
+
+TEST_F(LongReview, IsAnsweredByANodeThatStops) {
+  insert_into(kPlots, strips());
+  stage_.world.costs = CpuCosts{.turn = 100ms};
+  Scope scope;
+  const auto landing =
+      start(stage_.cluster.clients(), scope, stage_.cluster.send(0, check::post(root_ + "/commit"), 10min));
+  stage_.world.run_for(2s);
+  stage_.cluster.node(1).retire();
+  const Result<HttpResponse> reply = *stage_.world.run(landing);
+  ASSERT_TRUE(reply) << reply.error().detail;
+  EXPECT_EQ(reply->status, 429);
+}
+
 TEST(OpenLongCheck, OfATransactionsPolygonsEnds) {
   Stage stage({.nodes = 1});
   ASSERT_EQ(stage.ask(1, check::post("/collections", kPlots)).status, 201);
