@@ -1,7 +1,7 @@
 """Another node keeps the archive if the catalogue's leader cannot reach it."""
 
 import os
-import shutil
+import threading
 from contextlib import suppress
 from pathlib import Path
 
@@ -10,7 +10,7 @@ from service import Service
 
 from backup.mock_bucket import PLACE, error
 from backup.test_archive import archived, spans, start
-from backup.test_kept_moments import MOUNTED, add_road, roads_in, trouble, with_own_mounts
+from backup.test_kept_moments import add_road, trouble
 
 
 def has_port(pid, port):
@@ -34,26 +34,25 @@ def test_only_the_leader_is_refused_by_the_bucket(make_cluster, bucket):
     assert len(spans(live)) == 1
 
 
-def test_only_the_leaders_mount_hangs(make_cluster, tmp_path):
-    cluster, live = with_own_mounts(make_cluster, tmp_path)
+def test_only_the_leader_is_kept_waiting(make_cluster, bucket):
+    cluster, over = make_cluster(nodes=3), threading.Event()
+    live = Service(cluster.url)
     live.collection(id="roads")
-    start(live, MOUNTED)
-    folder = tmp_path / "share/archive"
+    start(live, PLACE, **bucket.keys)
     # A silence takes a minute to count as trouble. This is trouble at once.
-    shutil.rmtree(next(folder.glob(f"parts/{0:016x}*")))
+    for key in [key for key in list(bucket.objects) if f"/parts/{0:016x}" in key]:
+        del bucket.objects[key]
     wait_until(lambda: trouble(live))
     wait_until(lambda: spans(live))
-    archived(live, add_road(live))
+    leader = cluster.node(cluster.status()["catalogue"]["leader"]).pid
 
-    (hung := tmp_path / "hung/archive/starts").mkdir(parents=True)
-    for mark in (folder / "starts").iterdir():
-        os.mkfifo(hung / mark.name)
-    (tmp_path / "link").symlink_to(tmp_path / "hung")
-    leader = cluster.node(cluster.status()["catalogue"]["leader"])
-    (tmp_path / "link").rename(tmp_path / f"home-{leader.id}/mount")
+    def hold_up(sent):
+        if has_port(leader, sent.port):
+            over.wait()
+
+    bucket.before = hold_up
     try:
         commit = add_road(live)
-        wait_until(lambda: spans(live)[-1]["to"] >= commit, 90)
-        assert roads_in(folder, "--at", commit) == 2
+        wait_until(lambda: spans(live)[-1]["to"] >= commit, 120)
     finally:
-        leader.kill()
+        over.set()

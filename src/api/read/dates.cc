@@ -19,7 +19,7 @@ constexpr Duration kTimeToAsk = 500ms;
 bool names_a_date(const Call& call) {
   return std::ranges::any_of(call.parameters, [](const Call::Parameter& given) {
     return (given.name == "snapshot" || given.name == "since" || given.name == "until") &&
-           !parse_timestamp(given.value);
+           !parse_timestamp(given.value) && given.value != "now";
   });
 }
 

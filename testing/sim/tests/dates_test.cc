@@ -326,6 +326,8 @@ TEST(Dates, AreLeftOutOfAHistoryWhileNoMajorityOfTheClocksAgrees) {
   stage.world.run_for(3s);
   EXPECT_FALSE(has_a_time(stage, house));
   EXPECT_EQ(stage.search(1, town(0), as_of(true_time(stage) - 5s)).status, 503);
+  const std::string feed = "/changes?since=now&collections=" + check::collection_name("roads");
+  EXPECT_EQ(stage.ask(1, check::get(feed)).status, 200);
 }
 
 TEST(OpenDates, AreTrueOrRefusedWhileNodesWithWrongClocksAreStillApart) {
