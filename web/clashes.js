@@ -6,7 +6,7 @@ import { byId, onClick, reveal, say } from "./dom.js";
 import { styleOf } from "./map.js";
 import { addParts } from "./parts.js";
 import { persistent } from "./persistent.js";
-import { finishRebase, rebase } from "./rebase.js";
+import { awaitsRebase, finishRebase, forgetRebase, rebase } from "./rebase.js";
 
 const STYLES = Object.entries(VERSIONS).map(([name, look], zIndex) => [name, styleOf({ ...look, zIndex })]);
 
@@ -46,6 +46,18 @@ export class Clashes {
     if (!(await finishRebase(this.layers.root))) return false;
     this.clear();
     await Promise.all([this.layers.load(), this.onRebase()]);
+    return true;
+  }
+
+  // Whether a commit may be sent. A rebase that is still on its way would let it land without the parts.
+  async settleRebase() {
+    const root = this.layers.root;
+    await this.finishRebase();
+    if (!awaitsRebase(root)) return true;
+    await this.load();
+    if (this.#cards.length > 0 || root !== this.layers.root) return false;
+    await this.finishRebase();
+    forgetRebase(root); // If it has not come, its clashes have gone by themselves.
     return true;
   }
 

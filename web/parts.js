@@ -87,7 +87,15 @@ async function theirParts(root, { collection, id, base, theirs }) {
     const copies = isCopy(feature, base, theirs);
     // The workspace of an undo is younger than the split, and so has the part. But so it has an older line there.
     if (!isNew && !(copies && theirs)) continue;
-    parts.push({ feature, isSpare: copies && (isNew || (await wasSplitOff(collection, feature.id, id))) });
+    parts.push({ feature, copies, isSpare: copies && isNew });
+  }
+  const family = [id, ...parts.filter(({ isSpare }) => isSpare).map(({ feature }) => feature.id)];
+  for (const member of family) {
+    for (const part of parts) {
+      if (part.isSpare || !part.copies || !(await wasSplitOff(collection, part.feature.id, member))) continue;
+      part.isSpare = true;
+      family.push(part.feature.id);
+    }
   }
   return parts;
 }

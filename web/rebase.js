@@ -56,6 +56,10 @@ async function writeFor(root, { collection, feature: { id, geometry, properties:
   return [{ collection, id, ifMatch: etag, ...(properties ? { op: "update", patch: { properties } } : { op: "delete" }) }];
 }
 
+// Whether a rebase has been sent that may yet go through.
+export const awaitsRebase = (root) => localStorage.getItem(nameOf(root)) !== null;
+export const forgetRebase = (root) => localStorage.removeItem(nameOf(root));
+
 // False if there was none to finish. Answers that never arrived are not sent again: the user may have changed them.
 export async function finishRebase(root) {
   const kept = localStorage.getItem(nameOf(root));

@@ -164,8 +164,7 @@ export class Workspaces {
     if (this.editor.isOpen) throw new Error("Save or close the open feature first.");
     const id = this.#id;
     const { root, ownEdits } = this.layers;
-    await this.clashes.finishRebase();
-    if (!acceptsPartsLeft(root)) return;
+    if (!(await this.clashes.settleRebase()) || !acceptsPartsLeft(root)) return;
     const edits = await OwnEdits.of(root).catch(() => []); // They are only to be drawn.
     const shown = await this.changes.proof().catch((error) => (error.status === 410 ? this.#refuseUnlisted(id) : unlessAbsent(error)));
     if (await this.changes.check().catch(unlessAbsent)) await this.#refuseUnlisted(id);

@@ -15,3 +15,4 @@ A colleague's part now goes only if it is new, lies wholly on the old line and h
 **Moved parts and undos.** The browser now also remembers its own splits (`web/splits.js`), which finds a part wherever it has been moved. In an undo, the workspace is younger than the colleague's split and so has the part.
 Taking every copy on the lost stretch for a part deleted an older line there, and was undone. The two histories now decide: the part was born in the very commit that cut its stretch from the line.
 That costs two more reads for each such part. Tests: `test_a_part_that_was_moved_away_goes_with_its_line`, `test_undoing_a_shape_does_not_double_a_road_that_was_split_since`, which were expected failures.
+A tester of that fix (a model) split the part again, so the histories are now followed from part to part.

@@ -13,3 +13,5 @@
 **Cost.** One more read for a rebase with parts.
 
 **Tried.** Comparing the base with `upTo` failed, since that is a token and no timestamp. A rebase cannot be withdrawn, as a write can.
+
+**What a tester of the fix (a model) found.** A rebase that was only slow arrived just before the commit, which then landed without the parts. While a plan is unsettled, Commit now lists the clashes instead. Test: `test_no_commit_is_sent_while_a_rebase_may_still_arrive`.

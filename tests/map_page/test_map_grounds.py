@@ -169,6 +169,20 @@ def test_only_an_answer_that_arrived_outlasts_a_change_of_mind(own_map, road, pa
     )
 
 
+def test_no_commit_is_sent_while_a_rebase_may_still_arrive(own_map, road, page, proxy):  # noqa: F811
+    edit = own_map.workspace()
+    edit.commit(reshape(road, HERE, ABOVE, YONDER))
+    split_live(own_map, road, highway="track")
+    page.visit(proxy.url, id_of(edit))
+    page.click("#commit", then="Clashes: 1")
+    page.click("#all-mine")
+    proxy.fault = Fault("POST", "/rebase", "refuse")
+    page.click("#rebase", then="did not answer")
+    proxy.hits, proxy.fault = 0, Fault("POST", "/commit", "refuse")
+    page.click("#commit", then="Clashes: 1")
+    assert proxy.hits == 0
+
+
 def test_an_answer_deletes_no_part_with_a_colleagues_values(own_map, road, workspace, page):
     split(page)
     split_live(own_map, road, highway="track", maxspeed=30)
@@ -317,10 +331,16 @@ def test_a_part_that_was_moved_away_goes_with_its_line(own_map, road, workspace,
     assert own_map.ids("roads") == []
 
 
-def test_undoing_a_shape_does_not_double_a_road_that_was_split_since(own_map, page):
+@pytest.mark.parametrize("twice", [False, True])
+def test_undoing_a_shape_does_not_double_a_road_that_was_split_since(own_map, page, twice):
     (road,) = own_map.add("roads", line(HERE, FURTHER, YONDER))
     commit = own_map.commit(reshape(road, HERE, ABOVE, FURTHER, YONDER))["commit"]
-    own_map.commit(reshape(road, HERE, ABOVE, FURTHER), insert("roads", line(FURTHER, YONDER)))
+    part = own_map.commit(reshape(road, HERE, ABOVE, FURTHER), insert("roads", line(FURTHER, YONDER)))["ids"][
+        1
+    ]
+    if twice:
+        cut = (9.524, 47.135)
+        own_map.commit(reshape(part, FURTHER, cut), insert("roads", line(cut, YONDER)))
     page.visit(own_map.url, own_map.post(f"/commits/{commit}/revert", status=201)["id"])
     page.click("#commit", then="Clashes: 1")
     land(page, "mine")
