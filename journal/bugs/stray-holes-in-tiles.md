@@ -15,3 +15,4 @@
 **Tried.** Two designs were rejected by reading. Clipping each ring apart and subtracting with GEOS would send every valid lake with an island on a tile's edge through repair. Testing the rings for crossings takes a tree of all edges, for each tile.
 
 **What a tester of the fix (a model) found.** The grid's last cells reach beyond the view, where holes were counted one way only. A valid lake then passed for stray, and lost half its islands. Test: `test_a_valid_lake_is_not_taken_for_one_with_stray_holes`.
+A tile with 6,000 such polygons got 503, since each had cells of one unit. They now have four.

@@ -127,9 +127,9 @@ class Raster {
   std::vector<int> cells_;
 };
 
-Grid grid_around(const Box& box) {
+Grid grid_around(const Box& box, double finest = 1) {
   constexpr double kMostCells = 1060;  // A tile with its buffer gets cells of four units.
-  const double cell = std::floor(side_of(box) / kMostCells) + 1;
+  const double cell = std::max(std::floor(side_of(box) / kMostCells) + 1, finest);
   const Vertex corner{(std::floor(box.min_x / cell) - 2) * cell, (std::floor(box.min_y / cell) - 2) * cell};
   return {corner, cell, int((box.max_x - corner.x) / cell) + 3, int((box.max_y - corner.y) / cell) + 3};
 }
@@ -177,9 +177,10 @@ std::vector<Geometry> as_searches_read(std::span<const Path> rings, const Box& v
   const Figure outline = clipped(rings.first(1), GeometryType::polygon, view);
   const Figure edges = clipped(rings, GeometryType::line_string, view);
   if (outline.empty() && edges.empty()) return {};
-  Raster raster(grid_around(outline.empty() ? edges.bounds()
-                            : edges.empty() ? outline.bounds()
-                                            : outline.bounds().merged(edges.bounds())));
+  Box box = (outline.empty() ? edges : outline).bounds();
+  if (!edges.empty()) box = box.merged(edges.bounds());
+  constexpr double kFinest = 4;  // A tile may have thousands of them.
+  Raster raster(grid_around(box, kFinest));
   for (const Geometry& piece : outline.parts) raster.add(piece);
   for (const Geometry& hole : clipped(rings.subspan(1), GeometryType::polygon, view).parts)
     raster.remove(hole);
