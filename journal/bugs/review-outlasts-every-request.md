@@ -13,5 +13,6 @@
 - **Not reproduced** on real nodes: the 503 for unique keys. Before the fix, 300,000 new keys on 960 shards landed in 6.5 s. The test makes the searches slow instead.
 - **Left.** A plain transaction still has 8 s for its rules.
 
-**What a tester of the fix (a model) found.** Sixty detailed polygons still got 429, since only 1,024 pairs earned time, whatever they cost. A batch now also ends at a second of work (`LongReview.LandsAFewDetailedPolygonsWhoseBoxesAllMeet`).
+**What a tester of the fix (a model) found.** Sixty detailed polygons still got 429, since only 1,024 pairs earned time, whatever they cost. A batch now also ends at a second of work (`test_a_few_detailed_bands_land`, which a fast enough machine passes without the fix).
 And a planned stop waited for such a commit, and then dropped it unanswered. A stopping host now earns no time (`LongReview.IsAnsweredByANodeThatStops`).
+The Python client hung up on such a commit after two minutes, each time. Its tries now grow (`test_tries_grow_until_one_outlasts_a_long_request`).

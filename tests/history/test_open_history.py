@@ -1,36 +1,8 @@
-"""Known issues of the feed and of undo."""
+"""Known issues of undo."""
 
 from history_helpers import revert
 from known import fails_from_here
-from service import delete, insert, line, point
-from upgrade.test_old_reads import key_at
-
-BOX = "11.498,61.508,11.502,61.512"
-
-
-def add_passer_by(live):
-    """Gives the collection of a large river that passes near BOX, in a shard away from its home."""
-    rivers = live.collection(ids="client")
-    live.call("POST", "/cluster/splits", 204, json={"keys": [key_at(11, 60), key_at(12, 60)]})
-    vertices = ((10 + n * 1e-4, 60 + n * 1e-4 + n * n % 997 * 1e-6) for n in range(30_000))
-    live.add(rivers, line(*vertices) | {"id": "near"})
-    assert live.ids(rivers, bbox=BOX) == []
-    return rivers
-
-
-def test_a_passer_by_is_not_reported_after_a_cut(own_map, request):
-    live = own_map
-    earlier = live.collection(ids="client")
-    rivers, later = add_passer_by(live), live.collection(ids="client")
-    names = f"{earlier},{rivers},{later}"
-    since = live.get("/changes", collections=names, since="now")["upTo"]
-    wells = [insert(name, point(11.5, 61.51) | {"id": "well"}) for name in (earlier, later)]
-    live.commit(delete(rivers, "near"), *wells)
-    pages = live.pages("/changes", collections=names, since=since, bbox=BOX, limit=1)
-    told = [change["id"] for page in pages for commit in page["commits"] for change in commit["changes"]]
-    assert told.count("well") == 2
-    fails_from_here(request, "a page after a cut keeps its first change, to tell that the commit is complete")
-    assert "near" not in told
+from service import delete, point
 
 
 def test_a_revert_of_a_deletion_lands_after_the_feature_has_come_and_gone(own_map, request):

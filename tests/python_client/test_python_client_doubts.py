@@ -86,6 +86,15 @@ def test_a_stalled_first_try_is_left_and_a_slow_second_awaited(relay, db, roads,
     assert len(relay.sent) == 1
 
 
+def test_tries_grow_until_one_outlasts_a_long_request(relay, db, roads, monkeypatch):
+    monkeypatch.setattr("varde.transport._REPLY_SECONDS", 0.2)
+    monkeypatch.setattr("varde.transport._WIDE_REPLY_SECONDS", 0.5)
+    tx = varde.Client(relay.url, route=False, patience=8).begin()
+    tx.insert(roads, PLACE)
+    relay.stalls = [1.5] * 100
+    assert tx.commit().ids == [found.id for found in db.search(roads)]
+
+
 def test_a_slow_reply_is_awaited_on_a_new_tls_connection(live, db, roads, tmp_path, monkeypatch):
     """A server's session tickets come at once, and are not the start of its reply."""
     monkeypatch.setattr("varde.transport._STALL_SECONDS", 1)

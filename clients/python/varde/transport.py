@@ -29,6 +29,7 @@ _PROBE_SECONDS = 4.0
 _STALL_SECONDS = 12.0
 _REPLY_SECONDS = 12.0  # A node answers within 10,
 _WIDE_REPLY_SECONDS = 120.0  # or 110 if it must ask very many shards.
+_GROWTH = 4  # A workspace's review takes as long as it makes progress, and each try begins it anew.
 _SILENCE_SECONDS = 1.0
 _LONGEST_QUEUE_SECONDS = 5.0  # On a slow link, a health check waits behind the upload.
 _PIECE_BYTES = 64 << 10
@@ -194,7 +195,7 @@ class Transport:
             tries = tries or Tries()
             headers["Idempotency-Key"] = tries.key
         upload = len(payload) / _SLOWEST_BYTES_PER_SECOND
-        attempt = 0
+        attempt, wide = 0, _WIDE_REPLY_SECONDS
         while True:
             for failed in self.routes.take_due_probes():
                 threading.Thread(target=self._probe, args=(failed,), daemon=True).start()
@@ -209,7 +210,8 @@ class Transport:
                 tries.in_doubt = True  # It stays so if this is interrupted.
             # Behind a balancer, a frozen node passes health checks. So a short try comes before the last.
             is_early = time.monotonic() < min(began + _REPLY_SECONDS, deadline - 2 * _REPLY_SECONDS)
-            seconds = upload + (_REPLY_SECONDS if is_early else _WIDE_REPLY_SECONDS)
+            seconds = upload + (_REPLY_SECONDS if is_early else wide)
+            sent = time.monotonic()
             try:
                 reply = self._try(url, method, target, payload, aimed, seconds)
             except VardeError as error:
@@ -229,6 +231,8 @@ class Transport:
                 if tries:
                     tries.in_doubt = False
                 return reply
+            if time.monotonic() - sent >= wide:
+                wide *= _GROWTH
             back_off(attempt)
             attempt += 1
 

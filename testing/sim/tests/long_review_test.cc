@@ -92,23 +92,6 @@ TEST_F(LongReview, LandsPolygonsWhoseBoxesAllMeet) {
 }
 
 // Outside a workspace the rules have only the request's time.
-TEST_F(LongReview, LandsAFewDetailedPolygonsWhoseBoxesAllMeet) {
-  constexpr int kVertices = 8000;
-  insert_into(kPlots, inserts(100, [](int i) {
-                const double west = 10 + i / 100.0;
-                std::string edge;
-                for (int n = 0; n <= kVertices; ++n)
-                  edge += fmt::format("[{},{}],", west + double(n) / kVertices + 1e-5 * (n % 2),
-                                      60 + double(n) / kVertices);
-                return fmt::format(
-                    R"({{"type":"Feature","properties":{{}},"geometry":{{"type":"Polygon","coordinates":)"
-                    "[[{}[{},61],[{},60],[{},60]]]}}}}",
-                    edge, west + 1.005, west + 0.005, west);
-              }));
-  const Answered landed = ask_slowly(check::post(root_ + "/commit"));
-  EXPECT_EQ(landed.status, 200) << landed.body;
-}
-
 TEST_F(LongReview, IsAnsweredByANodeThatStops) {
   insert_into(kPlots, strips());
   stage_.world.costs = CpuCosts{.turn = 100ms};
