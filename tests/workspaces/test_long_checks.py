@@ -5,7 +5,7 @@ from itertools import pairwise
 
 from service import feature
 
-VERTICES, BANDS = 10_000, 60
+VERTICES, BANDS = 20_000, 60
 
 
 def ring(radius):
