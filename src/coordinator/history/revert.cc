@@ -101,11 +101,12 @@ bool may_have_lost_a_collection_since(const CatalogView& view, Timestamp at) {
 // Whether another commit could have had the timestamp, and left no trace. Its first collection would have
 // been deleted, or its history there have expired. A landing's note stays as long as any history does.
 bool may_hide_another(const CatalogView& view, const CommitTrace& trace, Timestamp at) {
-  const CollectionId first = *trace.collections.begin();
-  if (view.definitions.is_deleted(first)) return true;
+  if (view.definitions.is_deleted(*trace.collections.begin())) return true;
+  // The timestamp tells what such a commit would have been. The trace may not: a workspace may have taken
+  // back all that it wrote to its first collection.
+  const uint64_t residue = raw(at) % kResidues, first = (residue - 1) / 2 % kResiduePeriod;
   const auto has_residue = [&](bool workspace) {
-    return at > view.definitions.residues_from.value_or(kForever) &&
-           raw(at) % kResidues == residue_of(first, workspace);
+    return at > view.definitions.residues_from.value_or(kForever) && residue == residue_of(first, workspace);
   };
   // Of the ids that such a commit's first collection can have.
   const uint64_t period = has_residue(false) || has_residue(true) ? kResiduePeriod : 1;

@@ -87,6 +87,25 @@ TEST_F(LoneCommit, MustBePickedIfACollectionWithItsResidueHasBeenDeletedSince) {
   EXPECT_EQ(revert(after), 201);
 }
 
+TEST_F(LoneCommit, NeedsNoPickForAWorkspaceThatTookBackItsFirstCollection) {
+  const std::string id = stage_.commit(1, {house_in(town(0))}).document.ids.at(0),
+                    root = stage_.open_workspace();
+  const auto set_to = [&](const std::string& place, uint64_t value) {
+    return stage_.ask(1, check::single_write(place, {check::Write::Op::update, {.id = id}, {{}, {value}}, 1}))
+        .status;
+  };
+  ASSERT_EQ(set_to(root, 2), 204);
+  ASSERT_EQ(set_to("", 3), 204);
+  const Bytes feature = R"({"type":"Feature","geometry":null,"properties":{}})";
+  ASSERT_EQ(stage_.ask(1, check::post(root + "/collections/c0/items", feature)).status, 201);
+  const std::string listed = stage_.ask(1, check::get(root + "/conflicts")).document.up_to;
+  ASSERT_EQ(stage_.ask(1, check::post(root + "/rebase", check::rebase_body(listed, {}, "theirs"))).status,
+            200);
+  const Timestamp landed = stage_.ask(1, check::post(root + "/commit")).document.commit.value();
+  stage_.world.run_for(3 * kWindow);
+  EXPECT_EQ(revert(landed), 201);
+}
+
 // Its timestamp speaks of a collection in which it has left no trace. No schedule makes two landings meet in
 // one nanosecond, so the first is moved to the time of the second in a backup.
 TEST_F(LoneCommit, MustBePickedBesideAnExpiredWorkspaceThatTookBackItsFirstCollection) {
