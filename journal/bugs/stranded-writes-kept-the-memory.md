@@ -14,4 +14,7 @@
 
 **Not chosen.** Ending writes whenever a shard has no leader would fail a lone large one at every split and failover, since it has the overdraft itself.
 
-**Left.** Writes that were sent before the loss was known keep their memory until their deadline. Nodes that answer, but whose disks have failed, are not suspected. Reads before a sync's commit wait as before.
+**Later.** Another independent tester (a model) found that writes to healthy shards did the same while their unique keys were checked, which asks every shard. So did the check of neighbours. Both reads now run under the same watch as that wait, also for a landing
+(`test_checks_of_rules_that_need_a_dead_shard_keep_no_memory`). One watch around the whole request was not built: no call to a shard knows its request, and ending all calls to such a shard would also end the small ones, which hold no memory.
+
+**Left.** Writes that were sent before the loss was known keep their memory until their deadline (`tests/api/test_open_outages.py`). Nodes that answer, but whose disks have failed, are not suspected. Reads before a sync's commit wait as before.

@@ -7,9 +7,19 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from cluster import wait_until
-from service import Service, insert, point, update
+from service import Service, feature, insert, point, update
+from upgrade.test_old_reads import key_at
 
 WRITERS = 24
+NO_OVERLAP = {"enforce": True, "noOverlap": True}
+
+
+def places_by_leader(live, places):
+    shards = live.get("/cluster")["shards"]
+    return {
+        next(one["leader"] for one in shards if one["keys"][0] <= key_at(*place) < one["keys"][1]): place
+        for place in places
+    }
 
 
 def split_between_two_nodes(make_cluster):
@@ -70,3 +80,33 @@ def test_fixes_in_healthy_shards_go_on(make_cluster, keyed):
     live.call("POST", "/transactions", 200, json=body)
     made = 1 + sum(reply.status_code == 200 for reply in replies)
     assert live.get(f"/collections/{name}/count", filter="text LIKE 'abab%'")["count"] == made
+
+
+@pytest.mark.parametrize("rules", [{"indexes": [{"fields": ["number"], "unique": True}]}, NO_OVERLAP])
+def test_checks_of_rules_that_need_a_dead_shard_keep_no_memory(make_cluster, rules):
+    keeper, other, name, large = split_between_two_nodes(make_cluster)
+    live = Service(keeper.url)
+    parcels, places = live.collection(**rules), places_by_leader(live, large)
+    (x, y), text = places[keeper.id], "ab" * 40_000
+    ring = [[x, y], [places[other.id][0], places[other.id][1] + 1e-3], list(places[other.id]), [x, y]]
+    shape = feature({"type": "Polygon", "coordinates": [ring]}) if rules is NO_OVERLAP else point(x, y)
+    body = {"writes": [insert(parcels, shape | {"properties": {"number": 1, "text": text}})]}
+    other.kill()
+    ended, replies = threading.Event(), []
+
+    def write():
+        client = Service(keeper.url)
+        while not ended.wait(0.1):
+            replies.append(client.call("POST", "/transactions", None, json=body))
+
+    with ThreadPoolExecutor(WRITERS) as pool:
+        writing = [pool.submit(write) for _ in range(WRITERS)]
+        try:
+            while len(replies) < 3 * WRITERS and not any(each.done() for each in writing):
+                live.commit(update(name, large[x, y], text=text))
+        finally:
+            ended.set()
+            other.start()
+    early = replies[: 3 * WRITERS]
+    assert {reply.status_code for reply in early} == {503}
+    assert all("needs a majority" in reply.json()["detail"] for reply in early)

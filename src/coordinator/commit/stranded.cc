@@ -1,5 +1,7 @@
 #include "coordinator/commit/stranded.h"
 
+#include "base/env/meter.h"
+#include "coordinator/search/cells.h"
 #include "shard/protocol/messages.h"
 
 namespace varde {
@@ -21,6 +23,29 @@ Task<Status> reach_leader(const Context& context, Key key, Instant deadline) {
   co_return Done{};
 }
 
+// `suspect` gives a key that the work needs, and whose shard may have no majority.
+Task<Status> watched(const Context& context, Task<Status> work,
+                     FunctionRef<Task<std::optional<Key>>()> suspect) {
+  Env& env = context.env;
+  Scope patient;
+  const Future<Status> ended = start(env, patient, std::move(work));
+  const auto watch = [&]() -> Task<> {
+    while (!ended.ready()) {
+      std::optional<Key> key;
+      if (co_await is_memory_short(context)) key = co_await suspect();
+      if (key) {
+        // A leader that is only slow leaves this in doubt.
+        const Status tried = co_await reach_leader(context, *key, env.now() + kLook);
+        if (tried.is(Errc::unavailable) && lacks_majority(context.router, *key)) ended.set(tried);
+      }
+      co_await sleep(env, kLook / 2);
+    }
+  };
+  Scope watching;
+  watching.spawn(watch());
+  co_return co_await ended;
+}
+
 }  // namespace
 
 bool lacks_majority(const Router& router, Key key) {
@@ -30,22 +55,25 @@ bool lacks_majority(const Router& router, Key key) {
 }
 
 Task<Status> await_majority(const Context& context, Key key, Instant deadline) {
-  Env& env = context.env;
-  Scope patient;
-  const Future<Status> reached = start(env, patient, reach_leader(context, key, deadline));
-  const auto watch = [&]() -> Task<> {
-    while (!reached.ready()) {
-      if (co_await is_memory_short(context)) {
-        // A leader that is only slow leaves this in doubt.
-        const Status tried = co_await reach_leader(context, key, env.now() + kLook);
-        if (tried.is(Errc::unavailable) && lacks_majority(context.router, key)) reached.set(tried);
-      }
-      co_await sleep(env, kLook / 2);
+  const auto suspect = [&]() -> Task<std::optional<Key>> { co_return key; };
+  co_return harmless(co_await watched(context, reach_leader(context, key, deadline), suspect));
+}
+
+Task<Status> unless_stranded(const Context& context, std::vector<GridBox> areas, Task<Status> read) {
+  const auto suspect = [&]() -> Task<std::optional<Key>> {
+    std::optional<Key> found;
+    Meter meter(context.env);
+    for (size_t i = 0; i < areas.size() && !found; ++i) {
+      co_await meter.pace();
+      for_each_cell(context.router, areas[i], {}, [&](Key key, KeyRange /*cell*/) {
+        charge(100ns);
+        if (lacks_majority(context.router, key)) found = key;
+        return !found;
+      });
     }
+    co_return found;
   };
-  Scope watching;
-  watching.spawn(watch());
-  co_return harmless(co_await reached);
+  co_return co_await watched(context, std::move(read), suspect);
 }
 
 }  // namespace varde

@@ -352,7 +352,7 @@ class ShortTransaction {
     Plan plan{.author = session_.user, .credits = {.batch = session_.batch}};
     Status added = co_await add_writes(plan);
     const bool has_neighbours = added && rewriter_.inspection().has_neighbours();
-    if (has_neighbours) added = co_await rewriter_.inspection().check_neighbours(plan, deadline_);
+    if (has_neighbours) added = co_await rewriter_.inspection().check_neighbours(plan, deadline_, is_large_);
     // If the client had seen the feature that is now missing, taken or in the way, the cause is a conflict.
     if (!done_before_ && (added.is(Errc::not_found) || added.is(Errc::exists) ||
                           (has_neighbours && added.is(Errc::unprocessable))))

@@ -1,6 +1,7 @@
 #include "coordinator/rules/inspection.h"
 
 #include "base/rules.h"
+#include "coordinator/commit/stranded.h"
 #include "coordinator/search/cells.h"
 #include "coordinator/workspace/review.h"
 #include "map/feature/geometry_traits.h"
@@ -171,14 +172,18 @@ Task<Status> Inspection::check_keys(Plan& plan, Leeway leeway) {
   co_return Done{};
 }
 
-Task<Status> Inspection::check_neighbours(Plan& plan, Leeway leeway) {
+Task<Status> Inspection::check_neighbours(Plan& plan, Leeway leeway, bool is_large) {
+  is_large |= memory_ >= kSmallestChargedWrite;
+  const auto watched = [&](std::vector<GridBox> areas, Task<Status> read) {
+    return is_large ? unless_stranded(context_, std::move(areas), std::move(read)) : std::move(read);
+  };
   if (reach_ == Reach::neighbours && keys_ && keys_->takes_any() && violations_.empty())
-    CO_TRY(co_await check_keys(plan, leeway));
+    CO_TRY(co_await watched({kEverywhere}, check_keys(plan, leeway)));
   if (!neighbourhood_ || !violations_.empty()) co_return verdict();
   co_await neighbourhood_->prepare();
   if (neighbourhood_->extent().empty()) co_return Done{};
   context_.clock.observe(plan.after);
-  CO_TRY(co_await look_until_current(leeway));
+  CO_TRY(co_await watched(neighbourhood_->extent(), look_until_current(leeway)));
   // A fix is as quick as its rivals, and can also commit just before them.
   if (++attempts_ > kAttemptsWithoutHold && (plan.landing || neighbourhood_->size() > kFewGeometries)) {
     CO_TRY(co_await hold(kLease, leeway.deadline()));

@@ -44,7 +44,7 @@ class Inspection {
   }
   // Once all are added and obey. If their neighbours, and those with the same keys, allow them, the plan is
   // made to rest on that.
-  Task<Status> check_neighbours(Plan& plan, Leeway leeway);
+  Task<Status> check_neighbours(Plan& plan, Leeway leeway, bool is_large = false);  // As in stranded.h.
 
   [[nodiscard]] const Violations& violations() const { return violations_; }
   [[nodiscard]] Status verdict() const {
