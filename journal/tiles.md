@@ -141,4 +141,4 @@ One pair of 114 s at that rate on 8 million, on the busy machine, gave 6,051 ope
 - Wide tiles took up to 94 ms beside the mix. The aim was 50. Weighing a tile by its longest outline too would give the slow ones a sheet, at the price of their freshness.
 - At 8 million features the pyramid took 26 s to draw, and the slowest tile 45 ms. That was before the changes above.
 - Nothing was measured on more than three nodes, or on the heavy map. Where canvases do not fit in memory, a changed quarter is drawn anew at several times the cost.
-- Quarters are drawn anew after an operator's override, whose losses are in no feed. No test does that.
+- Quarters are drawn anew after an operator's override, whose losses are in no feed (`TilesAfterAnOverride.*`).

@@ -5,6 +5,6 @@
 - **Cause.** Comparing a change with a held search had no limit of steps. A key was made from a value of up to 16 MB, and a figure's cells were marked, both on the loop.
 - **Fix.** Past the limit of a search, a change counts as altering the answer, which is always safe: it is a clash. A feature with an indexed value of over 64 KB is filed under the key that every probe has, as stubs are.
   A figure that is large, or that makes a canvas give up shapes, is added on another thread, and that ends with its request.
-- **Tests.** `tests/api/test_costly_values.py`. Only that of the held search fails without the fix.
+- **Tests.** `tests/api/test_costly_values.py`. Only that of the held search fails without the fix. So does `IndexKeys.AreNotMadeOfAHugeValue`.
 - **Cost.** Every search through the index tests such a feature.
 - **Left.** Under `noOverlap`, polygons whose boxes all meet are compared in pairs. That is off the loop and ends with the request: 4,000 wedges of one disc get 429 after 8 s, and a bystander is served.

@@ -8,6 +8,6 @@
 
 **Fix.** The whole question about a shard is guarded, and a damaged shard is named, so that the search asks it and it reports itself.
 
-**Test.** The tester's script holds.
+**Test.** `BadFold.*`, whose wide seeds abort without the fix.
 
 **Cost.** None.

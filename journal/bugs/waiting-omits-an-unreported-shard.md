@@ -9,4 +9,4 @@ An operator who waited on that figure would have gone on to the next disk.
 
 **Fix.** While the map has keys whose shard is not yet known, `waiting` also counts replicas of shards that it does not list. It costs one more pass over the map for each `/cluster`.
 
-**Test.** That seed, which `make test` plays. It has no script of its own, so it will drift.
+**Test.** `Census.CountsWaitingReplicasOfAShardThatWasNeverReported`.

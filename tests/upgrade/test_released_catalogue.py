@@ -36,10 +36,10 @@ def restart(nodes: Iterable[Node]) -> None:
 class Site:
     """Three nodes keep the catalogue. The other two are a shard's majority, and so can hold up a check."""
 
-    def __init__(self, cluster: Cluster) -> None:
+    def __init__(self, cluster: Cluster, storage: str = "EPSG:25833") -> None:
         self.cluster = cluster
         first = Service(cluster.url)
-        first.post("/collections", {"id": "wells", "storageCrs": "EPSG:25833", "title": "old"}, 201)
+        first.post("/collections", {"id": "wells", "storageCrs": storage, "title": "old"}, 201)
         first.add("wells", *(point(15 + n / 1000, 60) for n in range(FEATURES)))
         wait_until(self.is_spread, PATIENCE)
         self.live = Service(self.keepers[0].url)

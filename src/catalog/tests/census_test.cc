@@ -61,5 +61,19 @@ TEST_F(CensusOfManyShards, SuspectsAHostThatWasReplacedInItsSilenceUntilItIsHear
   EXPECT_FALSE(elect(kHost));
 }
 
+// Its leader died just after the split that made it.
+TEST(Census, CountsWaitingReplicasOfAShardThatWasNeverReported) {
+  constexpr HostId kHost = host_id(1, 0);
+  constexpr GroupId kUnreported = 9;
+  CatalogState state;
+  state.nodes[1] = {.id = 1};
+  ShardMap map;
+  map.learn({.id = 1, .keys = {0, 200}, .epoch = 1});
+  map.learn({.id = 8, .keys = {0, 100}, .epoch = 2});
+  Census census;
+  census.hear(kHost, {.edition = 1, .waiting = {kUnreported}}, Instant());
+  EXPECT_EQ(describe_cluster(state, map, census).nodes.at(0).waiting, 1);
+}
+
 }  // namespace
 }  // namespace varde::catalog

@@ -29,6 +29,15 @@ TEST(IndexKeys, OfEveryCharacterAreTheSameInAnyCaseAndWithoutAccents) {
   }
 }
 
+TEST(IndexKeys, AreNotMadeOfAHugeValue) {
+  const auto first_key = [](size_t letters) {
+    const Bytes row = *make_feature({}, fmt::format(R"({{"a":1,"b":"{}"}})", std::string(letters, 'x')));
+    return KeyMaker({"a", "b"}).keys_of(Feature(row)).front();
+  };
+  EXPECT_NE(first_key(60'000), kKeyOfStubs);
+  EXPECT_EQ(first_key(70'000), kKeyOfStubs);
+}
+
 Filter parse(const std::string& text) { return *Filter::parse(text, FilterFrame{}); }
 
 TEST(IndexKeys, OfAnAcceptedFeatureAreSought) {
