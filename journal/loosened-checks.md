@@ -6,16 +6,20 @@ A review of 0.2.0 listed nine places where a test had been made to accept more, 
 | --- | --- |
 | The simulator steered around old disks and lost nodes | See [the restart rule](restart-rule.md) and [simulator.md](../docs/internals/simulator.md) for what it plays |
 | "Sent a new field too early" could not fire, and upgrade seeds were never calm | It judges format 3. Without faults, three or more nodes are upgraded by planned stops, and no request may fail. Those seeds also count, search by distance, review and approve |
-| Any 429 was accepted | In calm seeds with 64 MB a node, which are a third of them, only after a wait of 5 s. With less memory a node rightly says at once that its disk is behind. `varde check --calm` on real processes still takes any |
+| Any 429 was accepted | In calm seeds with 64 MB a node, which are a third of them, only after a wait of 5 s. With less memory, and in `varde check --calm`, also one that says at once that a disk is behind |
 | A 410 was excused after half the window | Only after the whole window, or two thirds of it between a cursor's pages |
 | A test of features larger than the memory had more memory, and a loader repeated without a key | That case runs at 64 MB again, as a test of its own, and the rest of its file at 256 MB. The loader has a key, and repeats only a 429 |
 | Nulls had left the workload | Whole features store nulls and leave fields out. Reads, receipts and, from format 3, reverts must tell the two apart; merges take them for equal, as documented |
 | A retried search by distance in a workspace need not be complete | It must be. Only the edit is then given up, since a late try may record a wider circle |
-| Never played under faults | Seeds play `track`, receipts in workspaces, and approval with history, reverts and upgrades. A test on real processes has import, a projection and a role, but no search or workspace in another CRS meets a fault |
-| Skipped tests were silent | A skip fails the run, unless it is for outside data, QGIS, a guest image, namespaces or PROJ's grids. So a machine without namespaces still skips the partitions and full disks in silence |
+| Never played under faults | Seeds play `track`, receipts in workspaces, and approval with history, reverts and upgrades. A test on real processes has import, a projection and a role. Seeds also search and edit in other coordinate systems, and judge whom history credits for each feature of a team's landing |
+| Skipped tests were silent | A skip fails the run, unless it is for outside data, QGIS, a guest image or PROJ's grids |
 | Any 410 for a deleted collection's workspace, or any `collection-deleted` during an upgrade | Only if a deletion overlapped the workspace. A 200 is wrong if one was acknowledged before the commit |
 | Any 409 without a clash, under approval | Only if a feature that the workspace wrote has changed since its base |
 | A name that a workspace made and deleted was allowed to clash | From format 3 it must, also after a rebase |
+| A lone editor's 409 for a receipt, after any rebase or write to the searched collection | Only after a step that altered that search's answer |
+| A revert might always ask for a pick | Only if two commits have the timestamp, or an override of the catalogue may have lost collections. That found [a needless 409](bugs/revert-asked-for-a-needless-pick.md) |
+| Format 3's refusal of any `PATCH` of a collection | Only of one that ends the rules |
+| The browser's 404 for any poll of a workspace | Only if that workspace is no longer open to the page's user when the test ends |
 | What format 3 promises was not demanded anywhere in an upgrade seed | It is once every node works by it, in seeds without faults. `varde check` demands it if the cluster has that format at its start |
 
 ## Rightly so
@@ -28,8 +32,8 @@ A review of 0.2.0 listed nine places where a test had been made to accept more, 
 ## Still loose
 
 - Above 256 shards, `varde check` gives a transaction the time for all shards, and a search with a box that for all of its own area, though each may ask fewer. The simulator and `--confined` give none.
-- A lone editor's 409 for a receipt is excused after a rebase or a write to the searched collection, whether or not that changed the answer.
-- A revert may always ask for a pick. Only `LoneCommit.*` shows that it does not without cause.
+- Without `--calm`, `varde check` takes any 429 after the last fault, since others may be loading the cluster.
+- Seeds fail no single read of a data file. `BadFold.*` does, in 120 seeds of its own, as a landing or a staged commit is folded.
 
 ## What the stricter checks found
 
@@ -54,9 +58,15 @@ A small move of a joint that QGIS has added is now refused on purpose, so its te
 
 Seed 8,352 at `703a2dc` fails, and the check was left as it is. It blames a field of format 3 in a frame that names format 2. The field is `DrainNode::down`, which the catalogue's leader sets only once its own
 state has format 3, and every node had been upgraded. The frame's format comes from that host's cached copy, which was behind. Seeds 35,977 and 75,105 fail on the same command.
+Since `74a28fcc` a frame names the format that the host's replica has applied.
 
 `test_compression.py` compares two reads byte for byte, and failed once because the first had ended early, at a shard's edge and with a right `next` link. Its cluster split shards during the test, and now
 has the default size of shard. Its assertions are unchanged. No tester has checked that change.
+
+Seed 883 blamed a revert that took over 10 s beside a slow disk. That seed stages commits of a few features, and a staged revert goes on while it makes progress, as documented. With that extension taken out, the seed passed.
+Only where the threshold is lowered so, a revert may now take 20 s.
+
+Seed 58 with `--projection` blamed a right 410 of a restored cluster. A pin with a box had the timestamp of a landed workspace's base, and the check took it for a pin of the whole map. It now knows a pin by its id.
 
 ## A second reading of the changes after 0.3.0
 

@@ -25,7 +25,8 @@ VIEW = "9.51,47.13,9.53,47.15"
 HERE, THERE, YONDER = (9.515, 47.135), (9.525, 47.145), (9.525, 47.135)
 MARKUP = "<img src=x onerror=alert(1)>"
 # That is how the page learns that its workspace has ended, or that its open feature is deleted.
-POLL_FINDS_IT_GONE = r"(/workspaces/\w+(/\S*\?limit=\S*)?|\?properties=&track=false) - .* status of 404"
+WORKSPACE_IS_GONE = re.compile(r"(/workspaces/\w+)(/\S*\?limit=\S*)? - .* status of 404")
+FEATURE_IS_GONE = r"/items/\S+\?properties=&track=false - .* status of 404"
 
 Position = tuple[float, float]
 
@@ -83,6 +84,13 @@ class Page:
               throw new TypeError("Failed to fetch");
             }"""
         self.browser.execute_script(script, method, path)
+
+    def rightly_found_no_workspace(self, message: str) -> bool:
+        """Whether that line of the log is a poll's 404 for one that is no longer open to its user."""
+        poll = WORKSPACE_IS_GONE.search(message)
+        script = """const reply = await fetch(location.origin + "/workspaces");
+            return (await reply.json()).workspaces.map(({ id }) => `/workspaces/${id}`)"""
+        return bool(poll and poll[1] not in self.browser.execute_script(script))
 
     def resists_unloading(self) -> bool:
         """The driver answers that question by itself, so this only sees whether it would be asked."""
@@ -194,7 +202,8 @@ def chromium(folder: Path) -> Iterator[Page]:
             r"127\.0\.0\.1.* Failed to load resource" if page.expects_failed_requests else "status of 409"
         )
         messages = [one["message"] for one in browser.get_log("browser")]
-        assert [one for one in messages if not re.search(f"{expected}|{POLL_FINDS_IT_GONE}", one)] == []
+        others = [one for one in messages if not re.search(f"{expected}|{FEATURE_IS_GONE}", one)]
+        assert [one for one in others if not page.rightly_found_no_workspace(one)] == []
 
 
 class Fault(NamedTuple):

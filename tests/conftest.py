@@ -11,8 +11,8 @@ from cluster import Cluster, varde
 from service import Service
 
 CRASH = re.compile(r"^.*(check failed|Sanitizer|runtime error:|terminate called).*$", re.MULTILINE)
-# What `make test` cannot provide: outside data, QGIS, a guest image, namespaces and PROJ's grids.
-FAIR_SKIP = re.compile(r"test data|is missing|make test-qgis|GUEST_IMAGE|namespace|PROJ cannot")
+# What `make test` cannot provide: outside data, QGIS, a guest image and PROJ's grids.
+FAIR_SKIP = re.compile(r"test data|is missing|make test-qgis|GUEST_IMAGE|PROJ cannot")
 
 
 def pytest_sessionfinish(session: pytest.Session) -> None:
@@ -91,8 +91,8 @@ def own_map(make_cluster: Callable[..., Cluster]) -> Service:
 
 
 @pytest.fixture
-def page(tmp_path: Path) -> Iterator[object]:
-    """Headless Chromium. It leaves a screenshot in the test's temporary folder."""
+def page(tmp_path: Path, make_cluster: object) -> Iterator[object]:
+    """Headless Chromium. It ends before the test's clusters, and leaves a screenshot in `tmp_path`."""
     if not shutil.which("chromedriver"):
         pytest.skip("needs chromium-driver")
     from browser import chromium

@@ -7,6 +7,6 @@ The reply was a data file of 14,967 bytes, sent in a snapshot. Node 1 refused it
 began its repair. The product did as it should; the check searches raw bytes for stamps.
 
 It now passes over formats beyond the program's own, which no program can write. `NewestFormat.IsNotOneThatAFlippedBitHasMade` shows that, and that such a stamp hides no real one.
-A flip that turns 2 into 3 during an upgrade would still raise a false alarm.
+A flip that turned 2 into 3 would still have raised a false alarm, so one that strikes a stamp's format now takes a high bit.
 
 The 34 rejected answers of the benchmark, listed with this seed, were not looked into here.

@@ -41,7 +41,7 @@ Task<> read_a_pin(User& user, Duration span) {
       co_await user.ask(random.chance(0.5) ? with_retry_key(request, random.next()) : request, {201});
   if (pin.status == 0) co_return;
   const Timestamp at = pin.document.snapshot.value_or(kNever);
-  recorder.history.pins.push_back({pin.call, area, at});
+  recorder.history.pins.push_back({pin.call, area, at, pin.document.id});
 
   constexpr int kReads = 8;
   for (int reads = 0; reads < kReads && !recorder.stopping; ++reads) {

@@ -40,7 +40,19 @@ class Workspace {
   // Plays the edit's steps.
   Workspace(const Edit& edit, const Timeline& timeline, std::vector<Violation>& found)
       : edit_(edit), timeline_(timeline), found_(found), base_(edit.base) {
-    for (const Edit::Step& step : edit.steps) std::visit(*this, step);
+    for (const Edit::Step& step : edit.steps) {
+      if (const auto* refusal = std::get_if<Edit::Outdated>(&step)) unaltered_.try_emplace(refusal->search);
+    }
+    for (size_t place = 0; place < edit.steps.size(); ++place) {
+      std::visit(*this, edit.steps[place]);
+      follow_receipts(place);
+    }
+  }
+
+  void operator()(Edit::Outdated refusal) {
+    if (unaltered_.contains(refusal.search))
+      report("conflicts",
+             "a write was refused for a receipt that still held: " + describe(query_at(refusal.search)));
   }
 
   void operator()(const Edit::Search& search) {
@@ -166,6 +178,25 @@ class Workspace {
     Timestamp base{};
     bool certain = false;
   };
+
+  [[nodiscard]] Query query_at(size_t place) const {
+    return std::get<Edit::Search>(edit_.steps.at(place)).read.query.with_all_ties();
+  }
+
+  // Once the step at `place` has been played.
+  void follow_receipts(size_t place) {
+    if (const auto searched = unaltered_.find(place); searched != unaltered_.end()) {
+      for (const Ref& ref : candidates(query_at(place))) searched->second[ref] = view(ref, base_);
+    }
+    std::erase_if(unaltered_, [&](const auto& entry) {
+      const auto& [search, seen] = entry;
+      if (search >= place) return false;
+      const Query query = query_at(search);
+      return std::ranges::any_of(candidates(query), [&](const Ref& ref) {
+        return query.affected_by(seen.contains(ref) ? seen.at(ref) : Image(), view(ref, base_));
+      });
+    });
+  }
 
   // What it would do to the map of that time.
   [[nodiscard]] Changes changes(Timestamp at) const {
@@ -296,6 +327,9 @@ class Workspace {
   std::map<Ref, std::vector<std::pair<size_t, Write>>> writes_;
   std::set<Ref> cancelled_;  // Made and deleted again before a rebase.
   std::vector<Dependency> dependencies_;
+  // By place, the searches whose receipts get refused, with the map that each met, until a step alters its
+  // answer.
+  std::map<size_t, std::map<Ref, Image>> unaltered_;
   std::optional<Approval> approval_;  // The last, unless it has written since.
 };
 

@@ -35,14 +35,6 @@ bool waited_without_cause(const Recorder& recorder, const std::string& workspace
          });
 }
 
-// Only a new base, or a write to what it asked about, can change the answer to a search in a workspace.
-bool may_alter(std::span<const Edit::Step> steps, const Query& query) {
-  return std::ranges::any_of(steps, [&](const Edit::Step& step) {
-    const auto* write = std::get_if<Write>(&step);
-    return write != nullptr ? query.concerns(write->ref) : std::holds_alternative<Edit::Rebase>(step);
-  });
-}
-
 // As a client does that sends back all that it has read, with only some parts changed.
 void keep_some_parts(Random& random, const Edit& edit, Write& replacement) {
   for (const Edit::Step& step : std::views::reverse(edit.steps)) {
@@ -57,6 +49,11 @@ void keep_some_parts(Random& random, const Edit& edit, Write& replacement) {
 
 std::string_view draw_answer(Random& random, bool contested) {
   return random.chance(0.4) ? "theirs" : contested || random.chance(0.5) ? "mine" : "merge";
+}
+
+bool has_written_since(const Edit& edit, size_t place) {
+  return std::ranges::any_of(std::span(edit.steps).subspan(place),
+                             [](const Edit::Step& step) { return std::holds_alternative<Write>(step); });
 }
 
 Timestamp base_of(const Edit& edit) {
@@ -168,10 +165,10 @@ Task<bool> Editor::send(User& author, std::vector<Write> writes) {
   if (search) receipts.push_back(search->first.receipt);
   const Reply reply = co_await author.ask(
       with_retry_key(author.write_request(path(), receipts, writes), random.next()), expected);
-  const bool may_be_outdated =
-      search && may_alter(std::span(open_.edit.steps).subspan(search->second), search->first.read.query);
-  if (&author == &user_ && reply.document.code == "conflict" && !may_be_outdated)
-    user_.complain("conflicts", "a lone editor got " + reply.response.body);
+  if (&author == &user_ && reply.document.code == "conflict") {
+    if (search) open_.edit.steps.emplace_back(Edit::Outdated{search->second - 1});
+    if (!search) user_.complain("conflicts", "a lone editor got " + reply.response.body);
+  }
   if (!reply.succeeded()) co_return !reply.in_doubt || (reply.status != 0 && reply.status != 410);
   if (!author.take_ids(reply, writes)) co_return false;
   if (search) open_.edit.steps.emplace_back(Edit::Search{.read = search->first.read, .declared = true});
@@ -245,7 +242,7 @@ Task<bool> Editor::rebase(std::optional<Reply> refusal) {
     Write late{Write::Op::update, *step.theirs.begin(), {.fields = {1 + random.below(kValueLimit - 1)}}, 1};
     if (!co_await send(user_, {std::move(late)})) co_return false;
   }
-  const bool wrote_on = open_.edit.steps.size() > steps;
+  const bool wrote_on = has_written_since(open_.edit, steps);
   const Reply reply =
       co_await user_.ask(post(path("/rebase"), rebase_body(page.document.up_to, answers, others)),
                          {wrote_on ? 409 : 200, 409, 410});
@@ -292,7 +289,7 @@ Task<bool> Editor::review(bool approves) {
         user_.complain("review", describe(ref) + " is listed twice");
     }
     if (random.chance(0.1) && !co_await write(user_)) co_return false;
-    wrote_on = steps.size() > place;
+    wrote_on = has_written_since(open_.edit, place);
     if (page.document.next.empty()) break;
   }
   if (approves) {

@@ -50,6 +50,8 @@ Task<std::string> revert(User& user, Undo undo, bool promised) {
                     {201, 404, 409, 410});
   };
   Reply reply = co_await ask("");
+  if (reply.document.code == "ambiguous")
+    user.recorder().history.ambiguities.push_back({reply.call, undo.commit});
   if (const auto candidates = reply.document.candidates; !candidates.empty()) {
     const auto [id, example] =
         *std::next(candidates.begin(), static_cast<ptrdiff_t>(random.below(candidates.size())));

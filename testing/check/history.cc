@@ -8,7 +8,7 @@
 namespace varde::check {
 namespace {
 
-constexpr std::string_view kMagic = "varde history 5\n";
+constexpr std::string_view kMagic = "varde history 6\n";
 
 template <class T>
 void append(std::vector<T>& to, std::vector<T>& from) {
@@ -26,6 +26,7 @@ void History::merge(History other) {
   append(restores, other.restores);
   append(biographies, other.biographies);
   append(undos, other.undos);
+  append(ambiguities, other.ambiguities);
   append(complaints, other.complaints);
   requests += other.requests;
   failed_requests += other.failed_requests;

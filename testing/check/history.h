@@ -50,6 +50,7 @@ struct Pin {
   Call call;
   std::optional<Area> area;
   Timestamp at{};
+  std::string id;  // None for a base.
 };
 
 // What `since=now` gave.
@@ -88,7 +89,11 @@ struct Edit {
   struct Overtaken {
     Call commit;
   };
-  using Step = std::variant<Search, Write, Rebase, DropDependencies, Review, Denial, Overtaken>;
+  // A write got 409 for the receipt of an earlier search.
+  struct Outdated {
+    uint64_t search = 0;  // Its place among the steps.
+  };
+  using Step = std::variant<Search, Write, Rebase, DropDependencies, Review, Denial, Overtaken, Outdated>;
 
   // Its searches are dependencies only within these.
   struct Tracking {
@@ -140,6 +145,12 @@ struct Undo {
   Timestamp restored = kLatest;
 };
 
+// A revert was told to pick among the commits of that timestamp.
+struct Ambiguity {
+  Call call;
+  Timestamp commit{};
+};
+
 struct Violation {
   std::string promise;  // A short name, as in docs/reference/guarantees.md.
   std::string detail;
@@ -154,6 +165,7 @@ struct History {
   std::vector<Restored> restores;
   std::vector<Biography> biographies;
   std::vector<Undo> undos;
+  std::vector<Ambiguity> ambiguities;
   Timestamp kept_from = kForever;     // From then on, every layer but buildings keeps its history for good.
   std::vector<Violation> complaints;  // What was wrong on its face, such as a status that the API rules out.
   uint64_t requests = 0, failed_requests = 0;

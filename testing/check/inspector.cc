@@ -31,7 +31,7 @@ Task<History> inspect_restored(Gateway& gateway, Timestamp at, const History& so
 
   const Reply pins = co_await user.ask(get("/snapshots"), {200});
   for (const Pin& pin : source.pins) {
-    if (std::ranges::count(pins.document.listed, pin.at, &Listed::at) == 0) continue;
+    if (std::ranges::count(pins.document.listed, pin.id, &Listed::id) == 0) continue;
     for (const Read& read :
          co_await read_every_layer(user, {.query = {.area = pin.area}, .snapshot = pin.at}))
       restored.reads.push_back(read);

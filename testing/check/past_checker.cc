@@ -125,6 +125,14 @@ void check_past(const History& history, const Timeline& timeline, std::vector<Vi
       found.push_back(
           {"undo", fmt::format("{} reverted {}, but {}", describe(undo.call), describe(undo.commit), fault)});
   }
+  // The other causes take a cluster of 0.2.0, a deleted layer, over 511 collections, or an override.
+  for (const auto& [call, at] : history.ambiguities) {
+    if (std::ranges::count(history.transactions, at, &Transaction::at) +
+            std::ranges::count(history.edits, at, &Edit::commit) <
+        2)
+      found.push_back(
+          {"undo", fmt::format("{} had to pick, but only one commit has {}", describe(call), describe(at))});
+  }
 }
 
 }  // namespace varde::check

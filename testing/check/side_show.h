@@ -44,6 +44,8 @@ std::unique_ptr<SideShow> make_zoning(Gateway& gateway, WorkloadOptions options)
 // Searches by attributes, with their receipts, and a unique key, while indexes come and go. It needs
 // format 4.
 std::unique_ptr<SideShow> make_register(Gateway& gateway, WorkloadOptions options);
+// Searches, receipts and workspaces in other coordinate systems than the stored one.
+std::unique_ptr<SideShow> make_projection(Gateway& gateway, WorkloadOptions options);
 // A collection is deleted and made anew under its writers. Nothing may cross from one to the next.
 std::unique_ptr<SideShow> make_succession(Gateway& gateway, WorkloadOptions options);
 

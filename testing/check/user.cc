@@ -20,10 +20,20 @@ Duration extra_time(const HttpRequest& request, const WorkloadOptions& options) 
 }
 
 // Format 3 could not keep a deleted collection, nor the moment at which a rule ended.
-bool is_beyond_format_3(std::string_view summary, const Error& refusal) {
-  return (summary.starts_with("DELETE /collections/") || summary.starts_with("PATCH /collections/")) &&
-         std::ranges::count(summary, '/') == 2 &&
-         refusal.detail.find("at format 3, this needs every node to be upgraded") != std::string::npos;
+bool is_beyond_format_3(const HttpRequest& request) {
+  return request.target.starts_with("/collections/") && std::ranges::count(request.target, '/') == 2 &&
+         (request.method == "DELETE" || request.body.find(R"("enforce":false)") != Bytes::npos);
+}
+
+bool says(const Error& refusal, std::string_view words) {
+  return refusal.detail.find(words) != std::string::npos;
+}
+
+bool blames_a_slow_disk(const Error& refusal) { return says(refusal, "as fast as its disk allows"); }
+
+bool may_shed(Room room, const Error& refusal, Duration waited) {
+  return room == Room::unknown || waited >= kShortestCrowdedWait ||
+         (room == Room::little && blames_a_slow_disk(refusal));
 }
 
 }  // namespace
@@ -94,6 +104,7 @@ Task<Result<HttpResponse>> User::try_once(HttpRequest request, Repeat repeat) {
                            : calm || random_.chance(0.1) ? kTimeout + extra_time(request, recorder_.options)
                                                          : random_.between(200ms, 1500ms);
   const std::string summary = request.method + " " + request.target;
+  const bool needs_format_4 = is_beyond_format_3(request);
   const Duration sent = gateway.now();
   Result<HttpResponse> response =
       co_await gateway.send(random_.below(gateway.nodes()), std::move(request), timeout);
@@ -107,10 +118,12 @@ Task<Result<HttpResponse>> User::try_once(HttpRequest request, Repeat repeat) {
   const Error error =
       response ? Error{response->status == 504 ? Errc::outcome_unknown : Errc::unavailable, response->body}
                : response.error();
-  if (is_beyond_format_3(summary, error)) co_return error;
+  if (needs_format_4 && says(error, "at format 3, this needs every node to be upgraded")) co_return error;
   // A node may always turn a connection away.
-  const bool may_shed = !recorder_.options.has_room || gateway.now() - sent >= kShortestCrowdedWait;
-  if (calm && (response ? response->status != 429 || !may_shed : response.is(Errc::outcome_unknown)))
+  const bool is_fair =
+      response ? response->status == 429 && may_shed(recorder_.options.room, error, gateway.now() - sent)
+               : !response.is(Errc::outcome_unknown);
+  if (calm && !is_fair)
     complain("progress", fmt::format("with no fault, {} failed: {}", summary, error.detail));
   co_return error;
 }
@@ -155,8 +168,7 @@ Task<Reply> User::insist(HttpRequest request, std::vector<int> expected, Repeat 
       break;
     }
     reply.in_doubt |= response.is(Errc::outcome_unknown);
-    const bool was_shed = response.error().detail.find("as fast as its disk allows") != std::string::npos &&
-                          gateway.now() - reply.last_sent < 1s;
+    const bool was_shed = blames_a_slow_disk(response.error()) && gateway.now() - reply.last_sent < 1s;
     if (gateway.now() - reply.call.sent >
             (recorder_.options.calm ? kTimeout : patience) + extra_time(request, recorder_.options) ||
         (reply.in_doubt && repeat != Repeat::always))

@@ -10,6 +10,13 @@
 
 namespace varde::check {
 
+// Which 429 a calm run takes. One that comes after a long wait is for contention, and always passes.
+enum class Room : uint8_t {
+  unknown,  // Any, since others may be loading the nodes.
+  little,   // Also one that says that a disk cannot keep up.
+  ample
+};
+
 struct WorkloadOptions {
   uint64_t seed = 1;  // Each process that works on one cluster needs its own.
   uint32_t fixers = 6, editors = 2, archivists = 1;
@@ -22,9 +29,9 @@ struct WorkloadOptions {
   Duration time_for_shards{};      // What a request may take beyond ten seconds, on a map of very many.
   Duration time_for_own_shards{};  // Likewise, if it keeps to the lattice.
   bool calm = false;               // No faults are planned, so no request may fail.
-  bool has_room = false;  // The nodes are never overloaded, so a calm run's 429 must be for contention.
-  Duration history{};     // If any, a historian has it kept for so long, reads it, and reverts commits.
-  bool deletes = false;   // Its collections are deleted, after which a repeat may get another answer.
+  Room room = Room::unknown;
+  Duration history{};    // If any, a historian has it kept for so long, reads it, and reverts commits.
+  bool deletes = false;  // Its collections are deleted, after which a repeat may get another answer.
   bool confined =
       false;  // Every search, pin and workspace has a box, so that few of a large map's shards take part.
   bool starts_feeds = false;  // With since=now, which 0.3.0 lacks and 0.4.0 gets wrong.

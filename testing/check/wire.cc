@@ -115,7 +115,8 @@ std::optional<Shape> parse_geometry(Json geometry) {
 
 Image parse_feature(simdjson::simdjson_result<Json> feature) {
   if (!feature.is_object()) return std::nullopt;
-  Item item{parse_geometry(feature["geometry"])};
+  const bool is_on_lattice = !feature["properties"][kConvertedField].is_number();
+  Item item{is_on_lattice ? parse_geometry(feature["geometry"]) : std::nullopt};
   if (feature["properties"].is_null()) return item;
   for (const auto [name, value] : simdjson::dom::object(feature["properties"])) {
     const size_t field = kFieldNames.find(name);

@@ -17,6 +17,9 @@ inline constexpr std::string_view kWorkspaceName = "edit";  // Other clients' ar
 
 inline constexpr std::string_view kSidePrefix = "side-";  // Of the collections of side_show.h.
 
+// A feature that has this field may come in any CRS, so its geometry is left to its reader.
+inline constexpr std::string_view kConvertedField = "cell";
+
 // A pin or an open workspace.
 struct Listed {
   std::string id;

@@ -20,7 +20,7 @@ struct Options {
   std::optional<std::vector<std::string>> faults;
   std::string broken;
   bool trace = false, destroy = false, zoned = false, long_lived_only = false, side_shows = false,
-       wrong_answers_only = false, archive = false, indexes = false;
+       wrong_answers_only = false, archive = false, indexes = false, projection = false;
   std::string replay;  // The command, up to the seed.
 };
 
@@ -39,6 +39,7 @@ bool passes(uint64_t seed, const Options& options, Totals& totals) {
   scenario.destruction = options.destroy;
   if (options.side_shows) scenario.zoning = scenario.succession = scenario.revival = true;
   scenario.indexes |= options.indexes;
+  scenario.projection |= options.projection;
   if (options.archive) scenario.add_archive();
   if (options.destroy && !scenario.survives_destruction()) return true;
   if (options.long_lived_only && !scenario.long_lived) return true;
@@ -136,6 +137,8 @@ int main(int argc, char** argv) {
                "Skip all seeds but those in which nodes and disks come and go in turn");
   app.add_flag("--rules", options.side_shows, "Let rules and deleted collections come and go in every seed");
   app.add_flag("--indexes", options.indexes, "Search by attributes and race for unique keys in every seed");
+  app.add_flag("--projection", options.projection,
+               "Search and edit in other coordinate systems in every seed");
   app.add_flag("--archive", options.archive, "Keep an archive in every seed, and restore it to two moments");
   app.add_flag("--trace", options.trace, "Print every request, fault and log line");
 #ifdef VARDE_BREAKABLE
@@ -152,6 +155,7 @@ int main(int argc, char** argv) {
   if (options.zoned) options.replay += " --zones";
   if (options.side_shows) options.replay += " --rules";
   if (options.indexes) options.replay += " --indexes";
+  if (options.projection) options.replay += " --projection";
   if (options.archive) options.replay += " --archive";
   if (options.trace) setenv("SPDLOG_LEVEL", "debug", /*replace=*/0);
   return sim::play_all(options) == 0 ? 0 : 1;

@@ -8,6 +8,7 @@
 #include "check/checker.h"
 #include "check/side_show.h"
 #include "check/workload.h"
+#include "shard/protocol/kept.h"
 #include "sim/backup.h"
 #include "sim/catalogue_copies.h"
 #include "sim/revival.h"
@@ -82,13 +83,25 @@ void inspect_archive(const Scenario& scenario, Cluster& cluster, const Future<St
   }
 }
 
-bool has_had_an_override(Cluster& cluster) {
+bool any_view(Cluster& cluster, FunctionRef<bool(const CatalogView&)> shows) {
   bool known = false;
-  for (NodeId id = 1; id <= cluster.nodes(); ++id) {
+  for (NodeId id = 1; id <= cluster.nodes(); ++id)
     cluster.node(id).for_each_catalogue(
-        [&](const catalog::Editions& copy) { known |= !copy.state().view.history.overrides.empty(); });
-  }
+        [&](const catalog::Editions& copy) { known |= shows(copy.state().view); });
   return known;
+}
+
+bool has_had_an_override(Cluster& cluster) {
+  return any_view(cluster, [](const CatalogView& view) { return !view.history.overrides.empty(); });
+}
+
+// An override of the catalogue skips thousands of ids, whose collections may have had commits at any
+// timestamp.
+bool may_have_lost_collections(Cluster& cluster) {
+  return any_view(cluster, [](const CatalogView& view) {
+    return std::ranges::any_of(view.definitions.deleted,
+                               [](const auto& run) { return run.second - run.first >= kResiduePeriod; });
+  });
 }
 
 // No seed loses a majority of disks, so no copy is worth keeping once every shard has a leader.
@@ -169,6 +182,7 @@ Scenario Scenario::draw(uint64_t seed) {
   if (random.chance(0.2)) scenario.add_archive();
   scenario.indexes = random.chance(0.12);
   scenario.revival = Random(hash64("revival", seed)).chance(0.12);
+  scenario.projection = Random(hash64("projection", seed)).chance(0.06);
   return scenario;
 }
 
@@ -208,6 +222,7 @@ std::string Scenario::describe() const {
   if (zoning) names.emplace_back("zoning");
   if (succession) names.emplace_back("succession");
   if (revival) names.emplace_back("revival");
+  if (projection) names.emplace_back("projection");
   if (indexes) names.emplace_back("indexes");
   if (has_a_large_catalogue(*this)) names.emplace_back("large-catalogue");
   if (cluster.accounts) names.emplace_back("approval");
@@ -232,12 +247,13 @@ Verdict play(const Scenario& scenario) {
   // Planned stops fail no request, as long as the other nodes have every majority.
   options.calm = scenario.plan.faults.empty() && scenario.zone_outages == 0 &&
                  (!upgrades || scenario.cluster.nodes >= 3);
-  options.has_room = scenario.cluster.memory_bytes >= 64 << 20;
+  options.room = scenario.cluster.memory_bytes >= 64 << 20 ? check::Room::ample : check::Room::little;
   std::vector<std::unique_ptr<check::SideShow>> side_shows;
   check::Workload workload(cluster, options);
   if (scenario.zoning) side_shows.push_back(check::make_zoning(cluster, options));
   if (scenario.succession) side_shows.push_back(check::make_succession(cluster, options));
   if (scenario.indexes && !upgrades) side_shows.push_back(check::make_register(cluster, options));
+  if (scenario.projection) side_shows.push_back(check::make_projection(cluster, options));
   if (scenario.revival && !upgrades) side_shows.push_back(make_revival(cluster, options));
   std::vector<check::Violation> aside;
   Nemesis nemesis(cluster, world.random().next());
@@ -295,6 +311,7 @@ Verdict play(const Scenario& scenario) {
     if (!taken) history.complaints.push_back({"progress", "the backup failed: " + taken.error().detail});
   }
   if (archiving) inspect_archive(scenario, cluster, *archiving, *links, nemesis, history);
+  if (may_have_lost_collections(cluster)) history.ambiguities.clear();
   Verdict verdict{check::find_violations(history), std::move(history), world.trace_hash(), world.events(),
                   world.now()};
   verdict.violations.insert(verdict.violations.end(), cluster.complaints().begin(),

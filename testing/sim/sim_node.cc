@@ -187,13 +187,19 @@ Task<HttpResponse> SimNode::admit_and_handle(Lane& lane, HttpRequest request) {
 Task<> SimNode::answer(Lane& lane, HttpRequest request, uint64_t number) {
   const bool thinned = request.method == "GET" && request.target.starts_with("/collections/");
   Timer overdue(lane.env);
-  const std::function<void()> check = [&, due = lane.env.now() + 10s, interruptions = interruptions_,
+  // A staged revert goes on while it makes progress. With a lowered threshold, one of a few features is
+  // staged.
+  const bool may_go_on =
+      config_.largest_commit < kLargestCommit && request.target.find("/revert") != std::string::npos;
+  const Duration limit = may_go_on ? 20s : 10s;
+  const std::function<void()> check = [&, limit, due = lane.env.now() + limit, interruptions = interruptions_,
                                        target = request.target] {
     // A timer comes early if the clock has slowed since it was set.
     if (const Duration left = due - lane.env.now(); left > 1ms) return overdue.start(left, check);
-    if (interruptions == interruptions_) complain("progress", target + " is unanswered after 10 seconds");
+    if (interruptions == interruptions_)
+      complain("progress", fmt::format("{} is unanswered after {} seconds", target, limit / 1s));
   };
-  overdue.start(10s, check);
+  overdue.start(limit, check);
   if (request.target == "/cluster/splits") overdue.cancel();  // Bulk work: each key has its own ten seconds.
   HttpResponse response = co_await admit_and_handle(lane, std::move(request));
   response.body += std::exchange(response.tail, {});

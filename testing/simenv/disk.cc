@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cstring>
 
+#include "base/codec.h"
 #include "base/env/file_pool.h"
 
 namespace varde::sim {
@@ -103,13 +104,24 @@ class SimDisk::Inode final : public File {
       offset = disk_.random_.below(cached_.size);
       VARDE_CHECK(read(offset, &byte, 1));
     }
-    const auto bit = static_cast<char>(1 << disk_.random_.below(8));
+    auto bit = static_cast<char>(1 << disk_.random_.below(8));
+    // Data files are sent as they are, and no watcher could tell another real format from a field sent too
+    // early.
+    if (is_format_of_a_stamp(offset)) bit = 0x40;
     for (Contents* contents : {&cached_, &durable_}) {
       if (offset < contents->size) contents->writable(offset / kPageSize)[offset % kPageSize] ^= bit;
     }
   }
 
  private:
+  [[nodiscard]] bool is_format_of_a_stamp(uint64_t offset) const {
+    constexpr uint64_t kBefore = codec::kStampFormatShift / 8,
+                       kFormatAndHeight = 0xffffULL << codec::kStampFormatShift;
+    uint64_t word = 0;
+    return offset >= kBefore && read(offset - kBefore, reinterpret_cast<char*>(&word), sizeof word) &&
+           (word & ~kFormatAndHeight) == codec::kStamp;
+  }
+
   void mark_dirty(uint64_t from, uint64_t to) {
     dirty_from_ = std::min<size_t>(dirty_from_, from / kPageSize);
     dirty_to_ = std::max<size_t>(dirty_to_, (to + kPageSize - 1) / kPageSize);

@@ -57,6 +57,7 @@ void allow_time_for_shards(const std::vector<std::string>& urls, check::Workload
 Result<check::History> record(CheckOptions options) {
   if (!options.workload.confined) allow_time_for_shards(options.urls, options.workload);
   options.workload.think_time = std::chrono::duration_cast<Duration>(options.think_ms * 1ms);
+  if (options.workload.calm) options.workload.room = check::Room::little;
   check::HttpGateway gateway(options.urls);
   check::Workload workload(gateway, options.workload);
   if (!gateway.run(workload.set_up())) {

@@ -206,6 +206,31 @@ TEST_F(Checker, ABackupHoldsAWorkspaceAsItWasThen) {
   EXPECT_THAT(broken(), ElementsAre("backup"));
 }
 
+TEST_F(Checker, AReceiptInAWorkspaceIsOutdatedOnlyByAStepThatAltersItsAnswer) {
+  const Edit::Search nothing{{.query = {.area = kWest}}, /*tracked=*/false};
+  commit(2, {insert("far", point_in(kEast))});
+  commit(4, {insert("near", point_in(kWest))});
+  Edit::Step& between = edit(1, {nothing, Edit::DropDependencies{}, Edit::Outdated{0}}, 10).steps[1];
+  for (const Edit::Step& harmless :
+       {Edit::Step(insert("w", point_in(kEast))), Edit::Step(Edit::Rebase{.base = Timestamp{3}})}) {
+    between = harmless;
+    EXPECT_THAT(broken(), ElementsAre("conflicts"));
+  }
+  for (const Edit::Step& cause :
+       {Edit::Step(insert("w", point_in(kWest))), Edit::Step(Edit::Rebase{.base = Timestamp{5}})}) {
+    between = cause;
+    EXPECT_THAT(broken(), IsEmpty());
+  }
+}
+
+TEST_F(Checker, ARevertAsksForAPickOnlyAmongSeveralCommits) {
+  commit(10, {insert("w", point_in(kWest))});
+  history_.ambiguities.push_back({call(), Timestamp{10}});
+  EXPECT_THAT(broken(), ElementsAre("undo"));
+  commit(10, {insert("e", point_in(kEast))});
+  EXPECT_THAT(broken(), IsEmpty());
+}
+
 TEST_F(Checker, AHistorySurvivesItsFileAndDamageIsNoticed) {
   commit(10, {insert("w", point_in(kWest))});
   search(call(), kWest, 10, {});
