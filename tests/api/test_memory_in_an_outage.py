@@ -88,7 +88,8 @@ def test_checks_of_rules_that_need_a_dead_shard_keep_no_memory(make_cluster, rul
     live = Service(keeper.url)
     parcels, places = live.collection(**rules), places_by_leader(live, large)
     (x, y), text = places[keeper.id], "ab" * 40_000
-    ring = [[x, y], [places[other.id][0], places[other.id][1] + 1e-3], list(places[other.id]), [x, y]]
+    far_x, far_y = places[other.id]
+    ring = [[x, y], [far_x + 0.001, far_y + 0.002], [far_x, far_y], [x, y]]  # No two places lie so.
     shape = feature({"type": "Polygon", "coordinates": [ring]}) if rules is NO_OVERLAP else point(x, y)
     body = {"writes": [insert(parcels, shape | {"properties": {"number": 1, "text": text}})]}
     other.kill()
