@@ -163,6 +163,25 @@ def test_text_that_is_entered_in_a_layer_from_before_a_widening_stays_text(live,
     assert found == {"a": "14", "b": "12", "c": 3, "new": "16"}
 
 
+@pytest.mark.parametrize("has_other_number", [False, True])
+def test_a_number_that_is_edited_in_a_layer_from_after_a_widening_stays_one(
+    live, roads, tmp_path, has_other_number
+):
+    tablet, _ = widened_after_a_read(live, roads, tmp_path, "12")
+    if has_other_number:
+        live.commit(update(roads, by_name(live, roads)["b"]["id"], odd=7))
+        tablet.sync()
+    read = read_all(tablet)
+    for row in list(layer := read.GetLayer(0)):
+        row["odd"] = {"a": "12", "c": "4"}.get(row["name"], row["odd"])
+        layer.SetFeature(row)
+    gdal.VectorTranslate(str(tablet.path), read, accessMode="overwrite")
+    assert clashes_of(tablet) == {"a" if has_other_number else "c": ["/properties/odd"]}
+    tablet.sync("mine")
+    found = [by_name(live, roads)[name]["properties"]["odd"] for name in "ac"]
+    assert found == [12 if has_other_number else "12", 4]
+
+
 def test_a_row_that_differs_only_by_an_old_spelling_is_a_clash(live, roads, tmp_path):
     tablet, read = widened_after_a_read(live, roads, tmp_path, "12")
     save_old_row(tablet, read, "a")

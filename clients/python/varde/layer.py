@@ -21,7 +21,7 @@ from functools import partial
 from hashlib import sha256
 from itertools import accumulate
 
-from .cells import may_be_shifted
+from .cells import may_be_shifted, same_value
 from .columns import ID_FIELD, Kind, to_json
 from .differences import changed_paths, overlap, with_changes, with_values
 from .exchange import Edit, Holding, narrowed, new_id, shape_of
@@ -143,19 +143,27 @@ class Layer:
         }
         # One old spelling shows that the whole layer was read as text, and so what was entered in it is text.
         stale = {key for *_, keys in saved.values() for key in keys} if rewrites is None else set()
-        for name, (row, given, keys) in saved.items():
+        # Unless it has what only a later reading could. Then such a spelling may be an edit.
+        fresh = {key for key in stale if self.table.was_text.get(key) and self._has_widened_value(key)}
+        for name, (row, given, spelt) in saved.items():
+            keys = spelt - fresh
             if keys and rewrites is not None and not changed_paths(given, self._as_edit_of(row, given)):
                 self.unseen.note(name, self.edits[name].mine, given)  # It may have been saved for just that.
                 continue
             entered = {
                 key: cell for key, cell in self.table.perhaps_text(row, given).items() if key in recent
             }
-            values = {key: entered[key] for key in stale & entered.keys()}
+            was_text = {key for key in entered if isinstance(given["properties"].get(key), str | None)}
+            values = {
+                key: entered[key]
+                for key in (stale - fresh) & entered.keys()
+                if key in was_text or self._is_brought_back(name, given, key)
+            }
             values |= {key: given["properties"][key] for key in keys}
             if doubtful := [
                 ["properties", key]
                 for key in entered.keys() - values.keys()
-                if self.edits[name].base and isinstance(given["properties"].get(key), str | None)
+                if self.edits[name].base and (key in was_text or key in stale - fresh)
             ]:
                 self.unseen.note_paths(name, given, doubtful)
             for key, value in values.items():
@@ -163,6 +171,22 @@ class Layer:
             if values:
                 del self.edits[name]
                 self._compare(name, *next(self._digests([row[0]])))
+
+    def _has_widened_value(self, key: str) -> bool:
+        """Whether some row still has one that is not text, and that it cannot have had as text before."""
+        for name, text in self._select("name, base").fetchall():
+            base = json.loads(text)
+            if not base or isinstance(base["properties"].get(key), str | None):
+                continue
+            mine = self.edits[name].mine if name in self.edits else base
+            is_kept = mine and same_value(mine["properties"].get(key), base["properties"][key])
+            if is_kept and name in self._fids and not self._is_brought_back(name, base, key):
+                return True
+        return False
+
+    def _is_brought_back(self, name: str, base: Json, key: str) -> bool:
+        [row] = self.table.rows([self._fids[name]])
+        return ["properties", key] in self._replaced.brought_back(name, base, partial(self._as_edit_of, row))
 
     def _as_edit_of(self, row: Row, version: Json) -> Json:
         """What the row stands for if it was read when the feature was that."""
