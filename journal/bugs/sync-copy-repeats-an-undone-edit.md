@@ -13,3 +13,5 @@
   The tag alone, without the hashes, would make every addition of the second copy clash.
 - **Left.** Syncs over `retrySeconds` apart, what only the 33rd copy or a later one has sent, and a first copy that lands through a workspace (`test_a_shared_edit_that_landed_through_a_workspace_stays_undone`). The record follows the commit, so a node that dies
   between the two leaves none until the first copy repeats its sync.
+- **Availability.** A sync with an addition, or an edit of a feature that has changed, reads the record of its tag. Every sync has always needed one random shard off the map, for its retry key. Where there are several, it may now need a second, and waits or fails with its edits kept while that is down.
+  To go on without the record would take an unknown for "no copy has sent this". To put the retry key beside the tag would hide an earlier try through a node of 0.4.0, and so double its edits.

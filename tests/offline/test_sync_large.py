@@ -4,7 +4,7 @@ import pytest
 from service import point, update
 from tablet import Tablet, by_name, client
 
-from .test_sync_interrupted import is_killed
+from .test_sync_interrupted import edited_tablet, is_killed, numbers
 from .test_sync_unseen import clashes_of
 
 
@@ -56,6 +56,26 @@ def test_parts_land_once_wherever_their_sync_is_cut_off(live, roads, tablet):
         tablet.sync()
         lanes = [by_name(live, roads)[name]["properties"]["lanes"] for name in "ab"]
         assert lanes == [step + 2 - has_landed, step + 2]
+        if not was_killed:
+            break
+    assert not was_killed
+
+
+@pytest.mark.parametrize("goes_on", [False, True])
+def test_parts_with_additions_and_deletions_land_once_and_together(live, tmp_path, monkeypatch, goes_on):
+    monkeypatch.setattr(client.offline, "_MOST_EDITS", 2)
+    monkeypatch.setattr(client.offline, "_PART_BYTES", 1)
+    old, new = dict.fromkeys("abcd", 0), {"a": 1, "b": 1, "d": 0, "x": 1, "y": 1}
+    for step in range(100):
+        roads, tablet = edited_tablet(live, tmp_path / f"{step}.gpkg")
+        was_killed = is_killed(tablet, step)
+        assert numbers(live, roads) in (old, new)
+        if goes_on:
+            tablet.change("x", n=2)
+            tablet.remove("y")
+        tablet.sync()
+        meant = {"a": 1, "b": 1, "d": 0, "x": 2} if goes_on else new
+        assert numbers(live, roads) == meant and len(live.features(roads)) == len(meant)
         if not was_killed:
             break
     assert not was_killed
