@@ -38,6 +38,8 @@ def waypoints(folder, version, *insides):
         ("1.1", extensions("<g:k>hut</g:k><g:k>water</g:k>"), {"g_k": "hut", "g_k_2": "water"}),
         ("1.1", "<name>a</name>" + extensions("<name>b</name>"), {"name": "a", "name_2": "b"}),
         ("1.1", extensions('<g:k unit="m">3</g:k>'), {"g_k": 3, "g_k_unit": "m"}),
+        ("1.1", "<type>a</type>" + extensions("<ogr:type>b</ogr:type>"), {"type": "a", "ogr_type": "b"}),
+        ("1.1", extensions("<g:pulse><g:hr>90</g:hr></g:pulse>"), {"g_pulse": "<g:hr>90</g:hr>"}),
         ("1.0", "<name>a</name><g:k>0301</g:k>", {"name": "a", "g_k": "0301"}),
         ("1.1", "<time>2020-01-02 03:04:05</time>", {"time": "2020-01-02 03:04:05"}),
         ("1.1", "<time>2020-01-02T03:04:05+0100</time>", {"time": "2020-01-02T03:04:05+0100"}),

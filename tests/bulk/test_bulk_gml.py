@@ -158,3 +158,18 @@ def test_repeated_groups_that_differ_in_their_parts_are_stored_whole(read, tmp_p
 def test_an_attribute_does_not_take_the_name_of_a_field(read, tmp_path):
     (found,) = read(gml(tmp_path, spot() + '<a:width unit="m">4</a:width><a:width_unit>feet</a:width_unit>'))
     assert found["properties"]["width_unit"] == "feet" and "width_unit_" not in found["properties"]
+
+
+@pytest.mark.parametrize("tag", ["name", "description", "identifier"])
+def test_the_properties_that_gml_itself_defines_are_read(read, tmp_path, tag):
+    (found,) = read(gml(tmp_path, f"<gml:{tag}>Storgata</gml:{tag}>" + spot()))
+    assert found["properties"] == {tag: "Storgata"}
+
+
+def test_a_feature_inside_another_takes_no_ones_repeated_groups(read, tmp_path):
+    names = "<a:n><a:text>{}</a:text></a:n><a:n><a:text>B</a:text><a:lang>b</a:lang></a:n>"
+    inner = f"<a:member><a:t>{spot()}{names.format('inner')}</a:t></a:member>"
+    path, start = gml(tmp_path, spot() + names.format("A")), "<gml:featureMember>"
+    path.write_text(path.read_text().replace(start, f"{start}<a:o>{inner}</a:o></gml:featureMember>{start}"))
+    (found,) = read(path, "--layer=t")
+    assert found["properties"]["n_all"] == [{"text": "A"}, {"text": "B", "lang": "b"}]

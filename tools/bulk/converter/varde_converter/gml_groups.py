@@ -9,6 +9,8 @@ from .archives import open_file
 from .gml_survey import SHAPES, local
 from .library import Json, Refusal, excerpt, note
 
+_Found = tuple[int, Json]  # An element's depth, and its uneven groups.
+
 
 def _children(element: Element) -> dict[str, list[Element]]:
     by_name = defaultdict(list)
@@ -48,9 +50,15 @@ def _uneven(element: Element, path: str = "") -> Iterator[tuple[str, Json]]:
             yield from _uneven(children[0], f"{path}{name}|")
 
 
+def _features_among(found: list[_Found], count: int) -> list[Json]:
+    """If there are too many, the deeper ones are parts of other features."""
+    top = min((depth for depth, _ in found), default=0)
+    return [more for depth, more in found if depth == top or len(found) <= count]
+
+
 def uneven_groups(path: str, layer: str, count: int) -> dict[int, Json]:
     """More properties, which hold such elements whole, by the place of their feature among `count`."""
-    found: dict[bool, list[Json]] = {True: [], False: []}  # By whether the element is a member.
+    found: dict[bool, list[_Found]] = {True: [], False: []}  # By whether the element is a member.
     above: list[Element] = []
     feature = None
     with open_file(path) as file:
@@ -63,11 +71,11 @@ def uneven_groups(path: str, layer: str, count: int) -> dict[int, Json]:
             above.pop()
             if element is feature:
                 is_member = above[-1].tag.lower().endswith(("member", "members"))
-                found[is_member].append(dict(_uneven(element)) or None)
+                found[is_member].append((len(above), dict(_uneven(element)) or None))
                 feature = None
             if feature is None and above:
                 above[-1].remove(element)
-    features = found[True] or found[False]
+    features = _features_among(found[True] or found[False], count)
     groups = {place: more for place, more in enumerate(features) if more}
     for name in sorted({name for more in groups.values() for name in more}):
         repeated = excerpt(name.removesuffix("_all"))

@@ -43,7 +43,7 @@ def _amend(_: ogr.Feature, properties: Json) -> None:
 
 
 def _field_name(tag: str) -> str:
-    return tag.removeprefix("ogr:").replace(":", "_")
+    return tag.replace(":", "_")
 
 
 def _gather(owner: Element, fields: set[str]) -> list[Element]:
@@ -111,8 +111,8 @@ def open_layer(path: str, name: str) -> Opened:
     if not extensions:
         return Opened(dataset, dataset.GetLayerByName(name))
     for one in extensions:
-        if len(one) == 0 and _needs_mark(one.text or ""):
-            one.text = f"{_MARK}{one.text}"
+        if len(one) or _needs_mark(one.text or ""):  # A nested one is XML, but is typed by the text inside.
+            one.text = f"{_MARK}{one.text or ''}"
     root.insert(0, Element("extensions"))  # GDAL reads none unless it meets one early.
     dataset = markup.open_changed(path, ElementTree.tostring(root, encoding="utf-8", xml_declaration=True))
     return Opened(dataset, dataset.GetLayerByName(name), amend=_amend)

@@ -30,6 +30,8 @@ _HARMLESS = re.compile(
     "|application_id|user_version|referenced in gpkg_contents"  # A GeoPackage's labels.
     "|^Field format '.*' not supported|^geometry column '.*' of type"  # sqlite.py reads these columns.
     "|^Unsupported column type"
+    # GML's own, on the second scan for a CRS.
+    r"|^Field with same name \((name|description|identifier)\) already exists"
     r"|^Value '[-+]?\d+\.0*' of field .* parsed incompletely to integer"  # Only zeros are cut.
 )
 
