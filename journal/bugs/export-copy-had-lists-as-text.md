@@ -7,3 +7,4 @@
 - **Test.** `test_a_copy_in_a_table_keeps_the_types_of_its_original`. The model test now holds copies to their originals' types.
 - **Cost.** An export with such a column reads its features once more.
 - **Left.** In a column with both `12` and `"12"`, a copy of either is text. Quoting the text would change what plain exports give other programs. Exports by 0.4.0 have no such record.
+- **Regression.** An independent tester (a model) could not enter `07` over a 7 in a spreadsheet's mixed column. The check for retyped cells compared what the cells meant, although both were text. It now heeds the spellings (`test_a_spreadsheets_mixed_column_takes_text_for_a_number_and_back`). `007` that has become 7 is still refused, since spreadsheets do that by themselves.

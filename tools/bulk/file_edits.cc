@@ -102,6 +102,7 @@ void FileEdits::survey(uint64_t number, Feature in_file, BytesView text) {
   Bytes named = with_own_names(in_file, base_->about("names"));
   add_keys(columns_, Feature(named));
   if (!options_.is_table) add_worded_keys(worded_, Feature(named));
+  is_saved_by_gdal_ |= !options_.is_table && form_of_geojson(text) == SavedAs::geojson_of_gdal;
   has_geometry_ |= in_file.has_geometry();
   if (id == FeatureId{}) {
     without_ids_.emplace(number, std::move(named));
@@ -142,8 +143,10 @@ Status FileEdits::end_survey(std::optional<Timestamp> began) {
     PropertyKeys worded_before, both;
     base_->for_each_exported([&](const ExportBase::Entry& entry) {
       mixed_fields_.add(Feature(entry.as_in_file));
+      if (entry.exported != entry.as_in_file) mixed_fields_.add(Feature(entry.exported));
       add_worded_keys(worded_before, Feature(entry.exported));
     });
+    for (const FeatureId id : base_->added()) mixed_fields_.add(base_->find(id)->last_sent());
     std::ranges::set_intersection(worded_, worded_before, std::inserter(both, both.end()));
     worded_ = std::move(both);
   }
@@ -204,7 +207,7 @@ void FileEdits::name_additions(std::optional<Timestamp> began) {
 }
 
 Bytes FileEdits::with_untouched(Feature saved, Feature given, SavedAs form) const {
-  return with_untouched_as_given(saved, given, {columns_, worded_}, form);
+  return with_untouched_as_given(saved, given, {columns_, worded_, mixed_fields_}, form);
 }
 
 Bytes FileEdits::as_edited(const Row& row) const {
@@ -253,6 +256,14 @@ PropertyKeys FileEdits::dropped_columns() const {
   PropertyKeys dropped;
   std::ranges::set_difference(given_columns_, columns_, std::inserter(dropped, dropped.end()));
   return dropped;
+}
+
+PropertyKeys FileEdits::columns_retyped_by_gdal() const {
+  PropertyKeys mixed;
+  for (const Bytes& key : columns_) {
+    if (is_saved_by_gdal_ && mixed_fields_.has(key)) mixed.insert(key);
+  }
+  return mixed;
 }
 
 Result<std::optional<FileEdit>> FileEdits::edit_of(uint64_t number, Feature in_file, BytesView text) {
@@ -313,7 +324,8 @@ Result<std::optional<FileEdit>> FileEdits::edit_of(uint64_t number, Feature in_f
 Status FileEdits::check_meant(Feature mine, Feature given, SavedAs form) const {
   // The converter has checked the columns whose types the base has.
   if (options_.is_table) {
-    if (const BytesView key = first_retyped(mine, given, base_->about("columns")); !key.empty())
+    if (const BytesView key = first_retyped(mine, given, base_->about("columns"), base_->about("spelt"));
+        !key.empty())
       return fail(Errc::unprocessable,
                   "{} has changed type since the export or the last import; give the column its type and "
                   "place back. A .csvt file must name a type for every column",
@@ -333,6 +345,12 @@ Status FileEdits::check_meant(Feature mine, Feature given, SavedAs form) const {
         "{} has become a date or a time, as when GDAL takes it for one. Put the value back, or drop the "
         "column. If you meant that, pass --overwrite",
         key);
+  }
+  if (const BytesView key = mixed_fields_.first_cut(mine, given); !key.empty()) {
+    return fail(Errc::unprocessable,
+                "{} has lost the end of its text, as when GDAL saves a field that has several types. Put the "
+                "value back in a text editor, or drop the column. If you meant that, pass --overwrite",
+                key);
   }
   if (const BytesView key = mixed_fields_.first_cleared(mine, given); !key.empty()) {
     return fail(Errc::unprocessable,

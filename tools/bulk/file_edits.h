@@ -69,6 +69,7 @@ class FileEdits {
 
   [[nodiscard]] bool has_base() const { return base_ != nullptr; }
   [[nodiscard]] PropertyKeys dropped_columns() const;
+  [[nodiscard]] PropertyKeys columns_retyped_by_gdal() const;  // Perhaps. That counts as no edit.
   // Of the record with that number. Nothing if it is as it was exported, or last imported. Fails if it is in
   // doubt which feature it stands for.
   Result<std::optional<FileEdit>> edit_of(uint64_t number, Feature in_file, BytesView text);
@@ -112,7 +113,7 @@ class FileEdits {
   bool lacks_last_addition_ = false;
   boost::unordered_flat_map<FeatureId, uint32_t, FeatureIdHash> uses_of_ids_;
   PropertyKeys columns_, given_columns_;
-  bool has_etags_ = false;
+  bool has_etags_ = false, is_saved_by_gdal_ = false;
   Renumbering renumbering_;  // Until a row has an etag.
   MixedFields mixed_fields_;
   PropertyKeys worded_;  // See add_worded_keys(). After the survey, those that were so in the export too.

@@ -243,6 +243,11 @@ class Import {
       progress_.note(
           fmt::format("fields that the file no longer has stay on the map; null would clear them: {}",
                       fmt::join(dropped, ", ")));
+    if (const PropertyKeys mixed = edits_->columns_retyped_by_gdal(); !mixed.empty())
+      progress_.note(fmt::format(
+          "GDAL changes types in fields that have several, so a value that has only become text or a list "
+          "stays as the map has it: {}",
+          fmt::join(mixed, ", ")));
     if (edits_->unedited() > 0)
       progress_.note(
           fmt::format("not edited since the export or the last import, and so left as the map has them: {}",

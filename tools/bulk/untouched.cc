@@ -1,7 +1,10 @@
 #include "bulk/untouched.h"
 
 #include <boost/algorithm/string/classification.hpp>
+#include <boost/algorithm/string/predicate.hpp>
 #include <boost/algorithm/string/replace.hpp>
+#include <boost/algorithm/string/trim.hpp>
+#include <charconv>
 #include <cmath>
 #include <map>
 #include <regex>
@@ -18,7 +21,7 @@ namespace {
 // A share of the number. GDAL also drops the last digits of a coordinate where they follow a run of 0 or 9.
 constexpr double kRoundingOfCoordinates = 1e-13;
 
-constexpr size_t kLongestTime = 48;
+constexpr size_t kLongestTime = 48, kLongestCut = 1000;
 
 bool is_same_value(BytesView saved, BytesView given) {
   const auto holding = [](BytesView value) {
@@ -56,12 +59,24 @@ bool is_retyped_by_gdal(BytesView saved, BytesView given) {
   return time && time == time_in(given) && is_time_of_gdal(saved);
 }
 
+// The value that a text spells as JSON.
+std::optional<Bytes> spelt_by(BytesView text) {
+  const Result<Bytes> parsed = make_feature({}, fmt::format(R"({{"":{}}})", json::unquote(text)));
+  if (!parsed) return std::nullopt;
+  return Bytes(json::find(Feature(*parsed).properties(), R"("")"));
+}
+
+// Such text GDAL saves as the list or object that it spells.
+std::optional<Bytes> compound_spelt_by(BytesView value) {
+  return value.starts_with(R"("[)") || value.starts_with(R"("{)") ? spelt_by(value) : std::nullopt;
+}
+
 bool is_text_of_list(Bytes saved, BytesView given) {
   if (!given.starts_with('[')) return false;
   while (saved.starts_with('"')) {
-    const Result<Bytes> parsed = make_feature({}, fmt::format(R"({{"":{}}})", json::unquote(saved)));
+    std::optional<Bytes> parsed = spelt_by(saved);
     if (!parsed) return false;
-    saved = json::find(Feature(*parsed).properties(), R"("")");
+    saved = *std::move(parsed);
   }
   return is_same_value(saved, given);
 }
@@ -111,6 +126,49 @@ bool is_untouched(BytesView saved, BytesView given, SavedAs form) {
   return is_same_value(saved, given);
 }
 
+// Whether `saved` is all of `given` as text, as a list, or as a list of another type.
+bool is_widened(BytesView saved, BytesView given) {
+  const bool is_text = given.starts_with('"');
+  if (is_untouched(saved, given, is_text ? SavedAs::geojson : SavedAs::geojson_of_gdal)) return true;
+  if (const std::optional<Bytes> compound = compound_spelt_by(given);
+      compound && is_widened(saved, *compound))
+    return true;
+  if (saved.starts_with('"')) {
+    const std::optional<Bytes> value = is_text ? std::nullopt : spelt_by(saved);
+    return value && *value != "null" && is_untouched(*value, given, SavedAs::geojson_of_gdal);
+  }
+  if (!saved.starts_with('[')) return false;
+  const std::vector<json::Member> elements = parts_of(saved);
+  if (!given.starts_with('[')) return elements.size() == 1 && is_widened(elements.front().value, given);
+  return std::ranges::equal(elements, parts_of(given), is_widened, &json::Member::value,
+                            &json::Member::value);
+}
+
+// Whether `saved` is the JSON that the text `given` begins with. A later save may have widened that.
+bool is_cut(BytesView saved, BytesView given) {
+  if (saved == given || saved == "null" || !given.starts_with('"')) return false;
+  const std::string text = boost::trim_left_copy(json::unquote(given));
+  const char* const end = text.data() + text.size();
+  double number = 0;
+  if (const auto [rest, error] = std::from_chars(text.data(), end, number); error == std::errc{})
+    return rest != end && std::isfinite(number) && is_widened(saved, fmt::format("{}", number));
+  for (const char* word : {"true", "false"}) {
+    if (boost::istarts_with(text, word)) return is_widened(saved, word);
+  }
+  if (const size_t last = text.find('\'', 1); text.starts_with('\'') && last != std::string::npos)
+    return is_widened(saved, json::quote(text.substr(1, last - 1)));
+  const size_t kind = BytesView(R"([{")").find(text.c_str()[0]);
+  if (kind == BytesView::npos) return false;
+  const char closer = R"(]}")"[kind];
+  for (size_t at = text.find(closer, 1); at < kLongestCut; at = text.find(closer, at + 1)) {
+    if (const std::optional<Bytes> start = spelt_by(json::quote(text.substr(0, at + 1))))
+      return is_widened(saved, *start);
+  }
+  return false;
+}
+
+char type_of(BytesView value) { return value.find_first_of("\"[{") == 0 ? value.front() : '0'; }
+
 Bytes properties_as_given(BytesView saved, BytesView given, FileColumns columns, SavedAs form) {
   std::map<BytesView, BytesView> rest;
   for (const auto& [key, value] : json::members(saved)) rest.emplace(key, value);
@@ -119,8 +177,11 @@ Bytes properties_as_given(BytesView saved, BytesView given, FileColumns columns,
     const auto found = rest.extract(key);
     const bool is_plain =
         form == SavedAs::geojson_of_gdal && value.starts_with('"') && columns.worded.contains(key);
-    if (found ? is_untouched(found.mapped(), value, is_plain ? SavedAs::geojson : form)
-              : value == "null" || !columns.all.contains(key)) {
+    const auto is_given = [&](BytesView is, BytesView was, BytesView name) {
+      return is_untouched(is, was, is_plain ? SavedAs::geojson : form) ||
+             (form == SavedAs::geojson_of_gdal && columns.mixed.has(name) && is_widened(is, was));
+    };
+    if (found ? is_given(found.mapped(), value, key) : value == "null" || !columns.all.contains(key)) {
       properties.add({key, value});
     } else if (found) {
       properties.add({key, found.mapped()});
@@ -234,14 +295,36 @@ void add_worded_keys(PropertyKeys& keys, Feature feature) {
 
 void MixedFields::add(Feature given) {
   for (const auto& [key, value] : json::members(given.properties())) {
-    if (value != "null") types_[Bytes(key)].insert(value.find_first_of("\"[{") == 0 ? value.front() : '0');
+    if (value == "null") continue;
+    Types& types = types_[Bytes(key)];
+    types.outer.insert(type_of(value));
+    if (const size_t mark = value.find_first_not_of("0123456789", 1); value.starts_with('"') && mark > 1) {
+      types.has_dates |= value[mark] == '-' || value[mark] == '/';
+      types.has_times |= value[mark] == ':';
+    }
+    if (const std::optional<Bytes> compound = compound_spelt_by(value))
+      types.outer.insert(type_of(*compound));
+    if (value.starts_with('['))
+      json::for_each_element(value, [&](BytesView one) { types.inner.insert(type_of(one)); });
   }
+}
+
+bool MixedFields::has(BytesView key) const {
+  const auto found = types_.find(key);
+  if (found == types_.end()) return false;
+  const Types& types = found->second;
+  return types.outer.size() > 1 || types.inner.size() > 1 || (types.has_dates && types.has_times);
+}
+
+BytesView MixedFields::first_cut(Feature saved, Feature given) const {
+  return first_where(saved, given,
+                     [&](BytesView key, BytesView is, BytesView was) { return has(key) && is_cut(is, was); });
 }
 
 BytesView MixedFields::first_cleared(Feature saved, Feature given) const {
   return first_where(saved, given, [&](BytesView key, BytesView is, BytesView was) {
     const auto found = types_.find(key);
-    return is == "null" && was != "null" && found != types_.end() && found->second.size() > 1;
+    return is == "null" && was != "null" && found != types_.end() && found->second.outer.size() > 1;
   });
 }
 
@@ -250,7 +333,7 @@ SavedAs form_of_geojson(BytesView record) {
   return record.starts_with(R"({ "type": "Feature", )") ? SavedAs::geojson_of_gdal : SavedAs::geojson;
 }
 
-BytesView first_retyped(Feature saved, Feature given, BytesView types) {
+BytesView first_retyped(Feature saved, Feature given, BytesView types, BytesView spelt) {
   std::map<BytesView, BytesView> was;
   for (const auto& [key, value] : json::members(given.properties())) {
     if (value != "null") was[key] = value;
@@ -261,8 +344,11 @@ BytesView first_retyped(Feature saved, Feature given, BytesView types) {
     if (types.empty()) return key;
     const BytesView type = json::find(types, key);
     if (!type.empty() && type != R"("")") continue;
-    const std::string text = json::unquote(is_text ? value : was[key]);
-    if (parse_number<double>(text) || make_feature({}, fmt::format(R"({{"":{}}})", text))) return key;
+    const BytesView text = is_text ? value : was[key], spellings = json::find(spelt, key);
+    const auto spells = [&](BytesView name) { return spellings.find(name) != BytesView::npos; };
+    if (is_text && spells("\"") && !spells(R"("bit")")) continue;  // Its cell was text before too.
+    if (spells(R"("number")") && parse_number<double>(value) && number_in(value) != number_in(text)) continue;
+    if (parse_number<double>(json::unquote(text)) || spelt_by(text)) return key;
   }
   return {};
 }

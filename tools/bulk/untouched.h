@@ -18,8 +18,29 @@ SavedAs form_of_geojson(BytesView record);
 // Those of its properties that hold words. GDAL reads no dates in a column that has any.
 void add_worded_keys(PropertyKeys& keys, Feature feature);
 
+// The fields of GeoJSON that have several types, of which GDAL makes one. A list's elements count too.
+class MixedFields {
+ public:
+  void add(Feature given);
+  [[nodiscard]] bool has(BytesView key) const;
+
+  // These give the key of a property whose change a program may have made by itself, or nothing.
+  // When QGIS merges features, it clears values in such a field.
+  [[nodiscard]] BytesView first_cleared(Feature saved, Feature given) const;
+  // GDAL 3.6 keeps only as much of a text there as is JSON, such as 12 of 12A.
+  [[nodiscard]] BytesView first_cut(Feature saved, Feature given) const;
+
+ private:
+  struct Types {
+    std::set<char> outer, inner;
+    bool has_dates = false, has_times = false;  // Or text that begins like them. To GDAL these are two types.
+  };
+  std::map<Bytes, Types, std::less<>> types_;
+};
+
 struct FileColumns {
   const PropertyKeys &all, &worded;
+  const MixedFields& mixed;
 };
 
 // `saved`, with each value and vertex as `given` has it wherever they differ only in spelling, in null for
@@ -28,9 +49,10 @@ struct FileColumns {
 Bytes with_untouched_as_given(Feature saved, Feature given, FileColumns columns, SavedAs form);
 // The key of a property that is text in just one of the two, and null in neither. Empty if there is none.
 // If the object `types` has any columns, it is one without a type there, and its text must spell a value.
-BytesView first_retyped(Feature saved, Feature given, BytesView types);
+// In a column of text that has other values `spelt` in it, only text that has become that value counts.
+BytesView first_retyped(Feature saved, Feature given, BytesView types, BytesView spelt);
 
-// The next three give the key of a property whose change a program may have made by itself, or nothing.
+// The next two give the key of a property whose change a program may have made by itself, or nothing.
 
 // A spreadsheet takes text such as 0301 in a CSV file for a number, and rounds a long integer.
 BytesView first_taken_for_number(Feature saved, Feature given);
@@ -38,15 +60,5 @@ BytesView first_taken_for_number(Feature saved, Feature given);
 // GDAL 3.6 takes text such as 1/2/3 or "8:00 to 16:00" in GeoJSON for a date or a time, unless it is
 // `worded`.
 BytesView first_taken_for_time(Feature saved, Feature given, const PropertyKeys& worded);
-
-// When QGIS merges features of GeoJSON, it clears values in a field that has several types.
-class MixedFields {
- public:
-  void add(Feature given);
-  [[nodiscard]] BytesView first_cleared(Feature saved, Feature given) const;
-
- private:
-  std::map<Bytes, std::set<char>, std::less<>> types_;
-};
 
 }  // namespace varde

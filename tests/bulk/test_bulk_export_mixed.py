@@ -1,0 +1,86 @@
+"""A field of several types keeps its untouched values in an export, and takes what is entered."""
+
+import json
+
+import pytest
+from osgeo import ogr
+from service import point
+
+from bulk.test_bulk import load
+from bulk.test_bulk_formats import export, refusal
+
+
+class Houses:
+    def __init__(self, cluster, live, name, path, values):
+        self.cluster, self.live, self.name, self.path = cluster, live, name, path
+        self.ids = live.add(name, *(point(1, 1, row=row, v=value) for row, value in enumerate(values)))
+        export(cluster, name, path)
+
+    def edit(self, row, /, **values):
+        source = ogr.Open(str(self.path), 1)
+        layer = source.GetLayer(0)
+        [house] = [one for one in layer if one["row"] == row]
+        for key, value in values.items():
+            house[key] = value
+        assert layer.SetFeature(house) == 0
+
+    def send(self, *options):
+        return load(self.cluster, self.name, self.path, "--upsert", *options, check=False)
+
+    def stored(self, key="v"):
+        return json.dumps([self.live.item(self.name, id)["properties"][key] for id in self.ids])
+
+
+@pytest.fixture
+def houses_in(cluster, live, roads, tmp_path):
+    return lambda ending, values: Houses(cluster, live, roads, tmp_path / f"houses.{ending}", values)
+
+
+@pytest.mark.parametrize(
+    "values",
+    [
+        [7, "none", 1.5, True, {"a": 1}],
+        [["ash", "elm"], "oak", 5, True, [1, 2], [1.5]],
+        [[1.5], 7, True, [True]],
+        [["a"], [1, 2]],
+        ["oak", "[1]"],
+    ],
+)
+def test_the_type_that_gdal_gives_a_field_is_no_edit(houses_in, values):
+    houses = houses_in("geojson", values)
+    for row in (0, 10):
+        houses.edit(row, row=row + 10)
+        done = houses.send("--overwrite")
+        assert done.returncode == 0 and 'stays as the map has it: "v"' in done.stderr
+        assert houses.stored() == json.dumps(values) and houses.stored("row").startswith(f"[{row + 10},")
+
+
+@pytest.mark.parametrize("text", ["12A", "2020-01-02", "1.50 m", "true story", "[1] x", '"A" b', "'A' b"])
+@pytest.mark.parametrize("other", [7, [1, 2], "10:00:00"])
+def test_text_that_gdal_cuts_is_never_stored(houses_in, text, other):
+    houses = houses_in("geojson", [other, text])
+    for row in (0, 10):
+        houses.edit(row, row=row + 10)
+        done = houses.send()
+        assert done.returncode == 0 or '"v" has lost the end of its text' in done.stderr
+        assert houses.stored() == json.dumps([other, text])
+
+
+def test_edits_of_such_a_field_are_stored(houses_in):
+    houses = houses_in("geojson", [7, "none", "8", "old", "12A"])
+    collection = json.loads(houses.path.read_text())
+    for feature in collection["features"]:
+        feature["properties"]["v"] = ["7B", 1950, 8, ["new"], 12][feature["properties"]["row"]]
+    rows = ",\n".join("{ " + json.dumps({"type": "Feature"} | one)[1:] for one in collection["features"])
+    houses.path.write_text(f'{{"type": "FeatureCollection", "features": [\n{rows}\n]}}')
+    assert "lost the end of its text" in refusal(houses.send())
+    assert houses.stored() == json.dumps(["7B", 1950, 8, ["new"], "12A"])
+    assert houses.send("--overwrite").returncode == 0 and houses.stored().endswith(" 12]")
+
+
+@pytest.mark.parametrize("ending", ["xlsx", "ods"])
+def test_a_spreadsheets_mixed_column_takes_text_for_a_number_and_back(houses_in, ending):
+    houses = houses_in(ending, [7, "12A", "007"])
+    houses.edit(0, v="07")
+    houses.edit(2, v="8")
+    assert houses.send().returncode == 0 and houses.stored() == json.dumps(["07", "12A", 8])
