@@ -50,7 +50,7 @@ So the test for a nameless GDAL stays. It respells nothing by itself. GDAL withi
 
 ## A third look at the GIS clients
 
-GDAL's rows fell to [one idea](gdal-sample.md). QGIS's were read again against its source, and their tests still fail with 3.44.7.
+[One idea](gdal-sample.md) mended GDAL's rows, and had to be undone. QGIS's were read again against its source, and their tests still fail with 3.44.7.
 
 | Row | Weighed, and not built |
 | --- | --- |

@@ -10,4 +10,4 @@
 
 **Test.** `test_gdal_makes_up_no_number_for_a_missing_field_named_id`.
 
-**Cost.** A small commit for each such layer that is opened, and one read at each further node that serves any layer.
+**Cost.** A survey and a small commit for each such layer that is opened, and one read at each further node that serves any layer.

@@ -6,8 +6,9 @@ from contextlib import contextmanager
 
 import pytest
 import requests
+from gis import gdal_links
 from relay import relay_to
-from service import feature, line, point
+from service import point
 
 from gis_clients.test_profiles import BOTH
 
@@ -43,19 +44,31 @@ def losing(service, part, after_sending=False):
     assert lost
 
 
+@contextmanager
+def hiding_the_sample(service, collection):
+    """The URL of a proxy that fetches the sample under another opening, so that no node has a note of it."""
+    hidden = []
+    with relay_to(service.url) as relay:
+
+        class Hides(relay.RequestHandlerClass):
+            def do_GET(self):
+                if not hidden and "/items" in self.path:
+                    hidden.append(self.path)
+                    other = gdal_links(service, collection)
+                    other.get("/schema", profile="geojson")
+                    self.path = other.url.removeprefix(service.url) + self.path[self.path.index("/items") :]
+                self.relay()
+
+        relay.RequestHandlerClass = Hides
+        yield relay.url
+    assert hidden
+
+
 @pytest.mark.parametrize("ogr2ogr", BOTH)
-def test_gdal_finds_the_ids_of_a_filter(live, ogr2ogr):
-    houses, names = live.collection(ids="client"), ["B", "B#1", "C?", "D"]
-    live.add(houses, *(point(n, 1, name=name) | {"id": name} for n, name in enumerate(names)))
-    for where, meant in {
-        "id = 'B#1'": ["B#1"],
-        "id = 'C?' OR id = 'D'": ["C?", "D"],
-        "id = 'B' OR name = 'D'": ["B", "D"],
-        "NOT (id = 'B')": names[1:],
-        "id = 'E'": [],
-    }.items():
-        found = values_in(copy(ogr2ogr, live.url, houses, "-where", where))
-        assert [house["name"] for house in found] == meant, where
+def test_gdal_looks_up_one_id_exactly(live, ogr2ogr):
+    houses = live.collection(ids="client")
+    live.add(houses, *(point(n, 1, name=name) | {"id": name} for n, name in enumerate("aAb")))
+    assert values_in(copy(ogr2ogr, live.url, houses, "-where", "id = 'a'")) == [{"name": "a"}]
 
 
 @pytest.mark.parametrize("ogr2ogr", BOTH)
@@ -67,44 +80,33 @@ def test_the_id_stays_the_first_field(live, roads, ogr2ogr, size):
     assert sorted(found) == [("id", id) for id in sorted(ids)]
 
 
-def plot(*height):
-    ring = [[x, y, *height] for x, y in ((1, 1), (1, 2), (2, 2), (1, 1))]
-    return feature({"type": "MultiPolygon", "coordinates": [[ring]]})
-
-
 @pytest.mark.parametrize("ogr2ogr", BOTH)
-@pytest.mark.parametrize("shape", [lambda *z: point(1, 1, *z), lambda *z: line((1, 1, *z), (2, 2, *z)), plot])
-def test_gdal_declares_heights_that_its_first_page_lacks(live, tmp_path, ogr2ogr, shape):
-    wells, file = live.collection(ids="client"), tmp_path / "wells.shp"
-    live.add(wells, *(shape() | {"id": n} for n in range(60)))
-    last = live.ids(wells)[-1]
-    for heights in (False, True):
-        command = [*ogr2ogr, "-overwrite", "-oo", "PAGE_SIZE=10", file, f"OAPIF:{live.url}/gdal", wells]
-        subprocess.run(command, timeout=120, check=True)
-        copied = json.loads(subprocess.check_output(["ogr2ogr", "-f", "GeoJSON", "/vsistdout/", file]))
-        assert len(copied["features"]) == 60
-        shapes = json.dumps([well["geometry"] for well in copied["features"]])
-        assert ("1.0, 1.0, " in shapes, "1.0, 1.0, 5.0" in shapes) == (heights, heights)
-        live.call("PUT", f"/collections/{wells}/items/{last}", 204, json=shape(5))
-        for path in tmp_path.glob("wells.*"):
-            path.unlink()
+@pytest.mark.parametrize("size", [1, 10, 1000])
+@pytest.mark.parametrize("code", [50, "1-2-3"])
+def test_a_first_page_that_is_taken_for_the_sample_is_true(live, roads, ogr2ogr, size, code):
+    stored = [{"name": f"Road {n}", "speed": 30 + n, "lit": False, "km/h": code} for n in range(3)]
+    ids = live.add(roads, *(point(1 + n, 1, 7, **values) for n, values in enumerate(stored)))
+    with hiding_the_sample(live, roads) as url:
+        done = copy(ogr2ogr, url, roads, "-oo", f"PAGE_SIZE={size}", "-limit", str(min(size, 3)))
+    if done.returncode != 0:  # Its first page differs from its sample.
+        assert ogr2ogr != ["ogr2ogr"] and "open it again" in done.stderr
+        return
+    found = json.loads(done.stdout)["features"]
+    assert len(found) == min(size, 3)
+    for road in found:
+        n = ids.index(road["properties"].pop("id"))
+        assert {k: v for k, v in road["properties"].items() if v is not None} == stored[n]
+        assert road["geometry"]["coordinates"] == [1 + n, 1, 7]
 
 
-@pytest.mark.parametrize("ogr2ogr", BOTH)
-def test_gdal_keeps_late_fields_though_its_schema_was_lost_on_the_way_back(live, roads, ogr2ogr):
-    stored = [{"width": 1, "code": 1} for _ in range(30)]
-    stored[-1] = {
-        "width": 2.5,
-        "code": "12B",
-        "lit": True,
-        "ref": 2**40,
-        "built": "2024-02-29",
-        "note": "1-2-3",
-    }
-    live.add(roads, *(point(1 + n, 1 + n, **values) for n, values in enumerate(stored)))
-    with losing(live, "/schema", after_sending=True) as url:
-        found = values_in(copy(ogr2ogr, url, roads, "-oo", "PAGE_SIZE=10"))
-    assert found == [{"width": 1, "code": "1"}] * 29 + stored[-1:]
+def test_a_sample_has_no_feature_that_is_not_stored(live, roads):
+    live.add(roads, point(1, 1, lanes=2), point(2, 2, 5, name="High Street"))
+    layer = gdal_links(live, roads)
+    layer.get("/schema", profile="geojson")
+    found, stored = layer.get("/items", limit=10)["features"], live.features(roads)
+    assert [[one[part] for part in ("id", "geometry", "properties")] for one in found] == [
+        [one[part] for part in ("id", "geometry", "properties")] for one in stored
+    ]
 
 
 @pytest.mark.parametrize("ogr2ogr", BOTH)

@@ -4,7 +4,7 @@ import json
 from pathlib import Path
 
 import pytest
-from gis import qgis_layer
+from gis import LIKE_GDAL, gdal_links, qgis_layer
 from service import line, point, update
 
 from gis_clients import test_api_qgis
@@ -107,3 +107,14 @@ def test_real_qgis_shows_the_rows_of_a_filter(live, tmp_path, field, expression)
     ]
     if remote != local:
         pytest.fail(f"it shows {remote}, not {local}")
+
+
+@known("before 3.7 GDAL has no name, and asks for its first page just as for its sample")
+@pytest.mark.parametrize("got", [[], ["/schema?profile=geojson"]])
+def test_an_old_gdal_gets_no_features_after_a_proxy_has_refused_their_fields(live, roads, got):
+    live.add(roads, point(1, 1, **{"km/h": 1}))
+    layer = gdal_links(live, roads, LIKE_GDAL | {"User-Agent": ""})
+    for path in got:
+        layer.get(path)
+    if layer.call("GET", "/items?limit=10", None).ok:
+        pytest.fail("it goes on without fields")

@@ -77,6 +77,27 @@ def test_guests_notes_have_a_quota_and_their_reads_go_on(make_cluster):
     assert is_noted(staff.guest.secret)
 
 
+def test_guests_quota_never_parts_the_note_of_a_sample_from_that_of_its_schema(make_cluster):
+    staff = Staff(make_cluster(nodes=2, tls=True))
+    wells = staff.root.collection()
+    staff.root.add(wells, point(10, 60, code="1-2-3"))
+    staff.root.run("group", "set", "anonymous", "--role=reader", "--collections", wells)
+    reader, elsewhere = staff.bearer("", 0), staff.bearer("", 1)
+    for one in reader, elsewhere:
+        one.http.headers.update(GDAL)
+
+    def get_schema():
+        items = linked(reader.get(f"/collections/{wells}"), "items").removeprefix(reader.url)
+        reader.get(items.replace("/items", "/schema"), profile="geojson")
+        return items
+
+    early = [get_schema() for _ in range(10)]
+    assert not all(elsewhere.call("GET", get_schema() + "?limit=1", None).ok for _ in range(300))
+    for items in early:
+        reader.get(items, limit=1)
+        elsewhere.get(items, limit=1, bbox="9,59,11,61")
+
+
 def test_guests_notes_take_few_bytes_and_their_later_values_are_still_checked(make_cluster):
     staff = Staff(make_cluster(nodes=1, tls=True))
     wells = staff.root.collection(ids="client")

@@ -44,6 +44,17 @@ std::string_view step_of(const Call& call) {
   return path.ends_with("/items") && call.parameters.size() == 1 && call.parameter("limit") ? kSample : "";
 }
 
+// A guest pays for both steps' notes with the schema's. If only that were stored, another node would take the
+// first page for the sample.
+Task<bool> may_note_step(Call& call, std::string_view step, bool is_repeated) {
+  constexpr size_t kBytesOfASecondNote = 128;
+  if (step == kSchema || !call.is_stranger) co_return may_store_note(call, kBytesOfASecondNote);
+  if (is_repeated) co_return false;
+  const Result<bool> is_paid = co_await call.database.keys().is_noted(
+      name_of_step(call, kSchema), call.opening->home(), call.env.now() + kRefreshPatience);
+  co_return is_paid ? *is_paid : may_store_note(call);
+}
+
 // The host's own record serves a reader that keeps its connection, also while nothing can be written.
 // An opening in an outage holds only at its own host, and the shard of its notes may be the one that is away.
 Task<> record_step(Call& call, std::string_view step, Status end) {
@@ -51,10 +62,15 @@ Task<> record_step(Call& call, std::string_view step, Status end) {
   if (call.collection.size() > kLongestText) co_return;
   if (!end && end.error().detail.size() > kLongestText) end = Error{end.error().code, "it was refused"};
   if (end && call.session.gone && call.session.gone()) end = Error{Errc::unavailable, "its connection ended"};
+  const bool is_repeated = call.recent_steps->find(name_of_step(call, step)).has_value();
   call.recent_steps->record(name_of_step(call, step), end);
-  if (!end || is_in_an_outage(call) || !may_store_note(call)) co_return;
-  std::ignore = co_await call.database.keys().note(name_of_step(call, step), call.opening->home(),
-                                                   call.env.now() + kCatalogPatience);
+  if (!end || is_in_an_outage(call)) co_return;
+  if (!co_await may_note_step(call, step, is_repeated)) co_return;
+  const Instant deadline = call.env.now() + kCatalogPatience;
+  if (step == kSample && !is_repeated) {
+    if (!co_await note_id_field(call, deadline)) co_return;
+  }
+  std::ignore = co_await call.database.keys().note(name_of_step(call, step), call.opening->home(), deadline);
 }
 
 // Nothing if no node is known to have answered it.
@@ -136,6 +152,7 @@ class Gdal final : public Profile {
   }
 
   Task<Status> show(Call& call, const Dataset& dataset, Page& page) const override {
+    CO_TRY(check_follows_no_sample(call));
     CO_TRY(co_await check_fields_were_given(call, dataset.id, page));
     if (release_of_qgis(call) == 0) {
       CO_TRY(co_await check_given_types(call, dataset.id, page));
@@ -157,7 +174,7 @@ class Gdal final : public Profile {
       co_return co_await keep_text_for_gdal(call, page);
     }
     if (call.catalog.format() < kStepsFormat) co_return Done{};
-    co_return co_await make_sample_for_gdal(call, dataset.id, page);
+    co_return co_await finish_sample_for_gdal(call, dataset.id, page);
   }
 };
 

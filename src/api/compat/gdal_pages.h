@@ -18,7 +18,7 @@ Task<Status> widen_sample_for_gdal(Call& call, CollectionId collection, Page& pa
 Task<Status> spell_for_gdal(Call& call, const Dataset& dataset, Page& page);
 
 // It also types each later page by itself, and would give the text 1-2-3 as 2001/02/03. This prevents that.
-// It is not for the sample, to which it would add fields.
+// In the sample, it gives the layer the empty fields `_id`, `_rev` and `varde:unused`.
 Task<Status> keep_text_for_gdal(Call& call, Page& page);
 
 }  // namespace varde::api

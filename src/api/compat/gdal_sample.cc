@@ -12,97 +12,42 @@ namespace {
 
 using namespace field_types;
 
-constexpr BytesView kId = R"("id")", kAnyText = R"("text")", kNoId = "null";
-
-// A value that leads GDAL to a type which holds those kinds. Lists come as text.
-BytesView example_of(uint32_t kinds) {
-  constexpr std::array<std::pair<uint32_t, BytesView>, 7> kExamples{{
-      {0, "null"},
-      {bits_of(boolean), "true"},
-      {bits_of(int32), "1"},
-      {kIntegers, "1099511627776"},
-      {kDoubles, "0.5"},
-      {bits_of(date), R"("2000-01-01")"},
-      {bits_of(date_time), R"("2000-01-01T00:00:00Z")"},
-  }};
-  for (const auto& [holds, example] : kExamples) {
-    if (within(kinds, holds)) return example;
-  }
-  return kAnyText;
-}
-
-Geometry with_heights(GeometryType type) {
-  if (has_parts(type)) return {type, {}, {with_heights(part_type(type))}};
-  const Path ring{{0, 0, 1}, {1, 0, 1}, {0, 1, 1}, {0, 0, 1}};
-  return {type, {type == GeometryType::point ? Path{ring.front()} : ring}, {}};
-}
-
-// It gives the layer heights if any feature has them, and leaves its type as it is.
-Geometry example_shape(const Traits& traits, BytesView rows) {
-  const auto shapes = traits.fields.find(Bytes(Traits::kGeometry));
-  if (shapes == traits.fields.end() || (shapes->second.kinds & bits_of(Traits::kHeights)) == 0) return {};
-  while (!rows.empty()) {
-    const Feature feature = take_row(rows).first;
-    if (!feature.has_geometry()) continue;
-    GeometryType type{};
-    for_each_trait(feature, [&](BytesView key, uint8_t kind, uint32_t /*place*/) {
-      if (key == Traits::kGeometry && kind != Traits::kHeights) type = static_cast<GeometryType>(kind);
-    });
-    return with_heights(type);
-  }
-  return {};
-}
-
-// The schema types most fields. These values type them alike, for a GDAL whose schema was lost on its way.
-BytesView value_in_sample(const Traits& traits, const json::Member& member) {
-  if (gdal_must_sample(member.key))
-    return kind_of(member.value) == text && looks_like_a_date(member.value) ? kAnyText : member.value;
-  const auto field = traits.fields.find(Bytes(member.key));
-  return field == traits.fields.end() ? member.value : example_of(field->second.kinds);
-}
-
-Bytes with_every_field(const Traits& traits, BytesView properties) {
-  json::ObjectWriter values;
-  std::set<BytesView> present{Traits::kGeometry};
-  for (const json::Member& member : json::members(properties)) {
-    values.add(member);
-    present.insert(member.key);
-  }
-  charge(Duration(300ns) * traits.fields.size() + per_kilobyte(2us, properties.size()));
-  for (const auto& [key, field] : traits.fields) {
-    if (!present.contains(key) && !gdal_must_sample(key)) values.add({key, example_of(field.kinds)});
-  }
-  return values.finish();
-}
-
-// If the first id is text, GDAL answers any filter that has `id = 'a'` by fetching one id, unescaped. A value
-// gives the layer the same field.
-Bytes with_id_as_a_value(Feature first) {
-  json::ObjectWriter values;
-  const BytesView own = json::find(first.properties(), kId);
-  values.add({kId, own.empty() || own == "null" ? kAnyText : own});
-  for (const json::Member& member : json::members(first.properties())) {
-    if (member.key != kId) values.add(member);
-  }
-  return with_id(Feature(with_properties(first, values.finish())), first.id(), kNoId);
-}
+constexpr BytesView kId = R"("id")";
 
 std::string fact_of_id_field(const Call& call, bool has_numbers) {
   return fmt::format("{} {} has numbers in id: {}", call.opening->token, call.collection, has_numbers);
 }
 
-Task<> record_id_field(Call& call, const Traits& traits, Feature first) {
-  const auto field = traits.fields.find(Bytes(kId));
+Task<Result<bool>> has_numbers_in_id(Call& call, CollectionId collection, Feature first) {
   const BytesView value = json::find(first.properties(), kId);
-  const bool has_numbers = has_text_id(first) && field != traits.fields.end() &&
-                           (field->second.kinds & kTexts) == 0 && !value.empty() && value != "null";
-  call.recent_steps->record(fact_of_id_field(call, has_numbers), Done{});
-  if (!has_numbers || is_in_an_outage(call) || !may_store_note(call)) co_return;
-  std::ignore = co_await call.database.keys().note(fact_of_id_field(call, true), call.opening->home(),
-                                                   call.env.now() + kRefreshPatience);
+  if (!has_text_id(first) || value.empty() || value == "null") co_return false;
+  Result<Traits> surveyed = co_await traits_of(call, collection);
+  if (surveyed.is(Errc::too_large)) co_return false;
+  const Traits traits = CO_TRY(std::move(surveyed));
+  const auto field = traits.fields.find(Bytes(kId));
+  co_return field != traits.fields.end() && (field->second.kinds & kTexts) == 0;
+}
+
+// Whether the page would make dates of the text in a field that no schema can type.
+Task<bool> misleads_about_text(Env& env, const Page& page) {
+  constexpr uint32_t kTextLikeADate = 1, kOtherText = 2;
+  const FieldMarks fields = co_await marks_on(env, page, [](BytesView value) -> uint32_t {
+    if (kind_of(value) != text) return 0;
+    return looks_like_a_date(value) ? kTextLikeADate : kOtherText;
+  });
+  co_return std::ranges::any_of(fields, [](const auto& field) {
+    return gdal_must_sample(field.first) && field.second == kTextLikeADate;
+  });
 }
 
 }  // namespace
+
+Task<Status> note_id_field(Call& call, Instant deadline) {
+  const std::string fact = fact_of_id_field(call, true);
+  if (call.recent_steps->find(fact))
+    CO_TRY(co_await call.database.keys().note(fact, call.opening->home(), deadline));
+  co_return Done{};
+}
 
 Task<Status> keep_ids_out_of_numbers(Call& call, Page& page) {
   if (call.recent_steps->find(fact_of_id_field(call, false))) co_return Done{};
@@ -119,26 +64,13 @@ Task<Status> keep_ids_out_of_numbers(Call& call, Page& page) {
   co_return Done{};
 }
 
-Task<Status> make_sample_for_gdal(Call& call, CollectionId collection, Page& page) {
+Task<Status> finish_sample_for_gdal(Call& call, CollectionId collection, Page& page) {
   if (page.count == 0) co_return Done{};
-  Result<Traits> surveyed = co_await traits_of(call, collection);
-  const Traits traits = surveyed.is(Errc::too_large) ? Traits() : CO_TRY(std::move(surveyed));
-
-  const auto spell = [&](const json::Member& member) { return Bytes(value_in_sample(traits, member)); };
-  co_await rewrite_rows(call.env, page, [&](Feature feature) { return respelt(feature, spell); });
-
-  BytesView rest = page.rows;
-  const auto [first, version] = take_row(rest);
-  const bool as_text = has_text_id(first);
-  co_await record_id_field(call, traits, first);
-  const Bytes shape = CO_TRY(make_feature(example_shape(traits, page.rows), "null"));
-  const Bytes example = with_properties(Feature(shape), with_every_field(traits, first.properties()));
-  Bytes rows;
-  append_row(rows, Feature(as_text ? with_id_as_a_value(first) : Bytes(first.bytes())), version);
-  rows += rest;
-  append_row(rows, Feature(with_id(Feature(example), first.id(), as_text ? kAnyText : kNoId)), version);
-  page.rows = std::move(rows);
-  ++page.count;
+  BytesView rows = page.rows;
+  const bool has_numbers = CO_TRY(co_await has_numbers_in_id(call, collection, take_row(rows).first));
+  call.recent_steps->record(fact_of_id_field(call, has_numbers), Done{});
+  CO_TRY(co_await keep_ids_out_of_numbers(call, page));
+  if (co_await misleads_about_text(call.env, page)) CO_TRY(co_await keep_text_for_gdal(call, page));
   refuse_after_sample(page);
   co_return Done{};
 }

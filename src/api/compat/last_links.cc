@@ -14,7 +14,14 @@ Error retyped() {
 
 }  // namespace
 
-void refuse_after_sample(Page& sample) { sample.next = kSample; }
+void refuse_after_sample(Page& sample) { sample.next.insert(0, kSample); }
+
+Status check_follows_no_sample(const Call& call) {
+  if (!call.parameter("cursor").value_or("").starts_with(kSample)) return Done{};
+  return Error{
+      Errc::conflict,
+      "GDAL's sample of this layer went astray, so it may lack fields or misread them; open it again"};
+}
 
 Status refuse_after_last_page(Page& page) {
   if (page.count == 0) return retyped();
@@ -27,10 +34,7 @@ bool ends_in_a_refusal(const Call& call) {
 }
 
 Result<Search> follow_last_links(Search search) {
-  if (search.cursor == kSample)
-    return Error{Errc::conflict,
-                 "GDAL's first page went astray, so the features that it has read are not the layer's; "
-                 "open it again"};
+  if (search.cursor.starts_with(kSample)) search.cursor.erase(0, kSample.size());
   if (search.cursor == kRetyped) return retyped();
   if (search.cursor.starts_with(kRetyped)) search.cursor.erase(0, kRetyped.size());
   return search;
