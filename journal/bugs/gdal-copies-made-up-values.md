@@ -8,8 +8,9 @@
 0.4.0 could likewise give the word `text`, for text like a date in a field named `id` or like `km/h`.
 
 **Fix.** A sample has only true rows. For such text it takes GeoCouch's form, as later pages do. A guest pays for both notes with the first.
+A node without the notes also served later pages unprotected, so that GDAL made a date of `1-2-3`, and 0 of a missing `id`. It now works out what they would say.
 
-**Test.** `test_a_first_page_that_is_taken_for_the_sample_is_true`, `test_a_sample_has_no_feature_that_is_not_stored`, `test_gdal_looks_up_one_id_exactly` and `test_guests_quota_never_parts_the_note_of_a_sample_from_that_of_its_schema`.
+**Test.** `test_a_first_page_that_is_taken_for_the_sample_is_true`, `test_a_sample_has_no_feature_that_is_not_stored`, `test_gdal_looks_up_one_id_exactly`, `test_a_guests_later_page_is_spelt_alike_at_a_node_without_notes` and `test_guests_quota_never_parts_the_note_of_a_sample_from_that_of_its_schema`.
 
 **Cost.** The three bugs that the made-up sample mended are open again. GeoCouch's form gives those few layers the empty fields `_id`, `_rev` and `varde:unused`. A guest's sample takes one more read.
 

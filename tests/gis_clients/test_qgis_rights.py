@@ -98,6 +98,31 @@ def test_guests_quota_never_parts_the_note_of_a_sample_from_that_of_its_schema(m
         elsewhere.get(items, limit=1, bbox="9,59,11,61")
 
 
+def test_a_guests_later_page_is_spelt_alike_at_a_node_without_notes(make_cluster):
+    staff = Staff(make_cluster(nodes=2, tls=True))
+    wells = staff.root.collection(ids="client")
+    staff.root.add(
+        wells, *(point(1, 1) | {"id": id, "properties": {"id": 5, "code": "1-2-3"}} for id in "abc")
+    )
+    last = staff.root.ids(wells)[-1]
+    staff.root.call("PUT", f"/collections/{wells}/items/{last}", 204, json=point(1, 1, code="1-2-3"))
+    staff.root.run("group", "set", "anonymous", "--role=reader", "--collections", wells)
+    reader, elsewhere = staff.bearer("", 0), staff.bearer("", 1)
+    for one in reader, elsewhere:
+        one.http.headers.update(GDAL)
+
+    for _ in range(300):
+        items = linked(reader.get(f"/collections/{wells}"), "items").removeprefix(reader.url)
+        reader.get(items.replace("/items", "/schema"), profile="geojson")
+        if not elsewhere.call("GET", items + "?limit=2", None).ok:
+            break
+    else:
+        pytest.fail("the quota never ran out")
+    reader.get(items, limit=2)
+    link = linked(reader.get(items, limit=2), "next").removeprefix(reader.url)
+    assert elsewhere.get(link)["features"] == reader.get(link)["features"]
+
+
 def test_guests_notes_take_few_bytes_and_their_later_values_are_still_checked(make_cluster):
     staff = Staff(make_cluster(nodes=1, tls=True))
     wells = staff.root.collection(ids="client")

@@ -67,7 +67,7 @@ Task<> record_step(Call& call, std::string_view step, Status end) {
   if (!end || is_in_an_outage(call)) co_return;
   if (!co_await may_note_step(call, step, is_repeated)) co_return;
   const Instant deadline = call.env.now() + kCatalogPatience;
-  if (step == kSample && !is_repeated) {
+  if (step == kSample) {
     if (!co_await note_id_field(call, deadline)) co_return;
   }
   std::ignore = co_await call.database.keys().note(name_of_step(call, step), call.opening->home(), deadline);
@@ -159,7 +159,9 @@ class Gdal final : public Profile {
     } else {
       CO_TRY(co_await check_given_types_at_the_end(call, dataset.id, page));
     }
-    const bool has_schema = call.opening && CO_TRY(co_await end_of_step(call, kSchema));
+    // Under the root only a reader with the schema has got a cursor, though this node may have no note of it.
+    bool has_schema = call.opening && !call.profile_root.empty() && call.parameter("cursor");
+    if (call.opening && !has_schema) has_schema = CO_TRY(co_await end_of_step(call, kSchema)).has_value();
     // A client without a name shows that it is GDAL by fetching the schema that only GDAL reads.
     if (!has_schema && call.profile_root.empty() && name_of_client(call).empty() &&
         call.catalog.format() >= kStepsFormat)
@@ -169,7 +171,9 @@ class Gdal final : public Profile {
     CO_TRY(co_await spell_for_gdal(call, dataset, page));
     if (!has_schema) co_return Done{};
     // Before 3.7 it asks for its first page just as for its sample.
-    if (step_of(call) != kSample || CO_TRY(co_await end_of_step(call, kSample))) {
+    const std::optional<Status> sample = CO_TRY(co_await end_of_step(call, kSample));
+    if (step_of(call) != kSample || sample) {
+      if (!sample || !*sample) CO_TRY(co_await work_out_id_field(call, dataset.id));
       CO_TRY(co_await keep_ids_out_of_numbers(call, page));
       co_return co_await keep_text_for_gdal(call, page);
     }

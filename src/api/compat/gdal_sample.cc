@@ -5,6 +5,7 @@
 #include "api/compat/gdal_pages.h"
 #include "api/compat/last_links.h"
 #include "api/compat/page_values.h"
+#include "api/profile.h"
 #include "coordinator/workspace/keys.h"
 
 namespace varde::api {
@@ -28,6 +29,14 @@ Task<Result<bool>> has_numbers_in_id(Call& call, CollectionId collection, Featur
   co_return field != traits.fields.end() && (field->second.kinds & kTexts) == 0;
 }
 
+Task<Status> record_id_field(Call& call, CollectionId collection, const Page& first) {
+  if (first.count == 0) co_return Done{};
+  BytesView rows = first.rows;
+  const bool has_numbers = CO_TRY(co_await has_numbers_in_id(call, collection, take_row(rows).first));
+  call.recent_steps->record(fact_of_id_field(call, has_numbers), Done{});
+  co_return Done{};
+}
+
 // Whether the page would make dates of the text in a field that no schema can type.
 Task<bool> misleads_about_text(Env& env, const Page& page) {
   constexpr uint32_t kTextLikeADate = 1, kOtherText = 2;
@@ -49,6 +58,20 @@ Task<Status> note_id_field(Call& call, Instant deadline) {
   co_return Done{};
 }
 
+Task<Status> work_out_id_field(Call& call, CollectionId collection) {
+  for (const bool has_numbers : {false, true}) {
+    if (call.recent_steps->find(fact_of_id_field(call, has_numbers))) co_return Done{};
+  }
+  Session session = call.session;
+  Search search{.workspace = call.workspace,
+                .query = {.collection = collection},
+                .limit = 1,
+                .track = false,
+                .ordered = true};
+  const Page first = CO_TRY(co_await first_rows(call, session, std::move(search)));
+  co_return co_await record_id_field(call, collection, first);
+}
+
 Task<Status> keep_ids_out_of_numbers(Call& call, Page& page) {
   if (call.recent_steps->find(fact_of_id_field(call, false))) co_return Done{};
   if (!call.recent_steps->find(fact_of_id_field(call, true))) {
@@ -66,9 +89,7 @@ Task<Status> keep_ids_out_of_numbers(Call& call, Page& page) {
 
 Task<Status> finish_sample_for_gdal(Call& call, CollectionId collection, Page& page) {
   if (page.count == 0) co_return Done{};
-  BytesView rows = page.rows;
-  const bool has_numbers = CO_TRY(co_await has_numbers_in_id(call, collection, take_row(rows).first));
-  call.recent_steps->record(fact_of_id_field(call, has_numbers), Done{});
+  CO_TRY(co_await record_id_field(call, collection, page));
   CO_TRY(co_await keep_ids_out_of_numbers(call, page));
   if (co_await misleads_about_text(call.env, page)) CO_TRY(co_await keep_text_for_gdal(call, page));
   refuse_after_sample(page);

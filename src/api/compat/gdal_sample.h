@@ -10,6 +10,8 @@ namespace varde::api {
 Task<Status> finish_sample_for_gdal(Call& call, CollectionId collection, Page& page);
 // Tells other nodes what keep_ids_out_of_numbers() must know of this node's sample.
 Task<Status> note_id_field(Call& call, Instant deadline);
+// For a node that has no note of the sample: finds that from the collection's first feature.
+Task<Status> work_out_id_field(Call& call, CollectionId collection);
 
 // GDAL gives a feature that lacks the field `id` its own id there, and makes 0 of that if the sample has made
 // it a field of numbers.
