@@ -283,14 +283,17 @@ class Transaction(_Reader):
         if self._sent is None:
             self._sent = f'{{"reads":{encoded(self._receipts)},"writes":[{",".join(self._writes)}]}}'
         try:
-            json = self._transport.send(
+            reply = self._transport.send(
                 "POST",
                 f"{self._root}/transactions",
                 self._sent,
                 headers=headers,
                 near=self._near,
                 tries=self._tries,
-            ).checked()
+            )
+            if reply.status >= 300 and not self._is_committed:
+                self._tries = Tries()  # Or the cluster would repeat this refusal.
+            json = reply.checked()
         except OutcomeUnknown as error:
             error.retry = self.commit
             raise

@@ -127,14 +127,16 @@ Reply respond_with_changes(Call& call, const OwnChanges& changes) {
 
 Reply refuse(Call& call, const Conflicts& conflicts, std::string detail) {
   if (!conflicts.violations.empty()) co_return refuse_violations(call, conflicts.violations);
-  const size_t count = conflicts.list.size();
   std::vector<JsonText::Member> members = surroundings(call, conflicts);
   std::vector<JsonText> list = CO_TRY(
       co_await describe(call, conflicts.list, conflicts.up_to.empty() ? Features::none : Features::all));
-  if (count == 0 && !conflicts.up_to.empty() && detail.empty()) {
+  const size_t count = list.size();  // Without those of hidden collections.
+  if (conflicts.list.empty() && !conflicts.up_to.empty() && detail.empty()) {
     detail =
         "nothing was written: someone has changed other fields of features that it changed. Nothing clashes, "
         "but the result needs approval: rebase to upTo, and have the changes approved";
+  } else if (count == 0 && detail.empty()) {
+    detail = "nothing was written: something that it depends on changed meanwhile";
   } else if (detail.empty()) {
     detail = fmt::format("nothing was written: {}{} feature{} that it depends on changed meanwhile",
                          conflicts.next.empty() ? "" : "more than ", count, count == 1 ? "" : "s");
