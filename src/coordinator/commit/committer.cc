@@ -1,5 +1,7 @@
 #include "coordinator/commit/committer.h"
 
+#include <ranges>
+
 #include "base/env/meter.h"
 #include "base/thread_stats.h"
 #include "coordinator/commit/ballot.h"
@@ -15,6 +17,8 @@ constexpr Duration kTimeToSettle = 350ms;
 constexpr int kAbortsBeforeAskingAll = 3;
 // With more, the overload that a commit meets may be the work of its own parts, so it tries again.
 constexpr size_t kPartsThatFillAHost = 64;
+constexpr size_t kMostShardsToProbe = 8;
+constexpr Duration kTimeToExplain = 100ms;
 constexpr Format kQueuesFormat = 4;
 constexpr Duration kLookAtClient = 1100ms;  // Just after the whole seconds at which clients give up.
 
@@ -128,6 +132,9 @@ Task<Result<Timestamp>> Committer::keep_trying(Planner planner, Standing standin
     } else {
       refusal = outcome->kind;
       ++thread_stats.commit_refusals;
+      standing.needed.clear();
+      for (const auto& part : parts | std::views::take(kMostShardsToProbe))
+        standing.needed.push_back(part->keys.begin);
       const StageTimer timer(context_.env, trace.contending);
       // The one that has the turn at the feature may be waiting for this memory.
       if (outcome->contended && outcome->kind != Vote::Kind::outdated && standing.session &&
@@ -147,7 +154,17 @@ Task<Result<Timestamp>> Committer::keep_trying(Planner planner, Standing standin
   const bool lost_to_others =
       error.code == Errc::overloaded && standing.crowded &&
       (error.detail == too_many_writers().detail || error.detail == standing.give_up().detail);
-  co_return lost_to_others && !standing.line_moved ? co_await explained(error, standing) : error;
+  if (!lost_to_others || standing.line_moved) co_return error;
+  // Those at the head of the line may all be on other hosts, so it also looks for itself.
+  const auto probe = [&](Key key) -> Task<> {
+    const Status led = co_await await_majority(context_, key, standing.deadline - kTimeToExplain);
+    if (led.is(Errc::unavailable) && context_.router.outages() != outages) note_fault(led.error().detail);
+  };
+  Scope probes;
+  if (context_.env.now() + 2 * kTimeToExplain < standing.deadline) {
+    for (const Key key : standing.needed) probes.spawn(probe(key));
+  }
+  co_return co_await explained(error, standing);
 }
 
 // Those ahead of it are older, so if they wait for a shard, they learn which before its own time is up.
@@ -295,6 +312,8 @@ Task<Status> Committer::wait_in_line(Standing& standing, TurnRequest place) {
   if (!standing.ticket || standing.ticket->row() != place.row)
     standing.ticket = std::make_unique<RowLines::Ticket>(lines_, place.row, place.first_tried);
   RowLines::Ticket& ticket = *standing.ticket;
+  if (standing.needed.empty()) standing.needed = ticket.needed();
+  ticket.needed() = standing.needed;
   if (ticket.has_passed()) co_return Done{};
   Env& env = context_.env;
   const Instant began = env.now();

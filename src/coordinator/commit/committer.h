@@ -34,6 +34,7 @@ class Committer {
     Timestamp first_tried{};
     Instant began;
     std::vector<TurnRequest> places;
+    std::vector<Key> needed;           // The first shards of its last refused attempt, or of its line's.
     std::optional<Instant> last_turn;  // Set while it loses to other writers only.
     bool crowded = false;              // What last stopped it was other work, and not a fault.
     std::optional<UnkeyedChange> unkeyed;

@@ -4,6 +4,7 @@
 #pragma once
 
 #include <map>
+#include <vector>
 
 #include "base/env/async.h"
 #include "shard/protocol/kept.h"
@@ -24,6 +25,7 @@ class RowLines {
     size_t passed = 0;
     Waiting waiting;
     std::optional<Instant> last_commit;
+    std::vector<Key> needed;
 
     [[nodiscard]] bool is_too_long(Instant now) const;
   };
@@ -44,6 +46,8 @@ class RowLines::Ticket {
   [[nodiscard]] bool has_passed() const { return !place_; }
   Task<> wait(Instant until);
   void note_commit() { line_->second.last_commit = lines_.env_.now(); }
+  // Keys of the shards that the line's commits need. One that has made no plan yet takes the others' word.
+  [[nodiscard]] std::vector<Key>& needed() { return line_->second.needed; }
   // Whether another in the line has committed lately, so that no fault is holding it up.
   [[nodiscard]] bool line_moves() const;
   // Whether newer ones keep going on before it.

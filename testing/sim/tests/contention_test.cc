@@ -1,7 +1,6 @@
 // Commits that want the same feature, or an area that is held.
 #include <fmt/ranges.h>
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "shard/protocol/messages.h"
 #include "sim/scenario.h"
@@ -258,15 +257,12 @@ class HeldUpFixes : public Contention {
   }
 };
 
-// About every other seed shows it.
-TEST(OpenContention, ALineWhoseHeadIsYoungerNamesTheStoppedShard) {
-  size_t told_of_overload = 0;
-  for (uint64_t seed = 1; seed <= 20 && told_of_overload == 0; ++seed) {
+TEST(ManyLines, ALineWhoseHeadIsYoungerNamesTheStoppedShard) {
+  for (uint64_t seed = 1; seed <= 20; ++seed) {
     HeldUpFixes fixes(seed);
     fixes.TestBody();
-    told_of_overload = fixes.told_of_overload();
+    EXPECT_EQ(fixes.told_of_overload(), 0) << "seed " << seed;
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(told_of_overload, 0), "told_of_overload");
 }
 
 TEST_F(Contention, TheQueueMovesOnWhenACoordinatorDies) {
