@@ -6,4 +6,6 @@
 - **Fix.** Only the last try counts. With nothing else changed, that seed's search got its 410.
 - **Test.** `SlowSearches.OneOutsideAWorkspacesBoxIsToldThatTheHistoryIsGone`.
 - **Cost.** None.
-- **Again,** when a handover made the last try slow. A search whose area is outside the workspace's pin now keeps its 410 however long it took. One by id or by distance is still judged by its time.
+- **Again,** when a handover made the last try slow. A search whose area is outside the workspace's pin now keeps its 410 however long it took.
+- **And for one by id or by distance,** whose area is not known beforehand. The node now asks the catalogue whether the time of the workspace's state is still kept everywhere. If so, it was the base that had gone, and the 410 stands.
+  `SlowSearches.SoIsOneByIdOrByDistance`. It costs one call to the catalogue for such a refusal. Without an answer from it, the search still gets 503.

@@ -202,9 +202,15 @@ Task<> keep_present_pinned(const Context& context, const Session& session) {
   }
 }
 
-// It may start over, and `tried_at`, if there is one, is set to when it last did.
+// A search's last try in a workspace.
+struct LastTry {
+  Instant began;
+  std::optional<Timestamp> state_at;  // The time of the workspace's state, once that is read.
+};
+
+// It may start over, and notes that in `last_try`, if there is one.
 Task<Result<Page>> find_page(const Context& context, Workspaces& workspaces, Session& session,
-                             const Search& search, Instant* tried_at) {
+                             const Search& search, LastTry* last_try) {
   const StageTimer timer(context.env, session.trace.reading);
   Scope pinning;
   if (search.cursor.empty() && !search.snapshot &&
@@ -252,12 +258,13 @@ Task<Result<Page>> find_page(const Context& context, Workspaces& workspaces, Ses
   Receipt receipt{read.query()};
   Query& covered = receipt.query;
   for (bool again = true, first = true; std::exchange(again, false); first = false) {
-    if (tried_at != nullptr && !first) *tried_at = context.env.now();
+    if (last_try != nullptr && !first) *last_try = {context.env.now()};
     std::optional<Draft> draft;
     if (search.workspace != kLiveMap) {
       const ReadTime time = search.snapshot && search.cursor.empty() ? view.time : present_for(session);
       draft = CO_TRY(co_await Draft::read_open(reader, session, search.workspace, time));
       if (search.cursor.empty() || cursor.overlay->edition == draft->record.edition) view = draft->view();
+      if (last_try != nullptr) last_try->state_at = view.time.at;
     }
     if (late_time) {
       view.time = ReadTime::exactly(*late_time);
@@ -347,20 +354,30 @@ Task<Result<Page>> find_page(const Context& context, Workspaces& workspaces, Ses
   co_return page;
 }
 
+// Whether no shard can have dropped anything of that time. No pin is granted for a time that has gone.
+Task<bool> is_still_kept(const Context& context, Timestamp at) {
+  if (!co_await context.catalog.refresh(context.env.now() + 1s)) co_return false;
+  const CatalogView& view = context.catalog.view();
+  co_return at > view.horizon || view.any_pin_over(at, at, [](const Pin& pin) {
+    return pin.vouches_for(std::nullopt) && (!pin.area || pin.area->contains(kEverywhere));
+  });
+}
+
 // What has gone may be only the workspace's state of the time when the search began.
 Task<Result<Page>> first_page_in_workspace(const Context& context, Workspaces& workspaces, Session& session,
                                            const Search& search) {
-  Instant tried_at = context.env.now();
-  Result<Page> page = co_await find_page(context, workspaces, session, search, &tried_at);
+  LastTry last_try{context.env.now()};
+  Result<Page> page = co_await find_page(context, workspaces, session, search, &last_try);
   if (!page.is(Errc::history_gone)) co_return std::move(page);
   const Query& query = search.query;
   const std::optional<Pin> pin = context.catalog.pin_of(Pin::Kind::workspace, search.workspace);
   const bool may_have_a_pinned_base =
       !pin || !pin->area || query.near || query.id || pin->area->contains(Predicate::area_of(query));
-  if (may_have_a_pinned_base &&
-      tried_at + context.catalog.view().settings.recent_window / 2 < context.env.now())
-    co_return Error{Errc::unavailable, "the search took too long"};
-  co_return std::move(page);
+  const bool was_slow =
+      last_try.began + context.catalog.view().settings.recent_window / 2 < context.env.now();
+  if (!may_have_a_pinned_base || !was_slow) co_return std::move(page);
+  if (last_try.state_at && co_await is_still_kept(context, *last_try.state_at)) co_return std::move(page);
+  co_return Error{Errc::unavailable, "the search took too long"};
 }
 
 }  // namespace

@@ -23,6 +23,25 @@ TEST(SlowSearches, OneOutsideAWorkspacesBoxIsToldThatTheHistoryIsGone) {
   EXPECT_GT(longest, 1s);
 }
 
+TEST(SlowSearches, SoIsOneByIdOrByDistance) {
+  Stage stage({.nodes = 5, .settings = {.recent_window = 2s}});
+  const std::string id = stage.commit(1, {house_in(town(4))}).document.ids.at(0);
+  const std::string body = fmt::format(R"({{"name":"w","bbox":[{}]}})", check::format_bbox(town(0)));
+  const std::string root = "/workspaces/" + stage.ask(1, check::post("/workspaces", body)).document.id;
+  const check::Ref house{house_in(town(4)).ref.layer, id};
+  ASSERT_EQ(stage.commit(1, {{check::Write::Op::update, house, {.fields = {2}}, 1}}).status, 200);
+  stage.world.run_for(30s);
+  const std::string everything = check::items_target({}, 10);
+  const std::string by_id = everything.substr(0, everything.find('?')) + "/" + id;
+  stage.for_each_env([](SimEnv& env) { env.send_delay = 200ms; });
+  for (NodeId node = 1; node <= 5; ++node) {
+    for (const std::string& target : {by_id, everything + "&near=0,0"}) {
+      const Answered page = stage.ask(node, check::get(root + target));
+      EXPECT_EQ(page.status, 410) << target << ": " << page.body;
+    }
+  }
+}
+
 // Measuring large features takes other threads, which are slow here.
 TEST(SlowSearches, AFirstPageMayOutlastTheWindow) {
   Stage stage({.nodes = 1, .settings = {.recent_window = 1s}});
