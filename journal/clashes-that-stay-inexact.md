@@ -11,4 +11,7 @@ Each of these errs on the safe side: a needless clash, a vaguer list, or a wait.
 | A hold ends early if its shard's nodes all restart, with clocks that have leapt | A node cannot tell that from having been down so long. To honour every logged hold anew would delay writers after each restart |
 | A commit with very many wide receipts loses to a busy map | Its receipts travel as outlines, so each change in them means comparing all the answers again. Only a hold closes that race, and it would stop every writer of those areas for the seconds that the comparing takes |
 | A new keyed request to the catalogue waits for a shard of records | Only that shard knows that the key is new. A filter of the stored keys in the catalogue would grow as the records did, which is why they were moved out |
-| A slow read by id outside a workspace's box gets 503 for 410 | The shard's error does not say which time was gone. It takes a read of half the recent window, so a window of seconds |
+| A workspace searches, and then patches a feature that others change too | A dependency has no edition, so the review must try the search under both versions. Storing one needs a new form of its note, and a search that is repeated would have to keep each |
+| A later page by distance gets 410 if far shards were silent at the first | Only a clock could say whether a change to it was acknowledged before the search began. To wait for those shards would fail first pages that need none of them |
+| Steady changes to any collection put off a huge write within a workspace | Its staged rows name no collections, so the fence takes every change for theirs. They need a list, as a landing has, which is a new member of every such part. New titles of a landing's own collection, eight clients at once, did not put that off |
+| Nodes that restart apart with slow clocks end a snapshot early | They can hear neither the catalogue nor a right clock, so nothing shows them the horizon. To refuse would stop a shard that has its majority |

@@ -1,5 +1,6 @@
 // Searches by distance, and counts, that reach from one shard into others.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "sim/leaps.h"
 #include "sim/stage.h"
@@ -85,6 +86,23 @@ TEST_F(NearestAcross, LaterPagesOutlastWritesIfTheFirstWaitedOutAFault) {
   ASSERT_EQ(stage_.commit(1, {house_at(x + 1)}).status, 200);
   while (!page.document.next.empty()) page = stage_.ask(asked, check::get(page.document.next));
   EXPECT_EQ(page.status, 200) << page.body;
+}
+
+using OpenNearestAcross = NearestAcross;
+
+TEST_F(OpenNearestAcross, LaterPagesOutlastWritesIfFarShardsStaySilent) {
+  const int32_t x = town(0).west + 1;
+  ASSERT_EQ(stage_.commit(1, {house_at(x), house_at(x + 2), house_at(x + 4)}).status, 200);
+  const ShardState near = stage_.shard_of(0);
+  for (NodeId other = 1; other <= 6; ++other) {
+    if (std::ranges::count(near.replicas, other) == 0) stage_.world.cut(other, near.leader);
+  }
+  Answered page = nearest(near.leader, x, 1);
+  ASSERT_THAT(page.document.features, SizeIs(1)) << page.body;
+  stage_.world.heal();
+  ASSERT_EQ(stage_.commit(1, {house_at(x + 1)}).status, 200);
+  while (!page.document.next.empty()) page = stage_.ask(near.leader, check::get(page.document.next));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(page.status, 200), "410");
 }
 
 TEST(LongSearchByDistance, OutlastsALeapEarlyOrLate) {

@@ -1,6 +1,7 @@
 // Rules and deletions when nodes die, hosts are behind, and edits never pause. varde-sim --rules has the
 // races.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "sim/rolling_upgrade.h"
 #include "sim/stage.h"
@@ -316,6 +317,37 @@ TEST(Rules, NewTitlesOfAnotherCollectionDoNotPutOffAStagedTransaction) {
     stage.world.run_for(45ms);
   }
   EXPECT_EQ(stage.commit(1, plots).status, 200);
+}
+
+// Its staged rows name no collections, so a shard that has heard of any newer definition refuses it.
+TEST(OpenRules, NewTitlesOfAnotherCollectionDoNotPutOffAHugeWriteInAWorkspace) {
+  Stage stage({.nodes = 5, .largest_commit = 50});
+  ASSERT_EQ(stage.ask(1, check::post("/collections", R"({"id":"wells"})")).status, 201);
+  std::vector<Write> houses;
+  for (int32_t index = 0; index < 100; ++index) houses.push_back(house_in(town(index % kTowns)));
+  std::vector<std::string> roots(5);
+  for (std::string& root : roots) root = stage.open_workspace();
+  stage.for_each_env([](SimEnv& env) { env.send_delay = 60ms; });
+  int title = 0;
+  const auto keep_retitling = [&]() -> Task<> {
+    while (true) {
+      const std::string body = fmt::format(R"({{"title":"{}"}})", ++title);
+      std::ignore = co_await stage.cluster.send(2, {"PATCH", "/collections/wells", {}, body}, 11s);
+    }
+  };
+  Scope retitling;
+  for (int client = 0; client < 40; ++client) {
+    retitling.spawn(keep_retitling());
+    stage.world.run_for(15ms);
+  }
+  int refused = 0;
+  for (NodeId node = 1; node <= 5; ++node) {
+    const std::string body = check::transaction_body({}, houses);
+    const Answered written = stage.ask(node, check::post(roots[node - 1] + "/transactions", body));
+    EXPECT_THAT(written.status, testing::AnyOf(200, 429, 503));
+    refused += written.status == 200 ? 0 : 1;
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(refused, 0), "refused");
 }
 
 TEST(Rules, OfItsOwnCollectionBindAStagedTransactionThatHasBegun) {
