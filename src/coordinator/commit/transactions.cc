@@ -15,6 +15,7 @@ namespace varde {
 namespace {
 
 constexpr size_t kMostPremiseText = 8 << 20;
+constexpr int kChecksThatEarnTime = 3;  // Or a commit that is always outrun would never end.
 
 // Whether its request may hold some of the node's memory.
 bool is_large(const Transaction& transaction) {
@@ -268,10 +269,11 @@ class ShortTransaction {
     const std::span features(transaction_.unwritten.features);
     std::vector<Query> reads;
     reads.reserve(features.size());
+    Reader reader(context_, deadline_);
     const auto check = [&](size_t first, size_t count) -> Task<Result<bool>> {
       std::vector<FeatureKey> keys;
       for (const auto& one : features.subspan(first, count)) keys.push_back({one.collection, one.id});
-      const Reader::Lookups lookups = CO_TRY(co_await reader_.look_up(keys, view));
+      const Reader::Lookups lookups = CO_TRY(co_await reader.look_up(keys, view));
       charge(Duration(200ns) * count);
       for (size_t i = 0; i < count; ++i) {
         CO_TRY(lookups.found[i].check_known());
@@ -282,7 +284,7 @@ class ShortTransaction {
       }
       co_return true;
     };
-    CO_TRY(co_await reader_.in_batches(features.size(), check));
+    CO_TRY(co_await reader.in_batches(features.size(), check));
     co_return reads;
   }
 
@@ -294,7 +296,7 @@ class ShortTransaction {
       charge(20ns);
       extend(homes, box_of(feature.id.home));
     }
-    const Timestamp at = CO_TRY(co_await reader_.fresh_time(std::move(homes)));
+    const Timestamp at = CO_TRY(co_await Reader(context_, deadline_).fresh_time(std::move(homes)));
     std::vector<Query> reads = CO_TRY(co_await check_unwritten({ReadTime::exactly(at)}));
     plan.premises.reserve(plan.premises.size() + reads.size());
     for (Query& read : reads) {
@@ -342,6 +344,15 @@ class ShortTransaction {
     co_return co_await staged_->add_to(plan);
   }
 
+  // One without a key is promised to be decided in a fixed time, and staged rows are kept only for that long.
+  Task<Status> check_neighbours(Plan& plan) {
+    if (++checks_ > kChecksThatEarnTime || !is_large_ || session_.unkeyed || staged_) headway_.stop();
+    const Status checked =
+        co_await rewriter_.inspection().check_neighbours(plan, Leeway(headway_), is_large_);
+    rewriter_.set_deadline(deadline_);
+    co_return checked;
+  }
+
   Task<Result<Plan>> plan(ApprovalGuard& guard, std::optional<Vote::Kind> refusal) {
     if (guard.guards_any()) CO_TRY(co_await guard.check_direct_writes(rewriter_.collections()));
     // Fresh even with a token, or a refusal could leave out a clash that was acknowledged to someone else.
@@ -352,7 +363,7 @@ class ShortTransaction {
     Plan plan{.author = session_.user, .credits = {.batch = session_.batch}};
     Status added = co_await add_writes(plan);
     const bool has_neighbours = added && rewriter_.inspection().has_neighbours();
-    if (has_neighbours) added = co_await rewriter_.inspection().check_neighbours(plan, deadline_, is_large_);
+    if (has_neighbours) added = co_await check_neighbours(plan);
     // If the client had seen the feature that is now missing, taken or in the way, the cause is a conflict.
     if (!done_before_ && (added.is(Errc::not_found) || added.is(Errc::exists) ||
                           (has_neighbours && added.is(Errc::unprocessable))))
@@ -440,6 +451,8 @@ class ShortTransaction {
   Session& session_;
   const Transaction& transaction_;
   Instant deadline_;
+  Headway headway_{context_, session_, deadline_};
+  int checks_ = 0;
   Reader reader_;
   Rewriter rewriter_;
   bool is_large_;

@@ -91,7 +91,6 @@ TEST_F(LongReview, LandsPolygonsWhoseBoxesAllMeet) {
   EXPECT_EQ(landed.status, 200) << landed.body;
 }
 
-// Outside a workspace the rules have only the request's time.
 TEST_F(LongReview, IsAnsweredByANodeThatStops) {
   insert_into(kPlots, strips());
   stage_.world.costs = CpuCosts{.turn = 100ms};
@@ -105,12 +104,20 @@ TEST_F(LongReview, IsAnsweredByANodeThatStops) {
   EXPECT_EQ(reply->status, 429);
 }
 
-TEST(OpenLongCheck, OfATransactionsPolygonsEnds) {
+int status_of_slow(const HttpRequest& transaction) {
   Stage stage({.nodes = 1});
-  ASSERT_EQ(stage.ask(1, check::post("/collections", kPlots)).status, 201);
+  EXPECT_EQ(stage.ask(1, check::post("/collections", kPlots)).status, 201);
   stage.world.costs = CpuCosts{.turn = 50ms};
-  const int status =
-      (*stage.cluster.run(stage.cluster.send(0, check::post("/transactions", strips()), 10min)))->status;
+  return (*stage.cluster.run(stage.cluster.send(0, transaction, 10min)))->status;
+}
+
+TEST(LongCheck, OfAKeyedTransactionsPolygonsEnds) {
+  EXPECT_EQ(status_of_slow(check::with_retry_key(check::post("/transactions", strips()), 1)), 200);
+}
+
+// Without a key it must be decided within 10 s.
+TEST(OpenLongCheck, OfATransactionsPolygonsEnds) {
+  const int status = status_of_slow(check::post("/transactions", strips()));
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status, 200), "429");
 }
 
