@@ -11,7 +11,8 @@
 - **Cost.** Such a request has no bound on its time while its client waits: those 5,000 polygons took 76 s on a crowded machine. Only the first six attempts earn time, so one that is always outrun still ends.
   A review's findings now count in the request's memory, so it can get 429 beside other large requests. Reviews in parts need format 5.
 - **Not reproduced** on real nodes: the 503 for unique keys. Before the fix, 300,000 new keys on 960 shards landed in 6.5 s. The test makes the searches slow instead.
-- **Left.** A plain transaction still has 8 s for its rules.
+- **Transactions** of over 4 KB earn time for their rules too, in their first three attempts, if they have a retry key (`LongCheck.OfAKeyedTransactionsPolygonsEnds`). They keep their memory for that long.
+- **Left.** One without a key still has 8 s, since its client is promised that it cannot take effect after 10 (`OpenLongCheck.*`). So has a staged one, whose rows no pin keeps.
 
 **What a tester of the fix (a model) found.** Sixty detailed polygons still got 429, since only 1,024 pairs earned time, whatever they cost. A batch now also ends at a second of work (`test_a_few_detailed_bands_land`, which a fast enough machine passes without the fix).
 And a planned stop waited for such a commit, and then dropped it unanswered. A stopping host now earns no time (`LongReview.IsAnsweredByANodeThatStops`).
