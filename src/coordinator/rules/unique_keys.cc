@@ -149,6 +149,7 @@ Task<Status> UniqueKeys::check_index(const Name& name, const Claims& claims, Tim
   }
 
   Reader reader(context_, leeway);
+  bool is_long = false;  // Keys that fit one search earn no time: its pages end early only after a wait.
   for (auto next = taken.begin(); next != taken.end() && violations.size() < kMostViolations;) {
     SearchText text(fields);
     for (; next != taken.end() && !text.is_full(); ++next) {
@@ -156,6 +157,7 @@ Task<Status> UniqueKeys::check_index(const Name& name, const Claims& claims, Tim
       charge(300ns * fields.size());
       text.add(next->first);
     }
+    is_long |= next != taken.end();
     const Predicate read = CO_TRY(co_await reader.compile(searches_.emplace_back(text.query(collection))));
     for (std::optional<Position> from{std::in_place}; from && violations.size() < kMostViolations;) {
       PageRoom room;
@@ -171,7 +173,7 @@ Task<Status> UniqueKeys::check_index(const Name& name, const Claims& claims, Tim
       }
       from = page.next;
       if (!from && next == taken.end()) break;
-      reader.note_progress();
+      if (is_long) reader.note_progress();
       CO_TRY(co_await reader.pause());
     }
   }
