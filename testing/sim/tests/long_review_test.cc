@@ -186,5 +186,23 @@ TEST_F(LongReviewOnThreeNodes, LandsKeysThatTakeManySearches) {
   EXPECT_GT(stage_.world.now() - began, 10s);
 }
 
+TEST(ShortCheck, OfKeysEarnsNoTimeByWaiting) {
+  for (Duration delay = 200ms; delay < 900ms; delay += 100ms) {
+    Stage stage({.nodes = 6});
+    for (int32_t x = 0; x < 40; ++x) stage.split_at(town(0).west + x, town(0).south);
+    const std::string unique = R"({"id":"plots","indexes":[{"fields":["code"],"unique":true}]})";
+    ASSERT_EQ(stage.ask(1, check::post("/collections", unique)).status, 201);
+    const std::string root = stage.open_workspace();
+    const std::string plot = inserts(1, [](int) {
+      return std::string(R"({"type":"Feature","geometry":null,"properties":{"code":"a"}})");
+    });
+    ASSERT_EQ(stage.ask(1, check::post(root + "/transactions", plot)).status, 200);
+    stage.for_each_env([&](SimEnv& env) { env.send_delay = delay / 2; });
+    const Duration began = stage.world.now();
+    ASSERT_TRUE(*stage.cluster.run(stage.cluster.send(0, check::post(root + "/commit"), 1min)));
+    EXPECT_LT(stage.world.now() - began, 10s + delay) << delay / 1ms;
+  }
+}
+
 }  // namespace
 }  // namespace varde::sim
