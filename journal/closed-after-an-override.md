@@ -24,6 +24,10 @@ its host's leadership, and a closed shard holds a request for 4 s before it refu
 
 The price: if some other shard has no majority, an overruled one stays closed with it, where it used to serve.
 
+Opening it after a comparison with the shards that answer was thought through, and not built. The overruled shard cannot know whether the absent one is unrelated: a lost commit may have moved one of its features there, and left no trace here.
+It would show the feature at its old place. The absent shard lost nothing and serves as soon as it has a majority, so a search would then list the feature twice. To prevent that, every shard would have to hear from the catalogue before it serves again,
+which makes any restart depend on the catalogue, for the sake of an override.
+
 ## Reads of the time before the mending
 
 A mirror was the worst case, since it kept a lost commit for good, even one of a single shard. A resume token now counts the cluster's overrides, and an older one gets 410 as `since`.

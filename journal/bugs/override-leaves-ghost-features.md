@@ -22,7 +22,7 @@
 - **Not covered.**
   - Reads of the time before the pass: history is never rewritten.
   - An override of a node that runs 0.2.0, unless an upgraded node comes to lead one of its shards before it restarts. Likewise if all those replicas move before the upgrade ends.
-  - Two shards that lost nothing can merge until the catalogue has heard. They disagree only about a feature that was torn and has been written since. This has no test.
+  - Two shards that lost nothing can merge until the catalogue has heard. They disagree only about a feature that was torn and has been written since. Nobody can write it any more, since its home is closed: `NoClientWritesATornFeatureBeforeTheMending`.
   - A workspace that has landed in some shards and is open again (`OpenOverride.DoesNotReopenAWorkspaceThatIsInTheMap`). Finishing its commit is not sound: the survivor may have missed some of its
     writes too, and its checks were for a map that has changed since. Discarding it would destroy the only copy of the part that has not landed. So that is left to its owner. This is an argument, not an attempt.
 - **Tests.** `TornCommits` in `testing/sim/tests/recovery_test.cc`: the map, a workspace, lost areas, and crashes and writes during the pass. With the pass's commits switched off, the 30 runs of the three

@@ -134,7 +134,13 @@ void Shard::tick(Timestamp long_ago) {
     if (owner.id != id_ && owner.epoch > ledger().epoch) going_.spawn(go_if_replaced());
   }
   try {
-    state_.store().maintain([&] { return retention_for(context_.catalog.view(), shards_.pins_, state_); });
+    // The mending tells a feature that was missed here from one that was deleted by what has been cleaned.
+    state_.store().maintain([&] {
+      if (awaits_mending()) return Retention{};
+      Retention retention = retention_for(context_.catalog.view(), shards_.pins_, state_);
+      if (group_.leader() == kNoHost) retention.horizon = std::min(retention.horizon, ledger().newest);
+      return retention;
+    });
     if (state_.store().wants_checkpoint()) group_.request_checkpoint();
     shards_.indexer_.look_at(*this);
     if (leader_) leader_->tick(long_ago);

@@ -72,6 +72,7 @@ template <class Request>
 bool goes_before_mending(const Request& request, const Catalog& catalog) {
   if (catalog.view().restoring()) return true;  // The mending waits for the restore, and so do clients.
   if constexpr (std::is_same_v<Request, FetchRequest>) return request.for_mending || catalog.format() < 4;
+  if constexpr (std::is_same_v<Request, RestoreRequest>) return request.is_for_mending();
   return boost::mp11::mp_contains<
       std::tuple<VoteRequest, TurnRequest, ClearanceRequest, FinishRequest, OldestPreparedRequest,
                  FenceRequest, RevisionRequest, MergeOffer, AbsorbRequest, OwnerRequest, InventoryRequest,

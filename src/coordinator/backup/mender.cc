@@ -4,6 +4,7 @@
 
 #include <list>
 
+#include "coordinator/backup/backups.h"
 #include "coordinator/backup/tear_finder.h"
 #include "coordinator/search/cells.h"
 #include "coordinator/workspace/draft.h"
@@ -14,6 +15,7 @@ namespace varde {
 namespace {
 
 constexpr Duration kPause = 200ms;
+constexpr Format kMendsDeletedFormat = 5;
 constexpr uint32_t kLargestPage = 512;
 constexpr size_t kFinders = 8;  // Unlike the present, the past can be compared in any order.
 // An operator overrules several nodes in a row. A pass this young begins again, rather than need a second.
@@ -72,6 +74,8 @@ class Pass {
     }
     for (const auto& [name, collection] : context_.catalog.view().collections)
       left_.push_back({live_layer(collection.id), {0, kEndKey}});
+    for (const auto& [id, shelved] : context_.catalog.view().shelved)
+      left_.push_back({live_layer(id), {0, kEndKey}});
     // Edits are mended first, so an image that has none by its turn has lost it.
     for (const bool edits : {false, true}) {
       for (const InventoryRequest::Reply& shard : shards) {
@@ -115,7 +119,8 @@ class Pass {
 
   Task<Status> mend_page() {
     layer_ = left_.back().layer;
-    if (context_.catalog.view().collection_with(layer_.collection) == nullptr) co_return skip_layer();
+    const bool is_deleted = context_.catalog.view().collection_with(layer_.collection) == nullptr;
+    if (is_deleted && !may_be_undeleted()) co_return skip_layer();
     KeyRange& keys = left_.back().keys;
     const Timestamp at = context_.clock.now();
     const SharedRowsRequest::Reply page = CO_TRY(
@@ -126,12 +131,37 @@ class Pass {
     }
     std::vector<Torn> torn = CO_TRY(co_await compare(page, at));
     const auto is_a_home = [&](const Torn& one) { return page.keys.contains(one.row.feature().id().home); };
-    if (!left_.back().adds_copies && std::erase_if(torn, is_a_home) > 0) visit_again(page.keys);
-    if (!torn.empty()) CO_TRY(co_await rewrite(layer_, torn, deadline_));
+    if (is_deleted) {
+      CO_TRY(co_await put_back(torn));
+    } else {
+      if (!left_.back().adds_copies && std::erase_if(torn, is_a_home) > 0) visit_again(page.keys);
+      if (!torn.empty()) CO_TRY(co_await rewrite(layer_, torn, deadline_));
+    }
     shard_ = page.keys;
     from_ = page.next.value_or(Position{});
     if (!page.next) keys.begin = page.keys.end;
     if (keys.begin >= keys.end) left_.pop_back();
+    co_return Done{};
+  }
+
+  [[nodiscard]] bool may_be_undeleted() const {
+    const auto& shelved = context_.catalog.view().shelved;
+    const auto found = shelved.find(layer_.collection);
+    return layer_.space == kLiveMap && found != shelved.end() && !found->second.is_arriving() &&
+           context_.catalog.format() >= kMendsDeletedFormat;
+  }
+
+  Task<Status> put_back(const std::vector<Torn>& torn) {
+    RestoreRequest blank{.copy_bytes = context_.catalog.view().settings.copy_bytes,
+                         .arriving = layer_.collection};
+    std::vector<LayerVersion> versions;
+    for (const Torn& one : torn) {
+      if (!may_be_the_last_copy(one)) continue;
+      versions.push_back({layer_, one.row.version, kForever, one.row.bytes});
+      blank.at = std::max(blank.at, one.row.version);
+    }
+    CO_TRY(co_await spread(context_, versions, blank));
+    rewritten_ += versions.size();
     co_return Done{};
   }
 
@@ -182,7 +212,29 @@ class Pass {
     std::vector<Torn> torn;
     torn.reserve(differing.size());
     for (const auto& [id, i] : differing) torn.emplace_back(page.rows[i], homes[i]);
+    if (layer_.space == kLiveMap) CO_TRY(co_await ask_empty_homes(torn, at));
     co_return torn;
+  }
+
+  // Whether they ever had those versions.
+  Task<Status> ask_empty_homes(std::vector<Torn>& torn, Timestamp at) {
+    CopiesRequest request{.layer = layer_, .at = at};
+    std::vector<GridBox> areas;
+    std::vector<Torn*> asked;
+    for (Torn& one : torn) {
+      if (one.home.version != kNever) continue;
+      const FeatureId id = one.row.feature().id();
+      request.wanted.emplace_back(id, areas.emplace_back(box_of(id.home)), one.row.version);
+      asked.push_back(&one);
+    }
+    if (asked.empty()) co_return Done{};
+    for (const CopiesRequest::Reply& reply : CO_TRY(co_await sweep(context_, areas, request, deadline_))) {
+      for (size_t i = 0; i < asked.size(); ++i) {
+        const bool is_home = KeyRange{reply.begin, reply.end}.contains(request.wanted[i].id.home);
+        if (is_home && reply.copies[i].version == kNever) asked[i]->home = reply.copies[i];
+      }
+    }
+    co_return Done{};
   }
 
   // The heir of a lost area may have had a copy of an image, which then agrees with itself.
@@ -211,6 +263,13 @@ class Pass {
   [[nodiscard]] bool is_later_than_its_home(const Row& row) const {
     const auto home = newest_.upper_bound(row.feature().id().home);
     return layer_.space == kLiveMap && home != newest_.end() && row.version > home->second;
+  }
+
+  // Its home has lost or missed it.
+  [[nodiscard]] bool may_be_the_last_copy(const Torn& torn) const {
+    const bool never_came_home = torn.home.end == torn.row.version;
+    return torn.home.version == kNever && !torn.row.feature().is_stub() &&
+           (was_lost(torn.row.feature().id().home) || never_came_home || is_later_than_its_home(torn.row));
   }
 
   Task<Result<Plan>> plan(const std::vector<Torn>& torn) {
@@ -276,9 +335,8 @@ class Pass {
     } else if (torn.home.stub) {
       // A shard has taken on the keys of its lost home, and had only a stub.
       change.before = Row{torn.row.bytes, torn.home.version};
-    } else if (torn.home.version == kNever && (was_lost(key.id.home) || is_later_than_its_home(torn.row)) &&
-               !torn.row.feature().is_stub()) {
-      change.after = torn.row.bytes;  // Its home has lost it, so this may be the last copy.
+    } else if (may_be_the_last_copy(torn)) {
+      change.after = torn.row.bytes;
     }
     return change;
   }

@@ -71,8 +71,8 @@ Task<Result<RestoreRequest::Reply>> Leader::serve(const RestoreRequest& request)
   if (request.arriving == 0 && ledger().restoring == Restoring::ended)
     co_return RestoreRequest::Reply{ledger().keys.end};
   // Likewise, or else its copy has been dropped.
-  if (request.arriving != 0 && fence_.definitions().changed_since(request.arriving, 0) &&
-      enforced("late-pages"))
+  if (request.arriving != 0 && !request.is_for_mending() &&
+      fence_.definitions().changed_since(request.arriving, 0) && enforced("late-pages"))
     co_return catalog::try_has_ended();
   const uint64_t epoch = ledger().epoch;
   concurrency_.lock_all(request.at);

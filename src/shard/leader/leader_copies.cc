@@ -84,6 +84,7 @@ Task<Result<CopiesRequest::Reply>> Leader::serve(const CopiesRequest& request) {
       const auto found = state_.store().find(request.layer, wanted.id, wanted.at.value_or(request.at));
       copy = found ? CopiesRequest::Copy{found->begin, found->feature.is_stub()} : CopiesRequest::Copy{};
       if (found && wanted.at) std::tie(copy.end, copy.box) = std::pair(found->end, found->feature.box());
+      if (!found && wanted.at && state_.store().cleaned_horizon() < *wanted.at) copy.end = *wanted.at;
     };
     while (evaluator.meter().spent() || !evaluator.attempt(state_.store(), find)) {
       CO_TRY(co_await next_slice(request.key, evaluator));

@@ -73,10 +73,13 @@ struct RestoreRequest {
   Key key = 0;
   Bytes versions;        // A list of LayerVersion, all whole. Each shard gets an empty one last.
   Timestamp at{};        // The backup's time.
-  uint64_t edition = 0;  // Of the first catalogue with the pins that they need.
+  uint64_t edition = 0;  // Of the first catalogue with the pins that they need. Zero from the mender.
   uint64_t copy_bytes = 0;
   CollectionId arriving = 0;  // Unless zero, the cluster is in use, and all are of this shelved collection.
   static constexpr std::tuple kAdded{Added{4, &RestoreRequest::arriving}};
+
+  // It puts back rows of a deleted collection, which takes no commit: see coordinator/backup/mender.h.
+  [[nodiscard]] bool is_for_mending() const { return arriving != 0 && edition == 0; }
 };
 
 void restore_page(Store& store, KeyRange keys, BytesView page, uint64_t copy_bytes, bool replaces_retries);

@@ -60,7 +60,7 @@ struct CopiesRequest {
   struct Copy {
     Timestamp version{};  // kNever if there is none.
     bool stub = false;
-    Timestamp end{};  // These two are given only for an earlier time.
+    Timestamp end{};  // These two are given only for an earlier time. If it surely had none, `end` is that.
     std::optional<GridBox> box;
     static constexpr std::tuple kAdded{Added{4, &Copy::end}};
   };

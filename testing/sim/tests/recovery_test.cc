@@ -1177,6 +1177,13 @@ class Override : public Recovery {
  protected:
   explicit Override(uint32_t nodes = 7) : Recovery({.nodes = nodes, .settings = {.repair_after = 24h}}) {}
 
+  void give_the_first_town_something_to_clean_up() {
+    for (int round = 0; round < 200; ++round) {
+      const std::string gone = stage_.commit(team_[1], {house_in(town(0))}).document.ids.at(0);
+      ASSERT_EQ(stage_.commit(team_[1], {{check::Write::Op::erase, {.id = gone}}}).status, 200);
+    }
+  }
+
   // The survivor misses a merge with a shard that it does not hold.
   void lose_an_area() {
     build_in_every_town();
@@ -1490,6 +1497,49 @@ TEST_F(Override, ALossIsNotAcceptedByALeaderThatMerelyFallsSilent) {
 class OverrideAmongMany : public Override {
  protected:
   OverrideAmongMany() : Override(12) {}
+
+  // Returns the majority of some other shard of the map, which has then crashed.
+  std::vector<NodeId> overrule_without_an_unrelated_shard(Duration wait = 10s) {
+    lose_disks({team_[1], team_[2]});
+    for (const NodeId each : team_) node(each).start();
+    world_.run_for(wait);
+    const Survey survey = stage_.cluster.run(stage_.cluster.survey(team_[0], 10s)).value().value();
+    std::vector<NodeId> away;
+    for (const ShardState& shard : survey.shards) {
+      for (const NodeId staying : shard.replicas) {
+        std::vector<NodeId> pair = shard.replicas;
+        std::erase(pair, staying);
+        const auto among = [&](const auto& nodes) {
+          return std::ranges::count(nodes, pair[0]) + std::ranges::count(nodes, pair[1]);
+        };
+        if (shard.on_map && among(team_) == 0 && among(survey.catalogue) < 2) away = pair;
+      }
+    }
+    EXPECT_THAT(away, testing::SizeIs(2));
+    overrule_and_at_once(team_[1], [&] {
+      for (const NodeId each : away) node(each).crash(Crash::process);
+    });
+    return away;
+  }
+
+  // The home has versions to clean up, and time for that before the override or after it.
+  void expect_a_missed_river_to_outlast_a_commit(Duration wait) {
+    give_the_first_town_something_to_clean_up();
+    world_.run_for(2s);
+    node(team_[0]).crash(Crash::process);
+    world_.run_for(5s);
+    const std::string id = stage_.commit(team_[1], {river()}).document.ids.at(0);
+    world_.run_for(2s);
+    const std::vector<NodeId> away = overrule_without_an_unrelated_shard(wait);
+    ASSERT_EQ(stage_.commit(team_[1], {house_in(town(0))}).status, 200);
+    world_.run_for(8min);
+    const HttpRequest read = check::get(check::items_target({.id = id}, 1));
+    ASSERT_EQ(stage_.ask(team_[1], read).status, 503);
+    for (const NodeId each : away) node(each).start();
+    world_.run_for(20s);
+    EXPECT_EQ(stage_.ask(team_[1], read).status, 200);
+    EXPECT_THAT(stage_.search(team_[1], town(kTowns - 1)).document.features, testing::SizeIs(1));
+  }
 };
 
 // The pass needs every shard, so one without a majority holds it up.
@@ -1497,24 +1547,7 @@ TEST_F(OverrideAmongMany, AShardNeitherAnswersNorMergesUntilItHasBeenCompared) {
   const std::string id = stage_.commit(1, {house_in(town(0))}).document.ids.at(0);
   world_.run_for(2s);
   const Survey survey = stage_.cluster.run(stage_.cluster.survey(1, 10s)).value().value();
-  std::vector<NodeId> away;
-  for (const ShardState& shard : survey.shards) {
-    for (const NodeId staying : shard.replicas) {
-      std::vector<NodeId> pair = shard.replicas;
-      std::erase(pair, staying);
-      const auto among = [&](const auto& nodes) {
-        return std::ranges::count(nodes, pair[0]) + std::ranges::count(nodes, pair[1]);
-      };
-      if (among(team_) == 0 && among(survey.catalogue) < 2) away = pair;
-    }
-  }
-  ASSERT_THAT(away, testing::SizeIs(2));
-  lose_disks({team_[1], team_[2]});
-  for (const NodeId each : team_) node(each).start();
-  world_.run_for(10s);
-  overrule_and_at_once(team_[1], [&] {
-    for (const NodeId each : away) node(each).crash(Crash::process);
-  });
+  const std::vector<NodeId> away = overrule_without_an_unrelated_shard();
   world_.run_for(10min);
   for (const NodeId each : team_) upgrade(each);  // Only restarts them.
   const HttpRequest read = check::get(check::items_target({.id = id}, 1));
@@ -1531,6 +1564,31 @@ TEST_F(OverrideAmongMany, AShardNeitherAnswersNorMergesUntilItHasBeenCompared) {
   world_.run_for(30min);
   EXPECT_LT(stage_.cluster.shards(1).size(), survey.shards.size());
   expect_houses(1);
+}
+
+TEST_F(OverrideAmongMany, LeavesAFeatureThatOnlyItsHomeHasMissedIfThatCommitsBeforeTheMending) {
+  expect_a_missed_river_to_outlast_a_commit(10s);
+}
+
+TEST_F(OverrideAmongMany, LeavesItAlsoIfTheOverrideComesLate) {
+  expect_a_missed_river_to_outlast_a_commit(8min);
+}
+
+// So the shards that lost nothing agree among themselves, and may merge before they hear of the override.
+TEST_F(OverrideAmongMany, NoClientWritesATornFeatureBeforeTheMending) {
+  using Op = check::Write::Op;
+  const std::string id = stage_.commit(team_[1], {house_in(town(0))}).document.ids.at(0);
+  world_.run_for(2s);
+  node(team_[0]).crash(Crash::process);
+  world_.run_for(5s);
+  ASSERT_EQ(stage_.commit(team_[1], {{Op::replace, {.id = id}, river().item}}).status, 200);
+  overrule_without_an_unrelated_shard();
+  for (const check::Write& write :
+       {check::Write{Op::replace, {.id = id}, house_in(town(0)).item}, check::Write{Op::erase, {.id = id}}}) {
+    const Answered refused = stage_.commit(team_[1], {write});
+    EXPECT_EQ(refused.status, 503);
+    EXPECT_THAT(refused.body, HasSubstr("compared"));
+  }
 }
 
 // An operator who believed otherwise would go on to replace the next disk.
@@ -1589,6 +1647,40 @@ class TornPast : public Override {
     lose_disks({team_[1], team_[2]});
     start_and_overrule(team_);
   }
+  void lose_a_deletion_away_from_its_home(FunctionRef<void()> then, Duration wait = 0s) {
+    const std::string id = commit(river()).document.ids.at(0);
+    const std::vector<NodeId>& home = team_;
+    std::vector<NodeId> far;
+    for (int32_t index = 1; index < kTowns; ++index) {
+      const std::vector<NodeId> team = stage_.shard_of(index).replicas;
+      const auto is_at_home = [&](NodeId each) { return std::ranges::count(home, each) > 0; };
+      if (std::ranges::count_if(team, is_at_home) <= 1) far = team;
+    }
+    ASSERT_THAT(far, testing::SizeIs(3));
+    world_.run_for(2s);
+    node(far[0]).crash(Crash::process);
+    world_.run_for(5s);
+    ASSERT_EQ(stage_.commit(far[1], {{Op::erase, {.id = id}}}).status, 200);
+    world_.run_for(2s);
+    then();
+    lose_disks({far[1], far[2]});
+    world_.run_for(wait);
+    for (const NodeId each : far) stage_.cluster.introduce(each);
+    start_and_overrule(far);
+  }
+  void delete_the_roads() {
+    ASSERT_EQ(ask({"DELETE", "/collections/" + check::collection_name("roads")}).status, 204);
+  }
+  void undelete_the_roads() {
+    simdjson::dom::parser parser;
+    const uint64_t number =
+        parser.parse(ask(check::get("/cluster/deleted-collections")).body)["collections"].at(0)["number"];
+    const HttpRequest undelete =
+        check::post(fmt::format("/cluster/deleted-collections/{}/undelete", number),
+                    fmt::format(R"({{"as":"{}"}})", check::collection_name("roads")));
+    ASSERT_EQ(ask(undelete).status / 100, 2);
+    world_.run_for(10s);
+  }
   void expect_every_town_to_refuse(Timestamp at) {
     for (int32_t index = 0; index < kTowns; ++index) {
       const Answered refused = search_at(at, town(index));
@@ -1629,24 +1721,33 @@ TEST_F(TornPast, LeavesAFeatureThatOnlyItsHomeHasMissed) {
     EXPECT_THAT(stage_.search(team_[1], town(index)).document.features, testing::SizeIs(1));
 }
 
-TEST_F(TornPast, RevivesNoFeatureWhoseDeletionOnlyItsCopiesHaveMissed) {
+TEST_F(TornPast, LeavesAFeatureOfADeletedCollectionThatOnlyItsHomeHasMissed) {
+  fall_behind();
   const std::string id = commit(river()).document.ids.at(0);
-  const std::vector<NodeId>& home = team_;
-  std::vector<NodeId> far;
-  for (int32_t index = 1; index < kTowns; ++index) {
-    const std::vector<NodeId> team = stage_.shard_of(index).replicas;
-    const auto is_at_home = [&](NodeId each) { return std::ranges::count(home, each) > 0; };
-    if (std::ranges::count_if(team, is_at_home) <= 1) far = team;
-  }
-  ASSERT_THAT(far, testing::SizeIs(3));
-  world_.run_for(2s);
-  node(far[0]).crash(Crash::process);
-  world_.run_for(5s);
-  ASSERT_EQ(stage_.commit(far[1], {{Op::erase, {.id = id}}}).status, 200);
-  world_.run_for(2s);
-  lose_disks({far[1], far[2]});
-  for (const NodeId each : far) stage_.cluster.introduce(each);
-  start_and_overrule(far);
+  delete_the_roads();
+  lose_and_mend();
+  undelete_the_roads();
+  EXPECT_EQ(ask(check::get(check::items_target({.id = id}, 1))).status, 200);
+  for (int32_t index = 0; index < kTowns; ++index)
+    EXPECT_THAT(stage_.search(team_[1], town(index)).document.features, testing::SizeIs(1));
+}
+
+TEST_F(TornPast, RevivesNoFeatureWhoseDeletionOnlyItsCopiesHaveMissed) {
+  lose_a_deletion_away_from_its_home([] {});
+  expect_houses(0);
+}
+
+TEST_F(TornPast, RevivesNoSuchFeatureInADeletedCollection) {
+  lose_a_deletion_away_from_its_home([&] { delete_the_roads(); });
+  undelete_the_roads();
+  expect_houses(0);
+}
+
+TEST_F(TornPast, RevivesNoSuchFeatureOnceItsHomeHasCleanedTheDeletionAway) {
+  const std::string roads = "/collections/" + check::collection_name("roads");
+  ASSERT_EQ(ask({"PATCH", roads, {}, R"({"historySeconds":0})"}).status, 200);
+  give_the_first_town_something_to_clean_up();
+  lose_a_deletion_away_from_its_home([] {}, 10min);
   expect_houses(0);
 }
 
@@ -1700,26 +1801,13 @@ TEST_F(TornPast, LetsAWorkspaceOfThatTimeRebaseAndLand) {
 
 // Known issues.
 using OpenOverride = Override;
+using OpenOverrideAmongMany = OverrideAmongMany;
 
-using OpenTornPast = TornPast;
-
-// The mending passes over deleted collections, whose rows no shard serves, and an undeletion copies homes.
-TEST_F(OpenTornPast, LeavesAFeatureOfADeletedCollectionThatOnlyItsHomeHasMissed) {
-  const std::string name = check::collection_name("roads");
-  fall_behind();
-  const std::string id = commit(river()).document.ids.at(0);
-  ASSERT_EQ(ask({"DELETE", "/collections/" + name}).status, 204);
-  lose_and_mend();
-  simdjson::dom::parser parser;
-  const uint64_t number =
-      parser.parse(ask(check::get("/cluster/deleted-collections")).body)["collections"].at(0)["number"];
-  const HttpRequest undelete = check::post(fmt::format("/cluster/deleted-collections/{}/undelete", number),
-                                           fmt::format(R"({{"as":"{}"}})", name));
-  ASSERT_EQ(ask(undelete).status / 100, 2);
-  world_.run_for(10s);
-  ASSERT_EQ(stage_.search(team_[1], kValley).status, 200);
-  const int status = ask(check::get("/collections/" + name + "/items/" + id)).status;
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status, 200), "404");
+// See journal/closed-after-an-override.md.
+TEST_F(OpenOverrideAmongMany, OpensAShardWhileAnUnrelatedOneHasNoMajority) {
+  overrule_without_an_unrelated_shard();
+  const Answered found = stage_.search(team_[0], town(0));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(found.status, 200) << found.body, "compared");
 }
 
 TEST_F(OpenOverride, KeepsAllOfACommitOrNone) {
