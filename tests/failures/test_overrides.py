@@ -32,7 +32,7 @@ def searches_agree_with_reads(url):
     return places[0] == places[1]
 
 
-def tear_and_overrule(cluster, start=Node.start):
+def tear(cluster, start):
     """All features moved while node 1 was down. Only its copy is left of the shards that node 4 lacks."""
     url = cluster.node(4).url
     assert make_collection(url) == 201
@@ -52,6 +52,11 @@ def tear_and_overrule(cluster, start=Node.start):
         cluster.node(node).wipe()
     for node in (1, 2, 3):
         start(cluster.node(node))
+
+
+def tear_and_overrule(cluster, start=Node.start):
+    url = cluster.node(4).url
+    tear(cluster, start)
 
     def overrule():
         for node in (1, 2, 3, 4):

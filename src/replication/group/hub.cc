@@ -133,7 +133,7 @@ Status Hub::read_and_resume() {
   }
   TRY(check_cluster(recovery.life, options));
   const bool refilling = TRY(env.disk().has(kRefillingMark));
-  TRY(marks.read());
+  TRY(marks.read(last.format));
   const bool knows_all_aside = TRY(aside.read());
   const bool has_all_files = TRY(open_files(recovery, named)) && knows_all_aside;
 

@@ -75,7 +75,8 @@ bool Replica::may_take(const RaftMessage& message) {
     if (index > log.last().index) break;
     if (is_outvoted_by(raft::EntryId{entry.term, index})) return may_go(Worth::outvoted);
     if (index >= log.start().index && !log.holds({entry.term, index}))
-      return !was_passed_over(log.members().version, leaders_version_) || may_go(Worth::unseen);
+      return hub_.marks.is_informed() &&
+             (!was_passed_over(log.members().version, leaders_version_) || may_go(Worth::unseen));
   }
   return true;
 }
@@ -89,6 +90,7 @@ bool Replica::may_install(const Base& snapshot, bool keys_have_leaders) {
   if (!machine_) return true;
   const raft::Log& log = core_.log();
   if (is_outvoted_by(snapshot)) return may_go(Worth::outvoted);
+  if (!log.holds(snapshot.at) && !hub_.marks.is_informed()) return false;
   if (!log.holds(snapshot.at) &&
       was_passed_over(log.members().version, std::max(leaders_version_, snapshot.members.version)))
     return may_go(Worth::unseen);
@@ -98,6 +100,7 @@ bool Replica::may_install(const Base& snapshot, bool keys_have_leaders) {
 // Its keys have leaders, but those may descend from a staler copy.
 bool Replica::may_leave() {
   if (!machine_) return true;
+  if (!dismissed_in_step_ && !hub_.marks.is_informed()) return false;
   const uint64_t version = core_.log().members().version;
   if (was_passed_over(version, dismissal_->version) || was_passed_over(version, newest_known_version()))
     return may_go(Worth::unseen);

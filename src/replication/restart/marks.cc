@@ -8,6 +8,8 @@ namespace {
 constexpr const char* kSeenMark = "overridden";
 constexpr std::string_view kLaterMark = "after-override-", kMissedMark = "missed-override-";
 constexpr Duration kAnswerTime = 1s, kCataloguePatience = 10s;
+constexpr Duration kLongestUninformed = 3s;  // The catalogue may need this very host to get a leader.
+constexpr Duration kLongestLeaderless = 5s;
 
 std::string mark_of(uint64_t override_name, std::string_view kind = kLaterMark) {
   return fmt::format("{}{:x}", kind, override_name);
@@ -20,12 +22,24 @@ Marks::Marks(Hub& hub) : hub_(hub) {
   hub.rpc.on<OverridesKnown>([this](HostId /*from*/, const OverridesKnown& known) { hear(known); });
 }
 
-Status Marks::read() {
+Status Marks::read(Format last_run) {
   for (std::string& name : TRY(hub_.env.disk().list())) {
     seen_ |= name == kSeenMark;
     if (name.starts_with(kLaterMark) || name.starts_with(kMissedMark)) files_.insert(std::move(name));
   }
+  must_ask_ = !seen_ && kFirstFormat < last_run && last_run < TakeStock::kSince;
   return Done{};
+}
+
+bool Marks::is_informed() {
+  if (!must_ask_) return true;
+  if (!asked_at_) asked_at_ = hub_.env.now();
+  if (asking_.size() == 0) asking_.spawn(inform());
+  return hub_.env.now() >= *asked_at_ + kLongestUninformed;
+}
+
+Task<> Marks::inform() {
+  if (co_await refresh()) must_ask_ = false;
 }
 
 Task<Status> Marks::refresh() {
@@ -57,8 +71,21 @@ void Marks::hear(const OverridesKnown& known) {
     // What has been asked so far was asked too early.
     catching_up_.emplace();
     later_.clear();
+    heard_at_ = hub_.env.now();
   }
   if (!unmarked_.empty() && catching_up_->size() == 0) catching_up_->spawn(catch_up());
+}
+
+// Such a copy may outrank the shard that went on without it. No leader would then call, and bring it to the
+// gate.
+void Marks::secure_leaderless_copies() {
+  if (hub_.rpc.cluster_format() < TakeStock::kSince || hub_.env.now() < heard_at_ + kLongestLeaderless)
+    return;
+  for (const auto& [id, replica] : hub_.replicas()) {
+    if (missed_an_earlier_override(id) && replica->leader() == kNoHost && replica->machine() != nullptr &&
+        !replica->core().lost_data())
+      hub_.aside.secure(*replica, Worth::unseen);
+  }
 }
 
 // A disk that has just joined has no copies, and so gets its marks at once.
@@ -75,7 +102,7 @@ Task<> Marks::catch_up() {
     if (is_of_an_earlier_release(name) && !files_.contains(file) && co_await make(file)) files_.insert(file);
   }
   for (const GroupId id : earlier_copies()) co_await confirm(id);
-  if (!earlier_copies().empty()) co_return;
+  if (!earlier_copies().empty()) co_return secure_leaderless_copies();
   while (!unmarked_.empty()) {
     const std::string file = mark_of(*unmarked_.begin());
     if (!co_await make(file)) co_return;

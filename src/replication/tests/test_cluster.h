@@ -6,6 +6,7 @@
 
 #include "base/hash.h"
 #include "replication/replicas.h"
+#include "replication/restart/override_names.h"
 #include "simenv/world.h"
 
 namespace varde::replica::test {
@@ -257,7 +258,12 @@ class Cluster {
                      std::vector<uint64_t> values;
                      if (from != nullptr) values = TRY(ListMachine::load(*from->files.at(0)->file));
                      return std::make_unique<ListMachine>(oracle, rpc, files, group, std::move(values));
-                   }) {}
+                   }) {
+      rpc.serve<AskOverrides>(
+          [](HostId /*from*/, AskOverrides /*request*/) -> Task<Result<AskOverrides::Reply>> {
+            co_return AskOverrides::Reply();
+          });
+    }
     ~Program() {
       rpc.stop();
       files.keep_all();
