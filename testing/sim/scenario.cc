@@ -11,6 +11,7 @@
 #include "shard/protocol/kept.h"
 #include "sim/backup.h"
 #include "sim/catalogue_copies.h"
+#include "sim/copies_aside.h"
 #include "sim/revival.h"
 #include "sim/rolling_upgrade.h"
 #include "sim/torn_commits.h"
@@ -102,24 +103,6 @@ bool may_have_lost_collections(Cluster& cluster) {
     return std::ranges::any_of(view.definitions.deleted,
                                [](const auto& run) { return run.second - run.first >= kResiduePeriod; });
   });
-}
-
-// No seed loses a majority of disks, so no copy is worth keeping once every shard has a leader.
-bool copies_aside_go(Cluster& cluster) {
-  const auto all_gone = [&] {
-    bool found = false;
-    for (NodeId id = 1; id <= cluster.nodes(); ++id) {
-      if (!cluster.node(id).up()) continue;
-      cluster.node(id).for_each_env([&](SimEnv& env) {
-        const Result<std::vector<std::string>> names = env.disk().list();
-        found |=
-            !names || std::ranges::any_of(*names, [](const auto& name) { return name.ends_with(".aside"); });
-      });
-    }
-    return !found;
-  };
-  for (int second = 0; second < 10 && !all_gone(); ++second) cluster.world().run_for(1s);
-  return all_gone();
 }
 
 }  // namespace
@@ -289,7 +272,8 @@ Verdict play(const Scenario& scenario) {
     for (const auto& show : side_shows)
       std::ranges::move(cluster.run(show->finish()).value(), std::back_inserter(aside));
     std::ranges::move(copies.verdict(), std::back_inserter(aside));
-    if (!copies_aside_go(cluster)) aside.push_back({"progress", "a copy that was set aside has stayed"});
+    if (!copies_aside_go(cluster, scenario.plan.faults))
+      aside.push_back({"progress", "a copy that was set aside has stayed"});
     if (!is_ready) aside.push_back({"progress", "the catalogue could not be made large"});
   }
   if (torn.count() > 0) aside.push_back({"atomic", "the shards of a commit disagreed on its outcome"});
