@@ -6,4 +6,4 @@
 - **Fix.** The setting is not lowered before format 4. No upgrade needs that: a dead node is replaced, and a drain adds a voter first.
 - **Test.** `test_replicas_are_not_lowered_while_an_old_node_may_lead`.
 - **Cost.** That request gets 503 until no node runs 0.3.0.
-- **Left.** A node of 0.3.0 or 0.4.0 still accepts the request.
+- **Left.** A node of 0.3.0 or 0.4.0 still accepts the request. `OpenCore.AVoterThatAnOldLeaderDropsAtOnceKeepsThatCommitToo` plays the loss from that leader's entry.

@@ -25,3 +25,5 @@ silent until then is still outranked, on purpose: the other choice loses commits
 
 It showed a wait instead, in nine of ten seeds. If the parent has moved off the survivor and one child has not, the survivor's leftover of the parent is that child's only copy. It never leads, since its
 group lives on elsewhere, so nothing reclaims the keys and the mending does not end. The README lists it.
+
+**Since then** `EpochJump.*` plays the three gaps against one leader. The case of `test_upgrade.py` no longer waits for the splits: an override is refused until its survivor has been upgraded.

@@ -3,9 +3,10 @@
 // stands at longitude N.
 //
 //   search NAME FROM TO                       vote NAME HOUSE [wide] [read FROM TO AT] [revision N]
-//   grant NAME                                commit NAME | abort NAME
+//   grant NAME                                commit NAME [early] | abort NAME
 //   queue NAME HOUSE | leave NAME HOUSE       split HOUSE | hand-over | fail-over
 //   apply | wait                              fence REVISION houses|roads
+//   tick                                      overrule [beside-a-successor]
 #pragma once
 
 #include <boost/core/demangle.hpp>
@@ -14,6 +15,7 @@
 
 #include "catalog/state/state.h"
 #include "shard/leader/leader.h"
+#include "shard/reshape/supersession.h"
 #include "store/tests/test_host.h"
 
 namespace varde {
@@ -24,6 +26,7 @@ class QuietCatalog : public Catalog {
   [[nodiscard]] const Release& release() const override { return release_; }
   [[nodiscard]] ClusterLoad cluster_load() const override { return {}; }
   [[nodiscard]] size_t breadth() const override { return 1; }
+  void raise_format() { view_.format = kFormat; }
   MOCK_METHOD(std::optional<Pin>, pin_of, (Pin::Kind, uint64_t), (const, override));
   MOCK_METHOD(Task<Status>, refresh, (Instant), (override));
   MOCK_METHOD(Task<Status>, compare_copies, (Instant), (override));
@@ -77,7 +80,7 @@ class HeldLog : public Group {
     return confirmed;
   }
   std::optional<Future<Done>> await_ceiling(Timestamp /*at*/) override { return std::nullopt; }
-  [[nodiscard]] const Membership& members() const override { return members_; }
+  [[nodiscard]] const Membership& members() const override { return membership; }
   [[nodiscard]] uint64_t applied_index() const override { return applied; }
   MOCK_METHOD(GroupId, id, (), (const, override));
   MOCK_METHOD(uint64_t, term, (), (const, override));
@@ -98,15 +101,17 @@ class HeldLog : public Group {
 
   std::deque<std::pair<Bytes, Future<Status>>> entries;  // Not yet applied.
   uint64_t applied = 0;
+  Membership membership;
 
  private:
   Env& env_;
   std::function<void(const Command&)> proposed_;
-  Membership members_;
 };
 
 class Transcript : public testing::Test, protected TestHost {
  protected:
+  static constexpr uint64_t kLeap = 1ULL << 40;  // Of the membership, by overrides.
+
   void play(const std::string& script) {
     std::istringstream lines(script);
     for (std::string line; std::getline(lines, line);) {
@@ -120,6 +125,7 @@ class Transcript : public testing::Test, protected TestHost {
     world.run_for(500us);
     EXPECT_EQ(heard_, script);
   }
+  [[nodiscard]] const ShardState& state() const { return state_; }
 
  private:
   static constexpr CollectionId kHouses = 1;
@@ -213,6 +219,20 @@ class Transcript : public testing::Test, protected TestHost {
     }
   }
 
+  // The next leader comes after the mending. A successor has no leader, so only its host knows of it.
+  void overrule(bool beside_a_successor) {
+    catalog_.raise_format();
+    log_.membership.version += kLeap;
+    ON_CALL(catalog_, hosts).WillByDefault(testing::Return(std::vector{rpc_.self()}));
+    HoldingsRequest::Reply held;
+    if (beside_a_successor)
+      held.push_back({7, {key_at(5), kOffMap}, state_.ledger().epoch + 1, 1, {rpc_.self()}});
+    rpc_.serve<HoldingsRequest>([held](HostId /*from*/, HoldingsRequest /*request*/) {
+      return
+          [](HoldingsRequest::Reply reply) -> Task<Result<HoldingsRequest::Reply>> { co_return reply; }(held);
+    });
+  }
+
   void step(std::istream& words) {
     const auto verb = next<std::string>(words);
     if (verb == "wait") return;
@@ -224,7 +244,9 @@ class Transcript : public testing::Test, protected TestHost {
       const CollectionId changed = next<std::string>(words) == "houses" ? kHouses : kHouses + 1;
       return tasks_.spawn(ask(verb, FenceRequest{0, {revision, {{changed, revision}}}}));
     }
-    if (verb == "fail-over") {
+    if (verb == "tick") return leader_->tick(kNever);
+    if (verb == "overrule") overrule(next<std::string>(words) == "beside-a-successor");
+    if (verb == "fail-over" || verb == "overrule") {
       leader_->resign();
       for (const auto& [entry, done] : std::exchange(log_.entries, {}))
         done.set(Error{Errc::outcome_unknown, "its entry is lost"});
@@ -245,7 +267,8 @@ class Transcript : public testing::Test, protected TestHost {
                               TurnRequest{0, row_of(next<int>(words)), age_of(name), verb == "leave"}));
     }
     ASSERT_THAT(verb, testing::AnyOf("commit", "abort"));
-    const Timestamp earliest = state_.ledger().votes.at({{age_of(name)}, 0}).window.earliest;
+    const Timestamp earliest = state_.ledger().votes.at({{age_of(name)}, 0}).window.earliest -
+                               (next<std::string>(words) == "early" ? 1ms : 0ms);
     tasks_.spawn(
         ask("", FinishRequest{0, {age_of(name)}, verb == "commit" ? std::optional(earliest) : std::nullopt}));
   }

@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <set>
 
@@ -379,6 +380,25 @@ TEST(Core, AVoterThatIsLeavingKeepsACommitThatTheOneThatStaysHasForgotten) {
     EXPECT_TRUE(s['c'].leading()) << format;
     EXPECT_GT(s['a'].log().id(s['a'].commit()), committed);
   }
+}
+
+// Known issue. The same with the step of a leader that runs 0.3.0, after which its log does not name c.
+TEST(OpenCore, AVoterThatAnOldLeaderDropsAtOnceKeepsThatCommitToo) {
+  Script s("abc");
+  s.elect('a', "abc");
+  const Ballot ballot = s['b'].ballot();
+  const Log image = s['b'].log();
+  s['a'].change_members({.version = 2, .voters = {host('a'), host('b')}});
+  s['a'].resign();
+  s.speak('a', "");
+  lose_the_leader(s, 'a', "bc");
+  s.settle("bc");
+  ASSERT_GT(s['c'].log().id(s['c'].commit()).term, ballot.term);
+
+  s.restart('b', ballot, image);
+  s.settle("ab");
+  const bool goes_on_without_it = s['a'].leading() || s['b'].leading();
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(goes_on_without_it), "goes_on_without_it");
 }
 
 // d takes the place of c, which stays as a standby. Only c gets the end of that change, and a dies.
