@@ -12,7 +12,7 @@ Independent testers (models) showed it with an image that included memory, and w
 | Replay it offline, and compare each feature with the map's present one | Chosen: `varde admin rescue`. It writes files for `varde import`, so rules and rights apply as usual |
 
 A version's time says which side is later. For a feature that the map lacks, nothing does: it was lost, or deleted since.
-The newest version that both have divides those, and since log order and time order can differ, the earlier ones go to a file of doubtful features and are not dropped.
+Dividing those by the newest version that both have [undid deletions](bugs/rescue-undid-later-deletions.md). Now the map's history decides, and what it cannot tell goes to a file of doubtful features.
 
 **Tests.** `tests/failures/test_rescue.py`, `test_copies_set_aside.py` and `tests/upgrade/test_released_overrides.py` follow the manual on real processes.
 

@@ -1,5 +1,7 @@
 """The manual's steps bring back the commits that only a copy which is set aside has."""
 
+import itertools
+import json
 import shutil
 import time
 
@@ -48,7 +50,7 @@ def test_outvoted_commits_are_brought_back_and_later_ones_stay(make_cluster, tmp
     ahead, reverted, behind = cluster.nodes
     for name, ids in (("named", "client"), ("unnamed", "server")):
         assert requests.post(f"{ahead.url}/collections", json={"id": name, "ids": ids, "storageCrs": CRS}).ok
-    for name in ("deleted later", "changed", "deleted", "both", "untouched"):
+    for name in ("deleted later", "changed", "deleted", "both", "untouched", "changed, deleted", "newest"):
         edits.send(ahead.url, "POST", name, "old")
     wait_until(lambda: varde("status", "--url", ahead.url, check=False).returncode == 0)
     behind.stop()
@@ -62,6 +64,7 @@ def test_outvoted_commits_are_brought_back_and_later_ones_stay(make_cluster, tmp
     edits.send(ahead.url, "POST", "new/1", "lost")
     edits.send(ahead.url, "PUT", "changed", "lost")
     edits.send(ahead.url, "PUT", "both", "lost")
+    edits.send(ahead.url, "PUT", "changed, deleted", "lost")
     edits.send(ahead.url, "DELETE", "deleted")
     draft = {"type": "Feature", "id": "draft", "geometry": None, "properties": {}}
     assert requests.post(f"{ahead.url}/workspaces/{space}/collections/named/items", json=draft).ok
@@ -76,7 +79,9 @@ def test_outvoted_commits_are_brought_back_and_later_ones_stay(make_cluster, tmp
     behind.start()
     url = behind.url
     edits.send(url, "PUT", "both", "later")
-    edits.send(url, "DELETE", "deleted later")
+    deleted_since = ("changed, deleted", "deleted later", "newest")
+    for name in deleted_since:
+        edits.send(url, "DELETE", name)
     ahead.start()
     wait_until(lambda: "`varde admin rescue`" in varde("status", "--url", url, check=False).stdout)
     wait_until(lambda: "catch up" not in varde("status", "--url", url, check=False).stdout)
@@ -86,6 +91,8 @@ def test_outvoted_commits_are_brought_back_and_later_ones_stay(make_cluster, tmp
 
     assert f"named.geojsonl: 2 features, for --crs {CRS}" in rescue("first").stdout
     assert "is not empty" in rescue("first").stderr
+    new = tmp_path / "first/unnamed.new.geojsonl"
+    varde("import", "--collection", "unnamed", "--crs", CRS, "--url", url, new)
     for name in ("named", "unnamed"):
         file = tmp_path / f"first/{name}.geojsonl"
         varde("import", "--collection", name, "--upsert", "--crs", CRS, "--url", url, file)
@@ -94,10 +101,22 @@ def test_outvoted_commits_are_brought_back_and_later_ones_stay(make_cluster, tmp
         expected = [("both", "later"), ("changed", "lost"), ("new/1", "lost"), ("untouched", "old")]
         assert contents(url, name) == expected
         doubtful = (tmp_path / f"first/{name}.doubtful.geojsonl").read_text().splitlines()
-        assert len(doubtful) == 2 and '"both"' in str(doubtful) and '"deleted later"' in str(doubtful)
+        assert sorted(json.loads(line)["properties"]["name"] for line in doubtful) == ["both", *deleted_since]
     assert '"draft"' in (tmp_path / f"first/named.workspace-{space}.geojsonl").read_text()
     assert rescue("second").returncode == 0
     assert not (tmp_path / "second/named.geojsonl").exists()
+
+    # Once the map has forgotten that time, nothing shows whether a feature was lost or deleted.
+    assert requests.delete(f"{url}/collections/named/items/new%2F1").ok
+    assert requests.patch(f"{url}/cluster/settings", json={"recentSeconds": 1}).ok
+    outs = (f"late-{count}" for count in itertools.count())
+
+    def has_forgotten():
+        printed = rescue(next(outs)).stdout
+        assert "/named.geojsonl" not in printed
+        return "/named.doubtful.absent.geojsonl: 4 features" in printed
+
+    wait_until(has_forgotten)
 
     (ahead.data / "lane-0/7.aside").write_text("garbage")
     damaged = rescue("third")

@@ -29,9 +29,16 @@ struct Target {
 struct Change {
   Timestamp at{};
   bool removes = false;
-  bool doubtful = false;  // The cluster may have gone on from it.
+  std::string_view kind;  // What its file's name has before the ending.
   Bytes line;             // For the file. Empty if the cluster has the change.
 };
+
+constexpr std::string_view kNew = ".new";  // It has no id, and so is not for --upsert.
+constexpr std::string_view kDoubtful = ".doubtful";
+constexpr std::string_view kAbsent = ".doubtful.absent";
+
+// Why the map lacks a feature that a copy has.
+enum class Absence : uint8_t { lost, deleted, unknown };
 
 struct Held {
   Timestamp version{};
@@ -40,6 +47,11 @@ struct Held {
 
 std::string name_of(Feature feature) {
   return feature.client_id().empty() ? format_id(feature.id()) : name_of_client_id(feature.client_id());
+}
+
+std::string path_of(const Target& target, Feature feature) {
+  return fmt::format("/collections/{}/items/{}", api::percent_encode(target.name),
+                     api::percent_encode(name_of(feature)));
 }
 
 Bytes without_id(Feature feature) {
@@ -59,6 +71,7 @@ class Rescue {
  private:
   Result<std::optional<HttpResponse>> get(std::string target);  // Nothing for 404.
   Result<std::optional<Held>> look_up(const Target& target, Feature feature);
+  Result<Absence> explain_absence(const Target& target, const Version& row);
   Status learn_collections(Env& env);
   Status read_copy(Env& env, GroupId id);
   Status compare(const ShardState& state);
@@ -80,9 +93,8 @@ Result<std::optional<HttpResponse>> Rescue::get(std::string target) {
 
 Result<std::optional<Held>> Rescue::look_up(const Target& target, Feature feature) {
   if (!target.exists) return std::optional<Held>();
-  const std::optional<HttpResponse> reply = TRY(get(fmt::format(
-      "/collections/{}/items/{}{}", api::percent_encode(target.name), api::percent_encode(name_of(feature)),
-      target.crs.empty() ? "" : fmt::format("?crs={}:xy", target.crs))));
+  const std::optional<HttpResponse> reply =
+      TRY(get(path_of(target, feature) + (target.crs.empty() ? "" : fmt::format("?crs={}:xy", target.crs))));
   if (!reply) return std::optional<Held>();
   std::string etag(find_header(reply->headers, "etag"));
   std::erase(etag, '"');
@@ -90,6 +102,17 @@ Result<std::optional<Held>> Rescue::look_up(const Target& target, Feature featur
   if (!version) return fail(Errc::invalid, "the feature '{}' came without its ETag", name_of(feature));
   const Bytes parsed = TRY(parse_feature(reply->body));
   return std::optional(Held{Timestamp{*version}, with_id(Feature(parsed), {}, {})});
+}
+
+// Only a map that remembers the time of that version, and has no history of the feature, has never had it.
+// The history is asked for first, since what the map remembers shrinks.
+Result<Absence> Rescue::explain_absence(const Target& target, const Version& row) {
+  if (!target.exists) return Absence::unknown;
+  const std::string path = path_of(target, row.feature);
+  if (TRY(get(path + "/history?limit=1"))) return Absence::deleted;
+  const std::string then = fmt::format("{}?snapshot={:016x}", path, fmt::underlying(row.begin));
+  const int status = TRY(block_on(io_, client_.send(json_request("GET", then)))).status;
+  return status == 404 ? Absence::lost : status == 200 ? Absence::deleted : Absence::unknown;
 }
 
 // Rows name their collections by numbers, which only the catalogue has.
@@ -111,8 +134,6 @@ Status Rescue::learn_collections(Env& env) {
 
 Status Rescue::compare(const ShardState& state) {
   const Store& store = state.store();
-  Timestamp shared = kNever;  // Of the newest version that the cluster has too.
-  std::vector<Change*> absent;
   const auto weigh = [&](const Layer& layer, const Version& row) -> Status {
     const bool removes = row.end != kForever, is_draft = layer.space != kLiveMap;
     const FeatureId id = row.feature.id();
@@ -127,14 +148,19 @@ Status Rescue::compare(const ShardState& state) {
     const std::optional<Held> held = TRY(look_up(target, row.feature));
     change = {removes ? row.end : row.begin, removes};
     const bool is_same_version = held && held->version == row.begin;
-    if (is_same_version && !is_draft) shared = std::max(shared, row.begin);
     if (removes ? !held : held && (is_same_version || held->feature == with_id(row.feature, {}, {})))
       return Done{};
-    change.doubtful = !is_draft && held && held->version > change.at;
+    const Absence absence = held || is_draft ? Absence::lost : TRY(explain_absence(target, row));
+    if (absence == Absence::unknown) {
+      change.kind = kAbsent;
+    } else if (absence == Absence::deleted || (!is_draft && held && held->version > change.at)) {
+      change.kind = kDoubtful;
+    } else if (!held && !target.client_ids) {
+      change.kind = kNew;
+    }
     change.line = removes                     ? api::percent_encode(name_of(row.feature))
                   : held || target.client_ids ? to_geojson(row.feature)
                                               : without_id(row.feature);
-    if (!held && !is_draft) absent.push_back(&change);
     return Done{};
   };
   Status status = Done{};
@@ -144,8 +170,6 @@ Status Rescue::compare(const ShardState& state) {
                [&](const Version& row) { return bool(status = weigh(layer, row)); });
     TRY(status);
   }
-  // The cluster has what came later, so it has probably had these, and deleted them.
-  for (Change* change : absent) change->doubtful = change->at <= shared;
   return Done{};
 }
 
@@ -193,7 +217,7 @@ Status Rescue::write(const fs::path& out) const {
     std::map<std::string, Bytes> files;
     for (const auto& [id, change] : changes) {
       if (change.line.empty()) continue;
-      files[fmt::format("{}{}{}{}", target.name, space, change.doubtful ? ".doubtful" : "",
+      files[fmt::format("{}{}{}{}", target.name, space, change.kind,
                         change.removes ? ".deleted" : ".geojsonl")] += change.line + '\n';
     }
     for (const auto& [name, text] : files) {
