@@ -25,13 +25,12 @@ The README lists every open bug that users can meet. This page has what is known
 - A feed over one feature with 60,000 versions took 20 s, before look-ups by time were mended.
 - By reading: GDAL within QGIS can get 409 when a workspace's first id changes its kind, which could leave a part of a layer. A GDAL layer's later values go unchecked if its types could not be recorded.
 - A count with a filter of 15,000 terms over 3,000 features at one place took 13 s, against 4.5 s before piles were counted in parts.
+- With 10 ms of latency, a staged transaction got 429 at six tries in a row while four clients patched its features without a pause.
 - One transaction got 504 after 17.5 s, on 460 shards with read errors at all nodes.
 
 ## Checks that are weaker than they should be
 
 - `TornInAnUpgrade.*` and two cases of `RecoveryInAnUpgrade` mostly ask a simulated old node that runs the new override, which no release does. No test of real processes mends in mixed versions.
 - Two mutations of the epoch jump after an override are caught by no test. The gate before a copy is destroyed is not in the model.
-- The bound on index keys and the marking of large figures off the loop have tests that also pass without them.
-- Credits in history have no simulator test.
-- Calm seeds excuse format 3's refusal of any `PATCH` of a collection, which is wider than needed.
-- `tests/browser.py` ignores every 404 of a workspace's polls.
+- The marking of large figures off the loop has a test that also passes without it. So can the tests of two races, and one that needs a processor with FMA.
+- Ordinary seeds fail no single read of a data file. Only `BadFold.*` does.
