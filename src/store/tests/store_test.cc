@@ -121,6 +121,24 @@ TEST_F(StoreTest, APatientReadSaysWhenItLeftRowsOut) {
   EXPECT_EQ(found, kRows);
 }
 
+// A search begins each slice with an attempt that reads no file.
+TEST_F(StoreTest, APatientReadMeetsABlockThatCannotBeRead) {
+  write_and_flush(1);
+  const std::unique_ptr<Store> cold = restore(*checkpoint(store));
+  ASSERT_EQ(count(*cold, 1, 1, box_of(id_of(0).home)), 1);
+  env.disk().faults.data_unreadable = true;
+  PatientRead patient(env, kRows);
+  Scope scope;
+  const auto search = [&] {
+    for (int slice = 0; slice < 100; ++slice) {
+      ASSERT_TRUE(patient.attempt(*cold, [] {}));
+      ASSERT_FALSE(patient.attempt(*cold, [&] { count(*cold, 1, 1); }));
+      ASSERT_TRUE(world.run(start(env, scope, patient.fetch())).value());
+    }
+  };
+  EXPECT_THROW(search(), Damaged);
+}
+
 TEST_F(StoreTest, SearchesAloneBringEditsIntoOneFile) {
   write_and_flush(1);
   const auto edit = [&](uint32_t first) {
