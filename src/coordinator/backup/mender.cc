@@ -58,7 +58,7 @@ class Pass {
   struct Stretch {
     Layer layer;
     KeyRange keys;
-    bool adds_copies = false;  // It is a second visit, for the homes whose copies differed.
+    bool adds_copies = false;  // It is a second visit, for the rows that had to wait.
   };
 
   [[nodiscard]] Reader reader() const { return Reader(context_, deadline_).for_mending(); }
@@ -130,11 +130,14 @@ class Pass {
       co_return Done{};
     }
     std::vector<Torn> torn = CO_TRY(co_await compare(page, at));
-    const auto is_a_home = [&](const Torn& one) { return page.keys.contains(one.row.feature().id().home); };
+    // To end a replaced copy now would end the later one with it, before that has come home.
+    const auto must_wait = [&](const Torn& one) {
+      return page.keys.contains(one.row.feature().id().home) || one.fate == Torn::Fate::replaced;
+    };
     if (is_deleted) {
       CO_TRY(co_await put_back(torn));
     } else {
-      if (!left_.back().adds_copies && std::erase_if(torn, is_a_home) > 0) visit_again(page.keys);
+      if (!left_.back().adds_copies && std::erase_if(torn, must_wait) > 0) visit_again(page.keys);
       if (!torn.empty()) CO_TRY(co_await rewrite(layer_, torn, deadline_));
     }
     shard_ = page.keys;
@@ -212,29 +215,50 @@ class Pass {
     std::vector<Torn> torn;
     torn.reserve(differing.size());
     for (const auto& [id, i] : differing) torn.emplace_back(page.rows[i], homes[i]);
-    if (layer_.space == kLiveMap) CO_TRY(co_await ask_empty_homes(torn, at));
+    if (layer_.space == kLiveMap && context_.catalog.format() >= kTearsFormat)
+      CO_TRY(co_await find_fates(torn, at));
     co_return torn;
   }
 
-  // Whether they ever had those versions.
-  Task<Status> ask_empty_homes(std::vector<Torn>& torn, Timestamp at) {
-    CopiesRequest request{.layer = layer_, .at = at};
+  // A copy may be on a survivor that lags too, so every shard in which it belongs is asked.
+  Task<Status> find_fates(std::vector<Torn>& torn, Timestamp at) {
+    CopiesRequest request{.layer = layer_, .at = at};  // For each, that version and then the present one.
     std::vector<GridBox> areas;
     std::vector<Torn*> asked;
     for (Torn& one : torn) {
       if (one.home.version != kNever) continue;
-      const FeatureId id = one.row.feature().id();
-      request.wanted.emplace_back(id, areas.emplace_back(box_of(id.home)), one.row.version);
+      const Feature feature = one.row.feature();
+      areas.insert(areas.end(), {box_of(feature.id().home), feature.box()});
+      request.wanted.emplace_back(feature.id(), feature.box(), one.row.version);
+      request.wanted.emplace_back(feature.id(), feature.box());
+      one.fate = Torn::Fate::missed;
       asked.push_back(&one);
     }
     if (asked.empty()) co_return Done{};
     for (const CopiesRequest::Reply& reply : CO_TRY(co_await sweep(context_, areas, request, deadline_))) {
+      co_await give_way(context_.env);
       for (size_t i = 0; i < asked.size(); ++i) {
-        const bool is_home = KeyRange{reply.begin, reply.end}.contains(request.wanted[i].id.home);
-        if (is_home && reply.copies[i].version == kNever) asked[i]->home = reply.copies[i];
+        const Torn::Fate fate =
+            fate_in({reply.begin, reply.end}, asked[i]->row, reply.copies[2 * i], reply.copies[2 * i + 1]);
+        asked[i]->fate = std::max(asked[i]->fate, fate);
       }
     }
     co_return Done{};
+  }
+
+  [[nodiscard]] Torn::Fate fate_in(KeyRange keys, const Row& row, const CopiesRequest::Copy& then,
+                                   const CopiesRequest::Copy& now) const {
+    using enum Torn::Fate;
+    if (now.version > row.version) return replaced;
+    if (!row.feature().resides_in(keys) || now.version != kNever) return missed;
+    if (then.version != kNever) return then.version == row.version ? ended : unknown;
+    const auto shard = newest_.upper_bound(keys.begin);
+    const bool has_had_no_commit_since = shard != newest_.end() && shard->second < row.version;
+    const bool went_on_empty =
+        !keys.contains(row.feature().id().home) && std::ranges::any_of(lost_, [&](KeyRange lost) {
+          return lost.begin < keys.end && keys.begin < lost.end && row.feature().resides_in(lost);
+        });
+    return then.end == row.version || has_had_no_commit_since || went_on_empty ? missed : unknown;
   }
 
   // The heir of a lost area may have had a copy of an image, which then agrees with itself.
@@ -259,17 +283,11 @@ class Pass {
     return std::ranges::any_of(lost_, [&](KeyRange keys) { return keys.contains(key); });
   }
 
-  // Its home has had no commit since that version, so it has missed the feature, and not deleted it.
-  [[nodiscard]] bool is_later_than_its_home(const Row& row) const {
-    const auto home = newest_.upper_bound(row.feature().id().home);
-    return layer_.space == kLiveMap && home != newest_.end() && row.version > home->second;
-  }
-
   // Its home has lost or missed it.
   [[nodiscard]] bool may_be_the_last_copy(const Torn& torn) const {
-    const bool never_came_home = torn.home.end == torn.row.version;
-    return torn.home.version == kNever && !torn.row.feature().is_stub() &&
-           (was_lost(torn.row.feature().id().home) || never_came_home || is_later_than_its_home(torn.row));
+    const Torn::Fate worst =
+        was_lost(torn.row.feature().id().home) ? Torn::Fate::unknown : Torn::Fate::missed;
+    return torn.home.version == kNever && !torn.row.feature().is_stub() && torn.fate <= worst;
   }
 
   Task<Result<Plan>> plan(const std::vector<Torn>& torn) {

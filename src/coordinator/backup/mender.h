@@ -4,7 +4,7 @@
 // catalogue's leader goes through every shard's rows, and compares each copy with its home and each home with
 // its copies, at one exact time. Whatever differs is written again, as its home has it, by an ordinary commit
 // that also ends the stray copy. Nothing is written where no commit was torn. A home that lacks a feature
-// gets it from a whole copy, if it cannot have deleted it. A deleted collection takes no commit, and an
+// gets it from a whole copy, if no shard can have ended that. A deleted collection takes no commit, and an
 // undeletion copies only homes. So there such a copy is put back as the version that it is, and no more is
 // done.
 //

@@ -14,8 +14,16 @@ namespace varde {
 
 // A row of some shard that another shard disagrees with.
 struct Torn {
+  // What the shards in which it belongs know of a version whose home is empty. Each outweighs those above.
+  enum class Fate : uint8_t {
+    missed,    // Those that lack it have never had it.
+    unknown,   // One may have ended it, and cleaned that away.
+    ended,     //
+    replaced,  // By a version that is live there.
+  };
   Row row;
   CopiesRequest::Copy home;
+  Fate fate = Fate::unknown;
 };
 
 class TearFinder {

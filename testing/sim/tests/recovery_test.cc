@@ -1177,11 +1177,15 @@ class Override : public Recovery {
  protected:
   explicit Override(uint32_t nodes = 7) : Recovery({.nodes = nodes, .settings = {.repair_after = 24h}}) {}
 
+  // Only files are cleaned, so it also gets enough houses for a checkpoint.
   void give_the_first_town_something_to_clean_up() {
     for (int round = 0; round < 200; ++round) {
       const std::string gone = stage_.commit(team_[1], {house_in(town(0))}).document.ids.at(0);
       ASSERT_EQ(stage_.commit(team_[1], {{check::Write::Op::erase, {.id = gone}}}).status, 200);
     }
+    for (int round = 0; round < 21; ++round)
+      ASSERT_EQ(stage_.commit(team_[1], std::vector(500, house_in(town(0)))).status, 200);
+    world_.run_for(10s);
   }
 
   // The survivor misses a merge with a shard that it does not hold.
@@ -1574,6 +1578,39 @@ TEST_F(OverrideAmongMany, LeavesItAlsoIfTheOverrideComesLate) {
   expect_a_missed_river_to_outlast_a_commit(8min);
 }
 
+// The home's survivor has missed two rivers. Another shard's has missed only what became of them.
+class UnequalLags : public OverrideAmongMany, public testing::WithParamInterface<int32_t> {};
+
+TEST_P(UnequalLags, LeaveWhatTheLatestCopyOfAFeatureSays) {
+  using Op = check::Write::Op;
+  const std::vector<NodeId> far = stage_.shard_of(GetParam()).replicas;
+  const auto is_at_home = [&](NodeId each) { return std::ranges::count(team_, each) > 0; };
+  ASSERT_TRUE(std::ranges::none_of(far, is_at_home));
+  node(team_[0]).crash(Crash::process);
+  world_.run_for(5s);
+  const std::vector<std::string> ids = stage_.commit(team_[1], {river(), river()}).document.ids;
+  world_.run_for(2s);
+  node(far[0]).crash(Crash::process);
+  world_.run_for(5s);
+  check::Write changed{Op::replace, {.id = ids.at(1)}, river().item};
+  changed.item.fields[0] = 77;
+  ASSERT_EQ(stage_.commit(team_[1], {{Op::erase, {.id = ids.at(0)}}, changed}).status, 200);
+  world_.run_for(2s);
+  lose_disks({team_[1], team_[2], far[1], far[2]});
+  std::vector<NodeId> both = team_;
+  both.insert(both.end(), far.begin(), far.end());
+  for (const NodeId each : both) stage_.cluster.introduce(each);
+  start_and_overrule(both);
+  EXPECT_EQ(stage_.ask(team_[1], check::get(check::items_target({.id = ids[0]}, 1))).status, 404);
+  for (int32_t index = 0; index < kTowns; ++index) {
+    const Answered found = stage_.search(team_[1], town(index));
+    ASSERT_THAT(found.document.features, testing::SizeIs(1)) << found.body;
+    EXPECT_THAT(found.body, HasSubstr(":77"));
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Towns, UnequalLags, testing::Range(1, kTowns));
+
 // So the shards that lost nothing agree among themselves, and may merge before they hear of the override.
 TEST_F(OverrideAmongMany, NoClientWritesATornFeatureBeforeTheMending) {
   using Op = check::Write::Op;
@@ -1746,9 +1783,12 @@ TEST_F(TornPast, RevivesNoSuchFeatureInADeletedCollection) {
 TEST_F(TornPast, RevivesNoSuchFeatureOnceItsHomeHasCleanedTheDeletionAway) {
   const std::string roads = "/collections/" + check::collection_name("roads");
   ASSERT_EQ(ask({"PATCH", roads, {}, R"({"historySeconds":0})"}).status, 200);
-  give_the_first_town_something_to_clean_up();
-  lose_a_deletion_away_from_its_home([] {}, 10min);
-  expect_houses(0);
+  lose_a_deletion_away_from_its_home([&] { give_the_first_town_something_to_clean_up(); }, 10min);
+  for (int32_t index = 1; index < kTowns; ++index) {
+    const Answered found = stage_.search(team_[1], town(index));
+    ASSERT_EQ(found.status, 200) << found.body;
+    EXPECT_THAT(found.document.features, testing::IsEmpty());
+  }
 }
 
 // No row of the present shows that.
