@@ -1,39 +1,39 @@
-"""Polygons that 0.4.0 deleted come back under their own name."""
+"""What an older format cannot keep, or bring back safely, waits for the end of the upgrade."""
 
-import pytest
-from api.test_deleting_collections import remove
-from api.test_undelete_tries import HOUSE
-from backup.test_returning_rules import assert_roads_keep_out
+from api.test_undelete import kept
 from cluster import varde, wait_until
-from service import Service
+from service import Service, point
 
-from upgrade.releases import V040
-
-
-def bring_back(live, name):
-    return varde("collection", "undelete", "--url", live.url, name, "--as", name).stderr
+from upgrade.releases import from_each_release
+from upgrade.test_upgrade import PATIENCE, is_well
+from upgrade.test_versions import FORMAT
 
 
-@pytest.mark.parametrize("purged", [False, True])
-def test_their_lines_were_not_the_first_of_that_name(make_cluster, purged):
-    with V040.installed():
-        cluster = make_cluster(nodes=1)
-        live = Service(cluster.url)
-        live.collection(id="roads")
-        remove(live, "roads")
-        bring_back(live, "roads")
-        live.collection(id="houses", enforce=True, notCrossedBy=["roads"])
-        live.add("houses", HOUSE)
-        for name in ("houses", "roads"):
-            remove(live, name)
-        if purged:
-            varde("collection", "purge", "--url", live.url, "roads", "--confirm", "roads")
-        else:
-            bring_back(live, "roads")
-        cluster.down()
-    cluster.up()
-    wait_until(lambda: cluster.status()["format"] > V040.format)
-    assert ("no longer names a collection that was purged" in bring_back(live, "houses")) == purged
-    assert len(live.features("houses")) == 1
-    if not purged:
-        assert_roads_keep_out(live)
+@from_each_release
+def test_a_collection_that_is_deleted_at_an_upgraded_node_can_come_back(make_cluster, release):
+    with release.installed():
+        cluster = make_cluster(nodes=3)
+    live = Service(cluster.nodes[0].url)
+    roads = live.collection()
+    made = live.add(roads, point(10, 60))
+
+    def upgrade(nodes):
+        for node in nodes:
+            node.stop()
+            node.start()
+            wait_until(lambda: all(map(is_well, cluster.nodes)), PATIENCE)
+
+    upgrade(cluster.nodes[:1])
+    if release.format < 4:
+        refused = live.call("DELETE", f"/collections/{roads}", 503).json()
+    else:
+        live.call("DELETE", f"/collections/{roads}", 204)
+        number = kept(live)[roads]["number"]
+        refused = live.post(f"/cluster/deleted-collections/{number}/undelete", {"as": roads}, 503)
+    assert "upgrade" in refused["detail"]
+    upgrade(cluster.nodes[1:])
+    wait_until(lambda: cluster.status()["format"] == FORMAT, PATIENCE)
+    if release.format < 4:
+        live.call("DELETE", f"/collections/{roads}", 204)
+    varde("collection", "undelete", "--url", live.url, roads, "--as", roads)
+    assert live.ids(roads) == made
