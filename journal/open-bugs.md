@@ -23,7 +23,8 @@ The README lists every open bug that users can meet. This page has what is known
 
 - One run gave a single 503, "no majority without it", as splits began beside one full disk.
 - A feed over one feature with 60,000 versions took 20 s, before look-ups by time were mended.
-- By reading: GDAL within QGIS can get 409 when a workspace's first id changes its kind, which could leave a part of a layer. A GDAL layer's later values go unchecked if its types could not be recorded.
+- By reading: a GDAL layer whose types could not be recorded has its later values checked only at the node that opened it. GDAL within QGIS is refused a page with a text id if its ids are FIDs, which leaves a part of the layer.
+- After a lost merge, a returned node still had three replicas to catch up after 40 s. A lost archive index leaves a gap, yet `archive status` exits with 0.
 - A count with a filter of 15,000 terms over 3,000 features at one place took 13 s, against 4.5 s before piles were counted in parts.
 - With 10 ms of latency, a staged transaction got 429 at six tries in a row while four clients patched its features without a pause.
 - One transaction got 504 after 17.5 s, on 460 shards with read errors at all nodes.

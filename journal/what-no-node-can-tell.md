@@ -11,12 +11,12 @@ Each has a twin: a run without the fault, in which the node gets the same messag
 
 ## Dates
 
-Refusing either of these would refuse dates with right clocks, which 0.4.0 answered. That was tried for the second, and [undone](bugs/reboot-apart-voided-right-dates.md).
+Refusing any of these also refuses dates with right clocks, which 0.4.0 answered. The second [is refused](bugs/reboot-apart-voided-right-dates.md) all the same.
 
 | Case | Its twin |
 | --- | --- |
 | Nodes that started apart with wrong clocks answer by date before they meet a majority (`OpenDates.*`) | Their clocks are right, and their stop was that much shorter or longer |
-| Their clocks are set during a reboot before that meeting (`OpenDates.*`) | Their clocks were right, and the reboot took that much longer or shorter |
+| Their clocks are set during a reboot before that meeting | Their clocks were right, and the reboot took that much longer or shorter |
 | Clocks start fast, are right for under a minute, and are fast again at present (`OpenDatesAfterAFastStart.*`) | They are right, and were slow for that minute, whose dates are mended |
 
 ## A founder's old image and the archive

@@ -8,9 +8,9 @@
 namespace varde::catalog {
 namespace {
 
-// Of an empty file, whose name has a guess's four numbers and the boot's, in hexadecimal.
+// Of an empty file, whose name has a guess's three numbers and the boot's, in hexadecimal.
 constexpr std::string_view kSuffix = ".guess";
-constexpr size_t kNumbers = 5;
+constexpr size_t kNumbers = 4;
 constexpr Duration kTolerance = 1s, kPoll = 250ms;
 
 bool differ(Timestamp a, Timestamp b) { return a > b + kTolerance || b > a + kTolerance; }
@@ -31,12 +31,7 @@ uint64_t name_the_boot(Env& env) {
 }  // namespace
 
 ClockGuesses::ClockGuesses(Env& env, ClusterClock& clock, std::function<Era()> last_era, Report report)
-    : env_(env),
-      clock_(clock),
-      last_era_(std::move(last_era)),
-      report_(std::move(report)),
-      started_at_(env.now()),
-      own_date_of_start_(env.wall_clock()) {
+    : env_(env), clock_(clock), last_era_(std::move(last_era)), report_(std::move(report)) {
   clock_.keep_guesses_by([this](ClusterClock::Guess guess) { scope_.spawn(keep_own(guess)); });
 }
 
@@ -54,8 +49,7 @@ Status ClockGuesses::load() {
     unchecked_[name] = {.guess = {.earliest = kNever + Duration(numbers[0]),
                                   .date = kNever + Duration(numbers[1]),
                                   .at = Instant(Duration(numbers[2]))},
-                        .own_date = kNever + Duration(numbers[3]),
-                        .of_this_boot = numbers[4] != 0 && numbers[4] == boot_of(env_)};
+                        .of_this_boot = numbers[3] != 0 && numbers[3] == boot_of(env_)};
   }
   scope_.spawn(keep_hearsay());
   return Done{};
@@ -65,11 +59,11 @@ Timestamp ClockGuesses::date_at(Instant then, Timestamp today) const {
   return today - std::min<Duration>(env_.now() - then, Duration(raw(today)));
 }
 
-Task<> ClockGuesses::write(Kept kept) {
-  const auto [earliest, date, at] = kept.guess;
-  const std::string name = fmt::format("{:016x}{:016x}{:016x}{:016x}{:016x}{}", raw(earliest), raw(date),
-                                       static_cast<uint64_t>(at.time_since_epoch().count()),
-                                       raw(kept.own_date), name_the_boot(env_), kSuffix);
+Task<> ClockGuesses::write(ClusterClock::Guess guess) {
+  const auto [earliest, date, at] = guess;
+  const std::string name =
+      fmt::format("{:016x}{:016x}{:016x}{:016x}{}", raw(earliest), raw(date),
+                  static_cast<uint64_t>(at.time_since_epoch().count()), name_the_boot(env_), kSuffix);
   auto create = [&disk = env_.disk(), name]() -> Status {
     TRY(disk.create(name));
     return disk.sync();
@@ -77,19 +71,13 @@ Task<> ClockGuesses::write(Kept kept) {
   // A host with a full disk must still serve.
   if (const Status written = co_await offload(env_, Work::read, std::move(create)); !written)
     spdlog::warn("cannot record that the date is a guess: {}", written.error().detail);
-  kept.of_this_boot = true;
-  unchecked_[name] = kept;
+  unchecked_[name] = {.guess = guess, .of_this_boot = true};
 }
 
 Task<> ClockGuesses::keep_own(ClusterClock::Guess guess) {
   has_guessed_ = true;
-  const auto own_date = [&] { return date_at(guess.at, env_.wall_clock()); };
-  const Timestamp at_first = own_date();
-  co_await write({guess, at_first});
+  co_await write(guess);
   clock_.guess_is_kept();
-  // A wall clock that is set meanwhile has been wrong, which nothing would show after a reboot.
-  while (!has_met_a_majority_ && !differ(own_date(), at_first)) co_await sleep(env_, kPoll);
-  if (!has_met_a_majority_) co_await write({guess, own_date()});
 }
 
 // The peer may have guessed, and may never come back to say so. Most starts meet a majority sooner than this.
@@ -102,7 +90,7 @@ Task<> ClockGuesses::keep_hearsay() {
   // The peer's word may have been long on its way, or the cached era may be old. The wall clock tells which.
   const Timestamp now = clock_.now(), by_era = now - std::min(last_era_().lead, Duration(raw(now)));
   const Timestamp date = date_at(unset_at, differ(by_era, env_.wall_clock()) ? now - *lead : by_era);
-  co_await write({{date, date, unset_at}});
+  co_await write({date, date, unset_at});
 }
 
 void ClockGuesses::check() {
@@ -115,15 +103,9 @@ void ClockGuesses::check() {
 
 Task<> ClockGuesses::settle(std::string name, Kept kept, Timestamp today) {
   const auto [earliest, guessed, at] = kept.guess;
-  const Timestamp start = date_at(started_at_, today);
   const Timestamp then = kept.of_this_boot ? date_at(at, today) : earliest;
-  // A wall clock that came out of the reboot wrong most likely went into it so.
-  const bool was_wrong =
-      kept.of_this_boot ? differ(guessed, then)
-                        : guessed > start + kTolerance ||
-                              (kept.own_date != kNever && differ(guessed + Duration(raw(own_date_of_start_)),
-                                                                 kept.own_date + Duration(raw(start))));
-  if (was_wrong) co_await report_(std::min({guessed, then, today}), today + kTolerance);
+  if (!kept.of_this_boot || differ(guessed, then))
+    co_await report_(std::min({guessed, then, today}), today + kTolerance);
   auto remove = [&disk = env_.disk(), name]() -> Status {
     TRY(disk.remove(name));
     return disk.sync();

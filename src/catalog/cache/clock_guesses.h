@@ -2,8 +2,7 @@
 // guesses stay on its disk until they have been checked against a majority's clocks, and the catalogue has
 // the dates that they spoilt.
 //
-// Invariant: a guess is reported only if some clock is known to have been wrong. Within one boot the
-// monotonic clock tells. After a reboot only this machine's wall clock is left to judge by.
+// Invariant: a guess counts as right only if the monotonic clock of the same boot bears it out.
 #pragma once
 
 #include "base/env/async.h"
@@ -28,12 +27,11 @@ class ClockGuesses {
  private:
   struct Kept {
     ClusterClock::Guess guess;
-    Timestamp own_date{};  // Of the guess, by this machine's wall clock. kNever if it was a peer's word.
     bool of_this_boot = false;
   };
 
   [[nodiscard]] Timestamp date_at(Instant then, Timestamp today) const;
-  Task<> write(Kept kept);
+  Task<> write(ClusterClock::Guess guess);
   Task<> keep_own(ClusterClock::Guess guess);
   Task<> keep_hearsay();
   Task<> settle(std::string name, Kept kept, Timestamp today);
@@ -42,8 +40,6 @@ class ClockGuesses {
   ClusterClock& clock_;
   std::function<Era()> last_era_;
   Report report_;
-  Instant started_at_;
-  Timestamp own_date_of_start_;
   bool has_guessed_ = false, has_met_a_majority_ = false;  // In this life.
   std::map<std::string, Kept> unchecked_;                  // By the names of their files.
   Scope scope_;

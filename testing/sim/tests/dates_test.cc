@@ -231,15 +231,13 @@ struct StartApart : MissedLeap {
   void set_clocks_right() {
     for (const NodeId id : team) set_wall_clock(stage.cluster.node(id), 0s);
   }
-  void meet(std::optional<Crash> restart = std::nullopt, Duration wrong_for = 0s) {
+  void meet(std::optional<Crash> restart = std::nullopt) {
     for (const NodeId id : team) {
       if (restart) stage.cluster.node(id).crash(*restart);
     }
-    if (wrong_for == 0s) set_clocks_right();
+    set_clocks_right();
     stage.world.heal();
     for (const NodeId id : team) stage.cluster.node(id).start();
-    stage.world.run_for(wrong_for);
-    set_clocks_right();
     stage.world.run_for(30s);
   }
   void expect_dates(bool are_known) {
@@ -276,13 +274,14 @@ TEST(Dates, AreRefusedOnlyWhereNodesStartedApartWithWrongClocks) {
   }
 }
 
+// After a reboot, nothing tells whether the clocks were right.
 TEST(Dates, AreTrueOrRefusedWhereNodesRestartBeforeTheyMeetAMajority) {
   for (const Duration error : {3600s, 0s, -10s}) {
     for (const Crash crash : {Crash::process, Crash::power}) {
       SCOPED_TRACE(fmt::format("{} s, {}", error / 1s, crash == Crash::power));
       StartApart apart(error, /*with_the_catalogue=*/false);
-      apart.meet(crash, /*wrong_for=*/error < 0s && crash == Crash::power ? 1s : 0s);
-      apart.expect_dates(/*are_known=*/error == 0s);
+      apart.meet(crash);
+      apart.expect_dates(/*are_known=*/error == 0s && crash == Crash::process);
     }
   }
 }
@@ -293,15 +292,6 @@ TEST(Dates, AreRefusedWhereSlowClocksWereSetBeforeARebootApart) {
   apart.stage.world.run_for(1s);
   apart.meet(Crash::power);
   apart.expect_dates(/*are_known=*/false);
-}
-
-// Its twin has right clocks, an earlier start and a longer reboot.
-TEST(OpenDates, AreTrueOrRefusedWhereSlowClocksAreSetDuringARebootApart) {
-  StartApart apart(-10s, /*with_the_catalogue=*/false);
-  apart.meet(Crash::power);
-  const Answered found = apart.search(apart.without_the_house);
-  ASSERT_EQ(found.status, 200) << found.body;
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(found.document.features, SizeIs(0)), "");
 }
 
 TEST(Dates, AreTrueOrRefusedWhicheverNodeThatStartedApartStaysDown) {
