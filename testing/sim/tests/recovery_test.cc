@@ -1578,6 +1578,30 @@ TEST_F(OverrideAmongMany, LeavesItAlsoIfTheOverrideComesLate) {
   expect_a_missed_river_to_outlast_a_commit(8min);
 }
 
+// Only the home has seen the deletion, and then has no trace of it.
+TEST_F(OverrideAmongMany, RevivesNoFeatureWhoseHomeHasCleanedItsDeletionAway) {
+  using Op = check::Write::Op;
+  const std::vector<NodeId> far = stage_.shard_of(1).replicas;
+  const std::string id = stage_.commit(team_[1], {house_in(town(0))}).document.ids.at(0);
+  ASSERT_EQ(stage_.commit(team_[1], {{Op::replace, {.id = id}, house_in(town(1)).item}}).status, 200);
+  world_.run_for(2s);
+  node(far[0]).crash(Crash::process);
+  world_.run_for(5s);
+  ASSERT_EQ(stage_.commit(team_[1], {{Op::erase, {.id = id}}}).status, 200);
+  lose_disks({far[1], far[2]});
+  give_the_first_town_something_to_clean_up();
+  for (const NodeId each : far) stage_.cluster.introduce(each);
+  for (const NodeId each : far) node(each).start();
+  world_.run_for(10min);
+  ASSERT_EQ(stage_.shard_of(0, team_[1]).old_versions, 0);
+  EXPECT_EQ(overrule(far[0]), 200);
+  world_.run_for(20s);
+  EXPECT_EQ(stage_.ask(team_[1], check::get(check::items_target({.id = id}, 1))).status, 404);
+  const Answered found = stage_.search(team_[1], town(1));
+  ASSERT_EQ(found.status, 200) << found.body;
+  EXPECT_THAT(found.document.features, testing::IsEmpty());
+}
+
 // The home's survivor has missed two rivers. Another shard's has missed only what became of them.
 class UnequalLags : public OverrideAmongMany, public testing::WithParamInterface<int32_t> {};
 
@@ -1684,7 +1708,7 @@ class TornPast : public Override {
     lose_disks({team_[1], team_[2]});
     start_and_overrule(team_);
   }
-  void lose_a_deletion_away_from_its_home(FunctionRef<void()> then, Duration wait = 0s) {
+  void lose_a_deletion_away_from_its_home(FunctionRef<void()> then) {
     const std::string id = commit(river()).document.ids.at(0);
     const std::vector<NodeId>& home = team_;
     std::vector<NodeId> far;
@@ -1701,7 +1725,6 @@ class TornPast : public Override {
     world_.run_for(2s);
     then();
     lose_disks({far[1], far[2]});
-    world_.run_for(wait);
     for (const NodeId each : far) stage_.cluster.introduce(each);
     start_and_overrule(far);
   }
@@ -1780,17 +1803,6 @@ TEST_F(TornPast, RevivesNoSuchFeatureInADeletedCollection) {
   expect_houses(0);
 }
 
-TEST_F(TornPast, RevivesNoSuchFeatureOnceItsHomeHasCleanedTheDeletionAway) {
-  const std::string roads = "/collections/" + check::collection_name("roads");
-  ASSERT_EQ(ask({"PATCH", roads, {}, R"({"historySeconds":0})"}).status, 200);
-  lose_a_deletion_away_from_its_home([&] { give_the_first_town_something_to_clean_up(); }, 10min);
-  for (int32_t index = 1; index < kTowns; ++index) {
-    const Answered found = stage_.search(team_[1], town(index));
-    ASSERT_EQ(found.status, 200) << found.body;
-    EXPECT_THAT(found.document.features, testing::IsEmpty());
-  }
-}
-
 // No row of the present shows that.
 TEST_F(TornPast, IsRefusedWhereAFeatureCameAndWentInTheLostTime) {
   fall_behind();
@@ -1842,6 +1854,29 @@ TEST_F(TornPast, LetsAWorkspaceOfThatTimeRebaseAndLand) {
 // Known issues.
 using OpenOverride = Override;
 using OpenOverrideAmongMany = OverrideAmongMany;
+
+// The shard that saw the deletion has none of the surviving copy's area, and is not asked.
+TEST_F(OpenOverrideAmongMany, RevivesNoFeatureThatWasMovedAndThenDeleted) {
+  using Op = check::Write::Op;
+  const std::vector<NodeId> far = stage_.shard_of(1).replicas;
+  node(team_[0]).crash(Crash::process);
+  world_.run_for(5s);
+  const std::string id = stage_.commit(team_[1], {house_in(town(0))}).document.ids.at(0);
+  ASSERT_EQ(stage_.commit(team_[1], {{Op::replace, {.id = id}, house_in(town(1)).item}}).status, 200);
+  world_.run_for(2s);
+  node(far[0]).crash(Crash::process);
+  world_.run_for(5s);
+  ASSERT_EQ(stage_.commit(team_[1], {{Op::replace, {.id = id}, house_in(town(3)).item}}).status, 200);
+  ASSERT_EQ(stage_.commit(team_[1], {{Op::erase, {.id = id}}}).status, 200);
+  world_.run_for(2s);
+  lose_disks({team_[1], team_[2], far[1], far[2]});
+  std::vector<NodeId> both = team_;
+  both.insert(both.end(), far.begin(), far.end());
+  for (const NodeId each : both) stage_.cluster.introduce(each);
+  start_and_overrule(both);
+  const int status = stage_.ask(team_[1], check::get(check::items_target({.id = id}, 1))).status;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status, 404), "200");
+}
 
 // See journal/closed-after-an-override.md.
 TEST_F(OpenOverrideAmongMany, OpensAShardWhileAnUnrelatedOneHasNoMajority) {
