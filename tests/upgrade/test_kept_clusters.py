@@ -19,6 +19,8 @@ from cluster import KEPT_PORTS, Cluster, varde, wait_until
 from conftest import clusters
 from service import Service, delete, insert, line, next_link, point, update
 
+from upgrade.test_kept_data import is_well_as_a_copy
+
 KEPT = Path(__file__).parents[1] / "kept/clusters"
 ROADS, POLES = "/collections/roads/items", "/collections/poles/items"
 
@@ -221,7 +223,7 @@ def test_receipts_and_cursors_of_a_kept_cluster_stay_valid(reopened, expected):
 @every_release
 def test_a_kept_cluster_survives_the_loss_of_each_node_and_another_crash(reopened, expected):
     for number, node in enumerate(reopened.nodes):
-        wait_until(lambda: is_well(reopened))
+        wait_until(lambda: is_well_as_a_copy(reopened.url))
         node.kill()
         Service(reopened.url).commit(*pair(-1 - number))
         node.start()

@@ -20,6 +20,17 @@ from service import Service, delete, insert, line, point, update
 KEPT = Path(__file__).parents[1] / "kept"
 
 
+def is_well_as_a_copy(url):
+    """This machine may have run another copy of a kept folder, of which `varde status` then rightly warns."""
+    status = varde("status", "--url", url, check=False)
+    if status.returncode != 2:
+        return status.returncode == 0
+    *warnings, problem = status.stdout.strip().split("\n\n")[-1].splitlines()
+    return "have most of their replicas on nodes" in problem and all(
+        "runs from another copy of its folder" in warning for warning in warnings
+    )
+
+
 def post(url, body=None, **headers):
     reply = requests.post(url, json=body or {}, headers=headers)
     reply.raise_for_status()
@@ -71,7 +82,7 @@ def test_a_kept_folder_opens(archive, tmp_path):
     port = free_ports(2)
     url = f"http://127.0.0.1:{port}"
     with lone_node(tmp_path / "data", port):
-        wait_until(lambda: varde("status", "--url", url, check=False).returncode == 0)
+        wait_until(lambda: is_well_as_a_copy(url))
         for path, answer in expected["answers"].items():
             assert features(url + path) == answer
         old, new = (read_pages(Service(url), "roads", BINARY + kind, limit=70) for kind in ("", ";version=2"))
