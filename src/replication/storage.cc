@@ -180,6 +180,7 @@ Task<> Replica::checkpoint() {
   Result<Checkpoint> made = co_await *started;
   checkpointing_.end();
   hub_.advance_soon(*this);
+  hub_.budget.checkpoint_ended(made ? std::nullopt : std::optional(made.error()));
   if (!made) {
     spdlog::warn("cannot checkpoint shard {}: {}", id_, made.error().detail);
     checkpoint_not_before_ = hub_.env.now() + kCheckpointRetry;

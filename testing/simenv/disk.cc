@@ -82,7 +82,8 @@ class SimDisk::Inode final : public File {
   // As on Linux, a failure marks the pages clean, so a second sync succeeds without saving them.
   Status sync() override {
     TRY(disk_.spend_change());
-    const bool fails = disk_.random_.chance(disk_.faults.sync_failure);
+    const bool fails =
+        disk_.random_.chance(disk_.faults.sync_failure) || (is_data && disk_.faults.data_unsyncable);
     write_back(fails ? disk_.random_.unit() : 1, cached_.size);
     if (fails) return Error{Errc::io, "sync failed"};
     return Done{};

@@ -13,6 +13,7 @@ struct DiskFaults {
   double sync_failure = 0;         // The chance that a sync fails, and forgets what it should have saved.
   std::optional<uint64_t> reads_before_failure;  // After so many, one open, read or listing fails.
   bool data_unreadable = false;                  // Reads of data files fail.
+  bool data_unsyncable = false;                  // Syncs of data files fail.
   double cache_miss = 0.25;                      // The chance that a read has to wait for the disk.
 };
 

@@ -8,6 +8,7 @@ namespace {
 constexpr Duration kReviewDelay = 5ms;  // A review visits every replica, so requests for one are gathered.
 constexpr size_t kConcurrentCheckpoints = 4;
 constexpr uint32_t kStuckTicks = 6;
+constexpr Duration kFailingFor = 3s;  // A failed checkpoint is tried again several times within that.
 constexpr uint64_t kCheaperThanASnapshot = 16 << 10;  // Bytes of one group's entries.
 
 // The bytes of each group's applied entries, largest first.
@@ -56,7 +57,23 @@ void Budget::tick() {
   if (unfinished_) review_soon();
 }
 
-bool Budget::disk_unfit() const { return hub_.wal.failure() || stuck_ticks_ >= kStuckTicks; }
+void Budget::checkpoint_ended(const std::optional<Error>& failure) {
+  if (!failure) return failed_checkpoints_.reset();
+  if (failure->code != Errc::io) return;
+  const Instant now = hub_.env.now();
+  const bool goes_on = failed_checkpoints_ && now < failed_checkpoints_->last + kFailingFor;
+  failed_checkpoints_ = {goes_on ? failed_checkpoints_->first : now, now, failure->detail};
+}
+
+bool Budget::checkpoints_fail() const {
+  return failed_checkpoints_ && failed_checkpoints_->last >= failed_checkpoints_->first + kFailingFor &&
+         hub_.env.now() < failed_checkpoints_->last + kFailingFor;
+}
+
+// The log alone keeps commits safe, but the memory that they take is freed only by checkpoints.
+bool Budget::disk_unfit() const {
+  return hub_.wal.failure() || stuck_ticks_ >= kStuckTicks || (checkpoints_fail() && pressed());
+}
 
 std::optional<Error> Budget::disk_trouble() const {
   const NodeId node = node_of(hub_.self);
@@ -67,6 +84,8 @@ std::optional<Error> Budget::disk_trouble() const {
   if (free_bytes_ < hub_.options.reserve_bytes) {
     return fail(Errc::disk_full, "the disk of node {} is nearly full: {} bytes are free", node, free_bytes_);
   }
+  if (checkpoints_fail())
+    return fail(Errc::overloaded, "node {} cannot write its data files: {}", node, failed_checkpoints_->why);
   if (disk_unfit()) return fail(Errc::overloaded, "the disk of node {} does not respond", node);
   return std::nullopt;
 }

@@ -18,6 +18,7 @@ class Budget {
   // Adds to the totals. Differences may be negative, modulo 2^64.
   void count(uint64_t unflushed_bytes, uint64_t log_bytes);
   void log_written();
+  void checkpoint_ended(const std::optional<Error>& failure);
   void review_soon();
   void tick();
 
@@ -36,6 +37,7 @@ class Budget {
   [[nodiscard]] uint64_t log_memory_bytes() const { return log_bytes_; }
 
  private:
+  [[nodiscard]] bool checkpoints_fail() const;
   void review();
   void compact_logs();
   void start_checkpoints(BatchNumber keep_from);
@@ -46,6 +48,11 @@ class Budget {
   uint64_t reviewed_disk_bytes_ = 0;
   uint64_t durable_at_tick_ = 0;
   uint32_t stuck_ticks_ = 0;
+  struct Failures {
+    Instant first, last;
+    std::string why;
+  };
+  std::optional<Failures> failed_checkpoints_;  // Since the last that was saved.
   bool scheduled_ = false, unfinished_ = false;
   Timer timer_;
 };

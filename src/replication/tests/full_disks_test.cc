@@ -119,6 +119,25 @@ TEST(FullDisk, OfAFollowerIsNotSentTheSameEntriesWithoutEnd) {
   EXPECT_TRUE(cluster.catches_up(3));
 }
 
+TEST(BadDisk, ALeaderThatCannotSaveDataFilesHandsOverAndSaysSo) {
+  Cluster cluster(3, 3, 1, {.memory_bytes = 16 << 20, .reserve_bytes = 64 << 20});
+  ASSERT_TRUE(cluster.write());
+  ASSERT_EQ(cluster.leader(), 1);
+  cluster.disk(1).faults.data_unsyncable = true;
+  for (size_t bytes = 0; bytes < (40 << 20); bytes += kBulky) {
+    std::ignore = cluster.write(kGroup, kBulky);
+    cluster.world.run_for(100ms);
+  }
+  cluster.world.run_for(5s);
+  EXPECT_NE(cluster.leader(), 1);
+  EXPECT_TRUE(cluster.write(kGroup, kBulky));
+  EXPECT_THAT(cluster.replicas(1).trouble(), testing::HasSubstr("cannot write its data files"));
+  cluster.disk(1).faults = {};
+  EXPECT_TRUE(cluster.catches_up(1));
+  cluster.world.run_for(5s);
+  EXPECT_EQ(cluster.replicas(1).trouble(), "");
+}
+
 TEST(BadDisk, OfOneFollowerStopsNoLargeCommand) {
   for (const sim::DiskFaults faults : {sim::DiskFaults{.sync_failure = 1}, {.capacity = 1 << 20}}) {
     Cluster cluster(3, 3, 1, {.memory_bytes = 16 << 20, .reserve_bytes = 64 << 20});

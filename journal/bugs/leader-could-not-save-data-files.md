@@ -1,0 +1,13 @@
+# A leader that could not save data files kept the lead, and refused every write
+
+**Found** by an independent tester (a model), who failed the syncs of data files only.
+
+**Seen.** After about 30 MB every write got 429, at every node, while `varde status` said that all was well.
+
+**Cause.** A failed checkpoint was only logged and tried again. A host's fitness went by its log alone.
+
+**Fix.** Checkpoints that fail for three seconds are the disk's trouble. The host counts as unfit, and so hands over, once its memory is pressed too.
+
+**Test.** `BadDisk.ALeaderThatCannotSaveDataFilesHandsOverAndSaysSo`.
+
+**Cost.** None.
