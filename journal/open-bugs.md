@@ -27,11 +27,13 @@ The README lists every open bug that users can meet. This page has what is known
 - After a lost merge, a returned node still had three replicas to catch up after 40 s. A lost archive index leaves a gap, yet `archive status` exits with 0.
 - A count with a filter of 15,000 terms over 3,000 features at one place took 13 s, against 4.5 s before piles were counted in parts.
 - With 10 ms of latency, a staged transaction got 429 at six tries in a row while four clients patched its features without a pause.
+- Writes stalled for 18 s after a cut healed, with one corrupt node, 8 MB of memory and shared cores.
+- By reading: `ViewFile::mark_edition` gives up silently on a failing disk, and a backup does not repeat a failed sync of a new folder's parent.
 - One transaction got 504 after 17.5 s, on 460 shards with read errors at all nodes.
 
 ## Checks that are weaker than they should be
 
-- `TornInAnUpgrade.*` and two cases of `RecoveryInAnUpgrade` mostly ask a simulated old node that runs the new override, which no release does. No test of real processes mends in mixed versions.
-- Two mutations of the epoch jump after an override are caught by no test. The gate before a copy is destroyed is not in the model.
+- `TornInAnUpgrade.*` and two cases of `RecoveryInAnUpgrade` mostly ask a simulated old node that runs the new override, which no release does.
+- The gate before a copy is destroyed is not in the model.
 - The marking of large figures off the loop has a test that also passes without it. So can the tests of two races, and one that needs a processor with FMA.
 - Ordinary seeds fail no single read of a data file. Only `BadFold.*` does.

@@ -115,16 +115,21 @@ void Store::Impl::watch_memtables(Instant now) {
 void Store::Impl::drop_spent_runs(const Sieve* sieve) {
   bool dropped_versions = false;
   for (Tier* tier : tiers()) {
-    std::erase_if(tier->parts, [&](const Part& part) {
-      if (part.rows() > 0) {
-        if (sieve == nullptr || !sieve->drops_all(part)) return false;
+    // One at a time, since judging a part may throw Damaged.
+    for (auto part = tier->parts.begin(); part != tier->parts.end();) {
+      const bool has_rows = part->rows() > 0;
+      if (has_rows && (sieve == nullptr || !sieve->drops_all(*part))) {
+        ++part;
+        continue;
+      }
+      if (part->run->on_disk()) note_replaced(part->run->summary().bytes);
+      if (has_rows) {
         dropped_versions = true;
         cleaned.raise(cleaned_by(*sieve));
       }
-      if (part.run->on_disk()) note_replaced(part.run->summary().bytes);
-      if (part.run == tier->open) tier->freeze();
-      return true;
-    });
+      if (part->run == tier->open) tier->freeze();
+      part = tier->parts.erase(part);
+    }
   }
   if (dropped_versions) recount();
 }
