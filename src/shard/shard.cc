@@ -3,6 +3,7 @@
 #include <fmt/chrono.h>
 #include <spdlog/spdlog.h>
 
+#include "replication/restart/rivals.h"
 #include "shard/shards.h"
 #include "shard/state/history.h"
 
@@ -121,6 +122,11 @@ Task<> Shard::prepare_handover() {
 Task<> Shard::go_if_replaced() {
   const bool dismissed = group_.is_dismissed();
   const Replaced replaced = co_await how_replaced(context_.rpc, context_.router, info(), dismissed);
+  if (replaced != Replaced::no && !dismissed && leader_ && leader_->superseded() &&
+      context_.catalog.format() >= replica::YieldToRivals::kSince) {
+    const Result<bool> may = co_await context_.rpc.call(context_.rpc.self(), replica::YieldToRivals{id_}, 1s);
+    if (!may || !*may) co_return;
+  }
   // Even if it must stay, since the new owner may be its parent, which waits for it until then.
   if (replaced != Replaced::no && !dismissed) group_.dissolve();
   if (replaced == Replaced::wholly) group_.leave();

@@ -27,6 +27,19 @@ void sideline_if(bool is_stranded, Env& env, std::optional<Roll::Entry>& entry) 
   if (is_stranded && !entry) entry.emplace(env.sidelined(), env.now());
 }
 
+// A lost split may have the very epoch of one that was made since, and neither claim is then news to the
+// other. Once raised, the lost one reaches the living leader, which outranks it.
+std::optional<ShardInfo> raised_above_its_tie(ShardInfo routed, const std::vector<ShardInfo>& held, Key key) {
+  const auto ties = [&](const ShardInfo& shard) {
+    return shard.id != routed.id && shard.epoch == routed.epoch && shard.leader != kNoHost &&
+           shard.keys.contains(key);
+  };
+  if (std::ranges::none_of(held, ties)) return std::nullopt;
+  ++routed.epoch;
+  routed.leader = kNoHost;
+  return routed;
+}
+
 }  // namespace
 
 Router::Router(Rpc& rpc) : rpc_(rpc), env_(rpc.env()) {
@@ -211,6 +224,10 @@ Task<bool> Router::find_leader(Errand& errand) {
       // A leader that hands over or splits is soon back at work, and its calls with it.
       const bool troubled = !here.trouble.empty() || !inquiries_[here.troubled].trouble.empty();
       const bool stuck = env_.now() > errand.began + kLongestHandover;
+      if (stuck) {
+        if (const auto raised = raised_above_its_tie(map_.at(errand.key).shard, here.shards, errand.key))
+          learn(*raised);
+      }
       sideline_if(next == kNoHost || troubled || stuck, env_, errand.sidelined);
       thread_stats.slow_call = {env_.now(), map_.at(errand.key).shard.id, next};
     }

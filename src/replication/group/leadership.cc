@@ -208,6 +208,8 @@ bool Replica::is_dismissed() const {
 void Replica::leave() {
   // What a node holds that has diverged is the only copy.
   if (is<Leaving>() || !is_dismissed() || !hub_.lone_voters.divergence().empty()) return;
+  // It may come of a split that was outvoted, and be outranked by the shards that went on.
+  if (!dismissed_in_step_ && hub_.aside.has_outvoted() && is_displaced() && !may_go(Worth::outvoted)) return;
   if (!may_leave()) return;
   fate_ = Leaving{*dismissal_};
   hub_.advance_soon(*this);

@@ -75,6 +75,10 @@ class Replica final : public Group {
   Pledges& pledges() { return pledges_; }
   // False if the message would cost it entries that have yet to be set aside.
   bool may_take(const RaftMessage& message);
+  // To a candidate whose first key is in a replica of another group here.
+  bool objects_to(const RaftMessage& message);
+  [[nodiscard]] bool is_displaced() const;  // It has no leader, and a current one here has its first key.
+  void abandon_history();                   // Goes once it is set aside, and may need to be told again.
   void receive(HostId from, const raft::Message& message);
   void hear_of_overrides(const std::vector<uint64_t>& names);
   void peer_changed(HostId peer);

@@ -41,6 +41,7 @@ std::string_view why(Worth worth) {
 Aside::Aside(Hub& hub) : hub_(hub) {
   hub.rpc.serve<AskLeader>([this](HostId /*from*/, AskLeader request) { return answer(request); });
   hub.rpc.serve<AskAside>([this](HostId /*from*/, AskAside request) { return answer(request); });
+  hub.rpc.serve<YieldToRivals>([this](HostId /*from*/, YieldToRivals request) { return answer(request); });
 }
 
 Result<bool> Aside::read() {
@@ -134,9 +135,36 @@ Task<> Aside::drop(GroupId id) {
   if (gone) copies_.erase(id);
 }
 
+bool Aside::has_outvoted() const {
+  return std::ranges::any_of(std::views::values(copies_), [](const Copy& copy) {
+    return copy.label && copy.label->worth == Worth::outvoted;
+  });
+}
+
+// Only where a majority is known to have lost commits. It looks twice, since a parent may be about to fork.
+void Aside::give_up_lost_children() {
+  const std::set<GroupId> before = std::exchange(displaced_, {});
+  if (!has_outvoted()) return;
+  for (const auto& [id, replica] : hub_.replicas()) {
+    if (!replica->is_displaced()) continue;
+    displaced_.insert(id);
+    if (before.contains(id)) replica->abandon_history();
+  }
+}
+
+// A leader that is confirmed has missed no fork, so its successors are of another history. Only an override
+// leaves a group so, having weighed both.
+Task<Result<bool>> Aside::answer(YieldToRivals request) {
+  if (hub_.marks.was_seen_by_an_override()) co_return true;
+  CO_TRY(co_await answer(AskLeader{request.group}));
+  Replica* replica = hub_.find(request.group);
+  co_return replica != nullptr && replica->machine() != nullptr&& secure(*replica, Worth::outvoted);
+}
+
 Task<> Aside::review() {
   while (!copies_.empty()) {
     co_await sleep(hub_.env, kReviewPause);
+    give_up_lost_children();
     const auto ids = std::views::keys(copies_);
     for (const GroupId id : std::vector(ids.begin(), ids.end())) {
       const Result<bool> wanted = co_await offload(hub_.env, Work::background, [&disk = hub_.env.disk(), id] {

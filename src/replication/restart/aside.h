@@ -8,6 +8,7 @@
 #include "base/env/file_pool.h"
 #include "replication/restart/aside_file.h"
 #include "replication/restart/override_plan.h"
+#include "replication/restart/rivals.h"
 #include "replication/restart/successors.h"
 
 namespace varde::replica {
@@ -32,6 +33,7 @@ class Aside {
 
   // Whether it has the replica as that is now. Otherwise it sets about that, and is to be asked again.
   bool secure(Replica& replica, Worth worth);
+  [[nodiscard]] bool has_outvoted() const;
   Task<AskSuccessors::Reply> ask(AskSuccessors keys, Duration patience = 10s);
 
   // Each copy appears as the only one of a dissolved group.
@@ -53,11 +55,14 @@ class Aside {
   Task<> review();
   Task<Result<Membership>> answer(AskLeader request);
   Task<Result<bool>> answer(AskAside request);
+  Task<Result<bool>> answer(YieldToRivals request);
+  void give_up_lost_children();
   [[nodiscard]] bool can_found(GroupId id) const;
 
   Hub& hub_;
   std::map<GroupId, Copy> copies_;  // By the id of the group that each would found.
   std::set<GroupId> writing_;
+  std::set<GroupId> displaced_;  // At the last review.
   Scope tasks_, reviewer_;
 };
 

@@ -64,6 +64,7 @@ bool Replica::was_passed_over(uint64_t own_version, uint64_t later_version) cons
 bool Replica::may_go(Worth worth) { return !is<Staying>() || hub_.aside.secure(*this, worth); }
 
 bool Replica::may_take(const RaftMessage& message) {
+  if (objects_to(message)) return false;
   const auto* append = std::get_if<raft::Append>(&message.message.body);
   if (append == nullptr || message.message.term < core_.term() || !machine_) return true;
   const raft::Log& log = core_.log();

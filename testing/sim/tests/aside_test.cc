@@ -13,12 +13,17 @@ using testing::IsEmpty;
 using testing::Not;
 using testing::SizeIs;
 
+constexpr check::Area kEastEnd{10, 0, 14, 4};
+
 struct Course {
   int lost = 3;
   bool splits = false;
   Duration idle{};            // Before the crash.
   bool compacts_log = false;  // So that the third node needs a snapshot.
   bool goes_back = true;
+  int later_splits = 0;
+  bool deletes_files = false;   // The operator does, as soon as they appear.
+  bool fills_children = false;  // The lost time and the later one each have a house east of the split.
 };
 
 class Outvoted : public testing::TestWithParam<int> {
@@ -34,6 +39,7 @@ class Outvoted : public testing::TestWithParam<int> {
       stage_.split_at(town(0).east + 2, 0);
       world_.run_for(2s);
     }
+    if (course.fills_children) EXPECT_EQ(stage_.commit(1, {house_in(kEastEnd)}).status, 200);
     build(course.lost, 1);
     if (course.idle > 0s) world_.run_for(course.idle);
     for (const NodeId id : {1, 2}) node(id).crash(Crash::process);
@@ -41,8 +47,18 @@ class Outvoted : public testing::TestWithParam<int> {
     for (const NodeId id : {2, 3}) node(id).start();
     world_.run_for(10s);
     build(GetParam(), 2);
+    for (int count = 0; count < course.later_splits; ++count) {
+      EXPECT_EQ(stage_.ask(2, split_request({key_at({town(0).east + 2 - count, 0})})).status, 204);
+      world_.run_for(2s);
+    }
+    for (int count = 0; course.fills_children && count < 2; ++count)
+      EXPECT_EQ(stage_.commit(2, {house_in(kEastEnd)}).status, 200);
     if (course.compacts_log) compact_logs();
     node(1).start();
+    for (int step = 0; course.deletes_files && step < 50; ++step) {
+      world_.run_for(100ms);
+      for (const std::string& name : files_aside()) EXPECT_TRUE(machine(1).disk().remove(name));
+    }
     world_.run_for(20s);
   }
 
@@ -124,6 +140,48 @@ TEST_P(OutvotedSplit, IsNotRevivedByAnOverride) {
   EXPECT_THAT(files_aside(), testing::IsSupersetOf(files));
 }
 
+// The child of the lost split has nobody to contradict it.
+template <int kLaterSplits>
+class OutvotedChildBeside : public Outvoted {
+ protected:
+  OutvotedChildBeside() : Outvoted({.splits = true, .later_splits = kLaterSplits, .fills_children = true}) {}
+
+  void check() {
+    world_.run_for(60s);
+    for (const NodeId id : {1, 2, 3})
+      EXPECT_THAT(stage_.search(id, kEastEnd).document.features, SizeIs(2)) << "at node " << id;
+    EXPECT_EQ(stage_.commit(1, {house_in(kEastEnd)}).status, 200);
+    EXPECT_THAT(stage_.search(1, town(0)).document.features, SizeIs(1 + GetParam()));
+    EXPECT_THAT(files_aside(), SizeIs(testing::Ge(2)));
+  }
+};
+using OutvotedChild = OutvotedChildBeside<0>;
+using OutvotedChildOfTheSameEpoch = OutvotedChildBeside<1>;
+using OutvotedChildOfAnEarlierEpoch = OutvotedChildBeside<2>;
+
+INSTANTIATE_TEST_SUITE_P(Commits, OutvotedChild, testing::Range(0, 20));
+INSTANTIATE_TEST_SUITE_P(Commits, OutvotedChildOfTheSameEpoch, testing::Range(0, 20));
+INSTANTIATE_TEST_SUITE_P(Commits, OutvotedChildOfAnEarlierEpoch, testing::Range(0, 20));
+
+TEST_P(OutvotedChild, IsSetAsideAndLaterCommitsStay) { check(); }
+TEST_P(OutvotedChildOfTheSameEpoch, IsSetAsideAndLaterCommitsStay) { check(); }
+TEST_P(OutvotedChildOfAnEarlierEpoch, IsSetAsideAndLaterCommitsStay) { check(); }
+
+// Its host no longer knows that it was outvoted, so the child wins in the end.
+class VictoriousChild : public Outvoted {
+ protected:
+  VictoriousChild() : Outvoted({.splits = true, .deletes_files = true, .fills_children = true}) {
+    world_.run_for(60s);
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(Commits, VictoriousChild, testing::Values(0, 1, 20));
+
+TEST_P(VictoriousChild, HasTheShardThatYieldsSetAside) {
+  EXPECT_THAT(status(), HasSubstr("has commits that the other replicas have lost"));
+  EXPECT_EQ(stage_.commit(1, {house_in(kEastEnd)}).status, 200);
+}
+
 class OutvotedWhenIdle : public Outvoted {
  protected:
   OutvotedWhenIdle() : Outvoted({.lost = 1, .idle = 1s}) {}
@@ -170,6 +228,15 @@ INSTANTIATE_TEST_SUITE_P(Commits, OpenOutvoted, testing::Values(1));
 TEST_P(OpenOutvoted, TheLastCommitBeforeACrashIsKept) {
   const bool is_kept = !files_aside().empty();
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_kept), "is_kept");
+}
+
+using OpenOutvotedChild = VictoriousChild;
+
+INSTANTIATE_TEST_SUITE_P(Commits, OpenOutvotedChild, testing::Values(1));
+
+TEST_P(OpenOutvotedChild, LeavesLaterCommitsInTheMap) {
+  const bool are_there = stage_.search(2, kEastEnd).document.features.size() == 2;
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(are_there), "are_there");
 }
 
 }  // namespace
