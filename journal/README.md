@@ -42,6 +42,7 @@ One file for each key decision: the problem, the options with their figures, and
 
 - [An override is one election](one-override.md)
 - [One gate before a copy is destroyed](one-gate.md)
+- [Getting commits back from a copy that is set aside](rescuing-a-copy.md)
 - [Waits and losses that were tried once more, and stay](waits-that-stay.md)
 - [Four wrong answers that no node can tell from right ones](what-no-node-can-tell.md)
 - [Comparing copies of the catalogue](comparing-copies-of-the-catalogue.md)
@@ -106,6 +107,7 @@ One file for each key decision: the problem, the options with their figures, and
 - [Rules, deletion, and the fence beneath both](rules.md)
 - [Review and approval](review.md)
 - [Serving GIS clients](gis-clients.md)
+- [GDAL's sample must be true](gdal-sample.md)
 - [Profiles for GIS clients](profiles.md)
 - [Caches and balancers](proxies.md)
 - [Which filters QGIS may send](qgis-filters.md)

@@ -242,7 +242,7 @@ Task<Result<std::set<size_t>>> find_passers_by(Reader& reader, const Reads& read
   };
   CO_TRY(co_await reader.in_batches(gone.size(), check));
   // After the look-ups, since the marks may be much older.
-  if (first_unknown) {
+  if (first_unknown && enforced("feed-removal-history")) {
     CO_TRY(co_await reader.while_wanted(vouch_for(reader.context(), feed, areas, before(*first_unknown),
                                                   before(gone.back()), reader.deadline())));
   }
