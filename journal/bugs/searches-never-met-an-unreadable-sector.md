@@ -6,8 +6,10 @@
 
 **Cause.** A search reads without waiting, and lets a worker fetch what it missed. The worker read only a stretch's last byte and ignored errors. The search was meant to read in earnest after 32 misses in a row, but each slice begins with an attempt that succeeds.
 
-**Fix.** The worker reads the whole stretch. If the disk refuses, the next attempts wait for it themselves, and so meet the damage, which has the replica repaired.
+**Fix.** The worker reads the whole stretch. If the disk refuses, it marks the file. The next search that misses something there meets the damage, which has the replica repaired.
 
 **Test.** `StoreTest.APatientReadMeetsABlockThatCannotBeRead`.
 
 **Cost.** A worker copies what a cold read missed. That was not timed.
+
+**Tried.** At first the failure made that search's next attempts wait for the disk themselves. A tester of the fix (a model) let the sector take 7 s to fail, by when the search had given up.

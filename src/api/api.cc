@@ -256,7 +256,8 @@ Reply dispatch(Call& call, TimeLimit& limit) {
     Result<HttpResponse> response =
         co_await (depends_on_dates(call, route) ? read_by_dates : run_once)(call, route);
     if (!response && may_be_outdated(route, response))
-      response = co_await reconsider(call, route, std::move(response), revision, deadline);
+      response =
+          co_await reconsider(call, route, std::move(response), revision, deadline + call.session.headway);
     if (may_tell) CO_TRY(tell_of_restore(call));  // This host may only now have heard of it.
     // A read has no outcome to be unsure of.
     if (method == "GET" && (response.is(Errc::outcome_unknown) || response.is(Errc::io))) {

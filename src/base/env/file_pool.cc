@@ -77,7 +77,8 @@ Status FilePool::sweep() {
 
 FileHandle FilePool::adopt(uint64_t id, std::shared_ptr<File> file) {
   FileHandle handle(new DataFile{id, std::move(file)}, [this, keep = keep_](const DataFile* raw) {
-    DataFile last = *std::unique_ptr<const DataFile>(raw);
+    DataFile last{raw->id, raw->file};
+    delete raw;
     if (*keep) return;
     open_.erase(last.id);
     // Freeing a large file's blocks is slow. One that is left behind goes in the next sweep.

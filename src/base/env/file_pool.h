@@ -2,6 +2,7 @@
 // anything holds a handle to it: an open store, a durable checkpoint, a snapshot on its way out.
 #pragma once
 
+#include <atomic>
 #include <map>
 
 #include "base/env/env.h"
@@ -12,6 +13,7 @@ namespace varde {
 struct DataFile {
   uint64_t id = 0;  // Unique on this host only.
   std::shared_ptr<File> file;
+  mutable std::atomic<bool> read_has_failed = false;  // On another thread, and nobody has been told yet.
 };
 // Drop the last handle on the host's thread.
 using FileHandle = std::shared_ptr<const DataFile>;

@@ -8,7 +8,8 @@ using rules::Shape;
 constexpr size_t kPairsInABatch = 1024, kBatchesAtOnce = 3;
 constexpr Duration kCostOfABatch = 1s;  // Each batch earns the request time.
 
-Error too_slow() {
+Error too_slow(const Context& context) {
+  if (context.is_stopping) return {Errc::unavailable, "the node is stopping: repeat the request at another"};
   return {Errc::overloaded, "its rules take too long to check: write fewer features at once"};
 }
 
@@ -56,9 +57,10 @@ void Encounters::start_batch() {
 
 Task<Status> Encounters::await_all_but(size_t batches) {
   for (; batches_.size() > batches; batches_.pop_front()) {
-    const Clashes clashes = CO_TRY(
-        co_await within(context_.env, leeway_.deadline() - context_.env.now(), batches_.front(), too_slow()));
-    for (const Clash& clash : clashes) note(clash);
+    const Result<Clashes> clashes = co_await within(context_.env, leeway_.deadline() - context_.env.now(),
+                                                    batches_.front(), Error{Errc::overloaded});
+    if (!clashes) co_return too_slow(context_);
+    for (const Clash& clash : *clashes) note(clash);
     if (batches_.size() > 1) leeway_.note_progress();
   }
   co_return Done{};
@@ -70,7 +72,7 @@ bool Encounters::needs_a_pause() { return has_a_batch() || meter_.spent(); }
 
 Task<Status> Encounters::pause() {
   co_await meter_.pace();
-  if (context_.env.now() >= leeway_.deadline()) co_return too_slow();
+  if (context_.env.now() >= leeway_.deadline()) co_return too_slow(context_);
   if (!has_a_batch()) co_return Done{};
   start_batch();
   CO_TRY(co_await await_all_but(kBatchesAtOnce - 1));

@@ -12,14 +12,13 @@ class PatientRead {
   PatientRead(Env& env, size_t rows) : env_(env), rows_wanted_(rows) {}
 
   // Runs `read`, in which the store's scan() and find() leave out whatever only the disk has. False if they
-  // did: its findings are then void. After many failures in a row, or a read that the disk refused, it lets
-  // them wait instead.
+  // did: its findings are then void. After many failures in a row it lets them wait instead.
   bool attempt(const Store& store, FunctionRef<void()> read);
   [[nodiscard]] bool missed() const { return !misses_.empty(); }
   // Waits until what the last attempt missed is in the operating system's cache.
   Task<Status> fetch();
 
-  // For the store.
+  // For the store. The first throws Damaged if any fetch has failed to read that file.
   void note_miss(FileHandle file, uint64_t first_byte, uint64_t last_byte, size_t rows);
   [[nodiscard]] bool has_enough() const;
 
@@ -28,14 +27,12 @@ class PatientRead {
     FileHandle file;
     uint64_t first_byte, last_byte;
   };
-  Task<Status> fetch(std::vector<Miss> misses);
 
   Env& env_;
   size_t rows_wanted_;
   std::vector<Miss> misses_;
   size_t rows_missed_ = 0, bytes_missed_ = 0;
   int failures_ = 0;
-  int attempts_to_wait_ = 0;  // Not only the next, since a caller may have others between two tries of one.
 };
 
 }  // namespace varde

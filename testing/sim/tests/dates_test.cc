@@ -294,6 +294,21 @@ TEST(Dates, AreRefusedWhereSlowClocksWereSetBeforeARebootApart) {
   apart.expect_dates(/*are_known=*/false);
 }
 
+TEST(Dates, OutlastTheAbsenceOfANodeThatHadOnlyAPeersWord) {
+  Stage stage({.nodes = 5});
+  for (const NodeId id : {1, 2, 3, 5}) stage.cluster.node(id).crash(Crash::process);
+  stage.cluster.node(5).start();
+  stage.world.run_for(5s);
+  stage.cluster.node(5).crash(Crash::power);
+  for (const NodeId id : {1, 2, 3}) stage.cluster.node(id).start();
+  stage.world.run_for(15s);
+  const std::string house = stage.commit(1, {house_in(town(0))}).document.ids.at(0);
+  stage.world.run_for(5s);
+  stage.cluster.node(5).start();
+  stage.world.run_for(20s);
+  EXPECT_TRUE(has_a_time(stage, house));
+}
+
 TEST(Dates, AreTrueOrRefusedWhicheverNodeThatStartedApartStaysDown) {
   for (const Duration error : {0s, -10s}) {
     for (int dead = 0; dead < 3; ++dead) {

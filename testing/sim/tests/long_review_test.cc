@@ -101,7 +101,7 @@ TEST_F(LongReview, IsAnsweredByANodeThatStops) {
   stage_.cluster.node(1).retire();
   const Result<HttpResponse> reply = *stage_.world.run(landing);
   ASSERT_TRUE(reply) << reply.error().detail;
-  EXPECT_EQ(reply->status, 429);
+  EXPECT_EQ(reply->status, 503);
 }
 
 int status_of_slow(const HttpRequest& transaction) {
