@@ -120,3 +120,13 @@ In the three worst cases no assertion had changed: the product had moved from un
 
 With the hosts' ceilings, neither a script nor 20,000 seeds noticed `floor-above-commits` or `durable-term` switched off. In format 4 a host logs its clock with each entry, which covers the first.
 The script of the second now waits a second for a clock, and its learner is copied anew. Both scripts are also played in format 3 now, where each catches its rule.
+
+## A reading of the changes for 0.5.0
+
+Testers (models) who wrote none of them found these looser, and they stand:
+
+- Wherever a seed lowers the staging threshold, every revert has 20 s, although the cause holds only for staged ones.
+- A copy that is set aside may stay if its file is corrupt, in any seed that plans corruption, whichever node that struck.
+- A bit flip in a stamp's format byte always takes one bit, so that it cannot fake a format.
+- `test_a_few_detailed_bands_land` passes without its fix on a fast enough machine. It failed without it where it was written.
+- The tests of kept folders accept the warning that the machine has run another copy, so they would miss a false one.

@@ -11,3 +11,5 @@
 **Test.** `BadDisk.ALeaderThatCannotSaveDataFilesHandsOverAndSaysSo`.
 
 **Cost.** None.
+
+**Tried.** Failures at first counted as a run only if they came within three seconds. A tester of the fix (a model) let each sync take that long to fail. They now count for a minute, or until one succeeds. A checkpoint that hangs is still not noticed.

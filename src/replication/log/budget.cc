@@ -8,7 +8,8 @@ namespace {
 constexpr Duration kReviewDelay = 5ms;  // A review visits every replica, so requests for one are gathered.
 constexpr size_t kConcurrentCheckpoints = 4;
 constexpr uint32_t kStuckTicks = 6;
-constexpr Duration kFailingFor = 3s;  // A failed checkpoint is tried again several times within that.
+constexpr Duration kFailingFor = 3s;
+constexpr Duration kFailuresForgottenAfter = 60s;     // A disk may retry for long before it fails.
 constexpr uint64_t kCheaperThanASnapshot = 16 << 10;  // Bytes of one group's entries.
 
 // The bytes of each group's applied entries, largest first.
@@ -61,13 +62,13 @@ void Budget::checkpoint_ended(const std::optional<Error>& failure) {
   if (!failure) return failed_checkpoints_.reset();
   if (failure->code != Errc::io) return;
   const Instant now = hub_.env.now();
-  const bool goes_on = failed_checkpoints_ && now < failed_checkpoints_->last + kFailingFor;
+  const bool goes_on = failed_checkpoints_ && now < failed_checkpoints_->last + kFailuresForgottenAfter;
   failed_checkpoints_ = {goes_on ? failed_checkpoints_->first : now, now, failure->detail};
 }
 
 bool Budget::checkpoints_fail() const {
   return failed_checkpoints_ && failed_checkpoints_->last >= failed_checkpoints_->first + kFailingFor &&
-         hub_.env.now() < failed_checkpoints_->last + kFailingFor;
+         hub_.env.now() < failed_checkpoints_->last + kFailuresForgottenAfter;
 }
 
 // The log alone keeps commits safe, but the memory that they take is freed only by checkpoints.
