@@ -130,3 +130,5 @@ Testers (models) who wrote none of them found these looser, and they stand:
 - A bit flip in a stamp's format byte always takes one bit, so that it cannot fake a format.
 - `test_a_few_detailed_bands_land` passes without its fix on a fast enough machine. It failed without it where it was written.
 - The tests of kept folders accept the warning that the machine has run another copy, so they would miss a false one.
+
+Seed 29011440 blamed a right 409. A workspace had moved a feature into a receipt's box, and a rebase then dropped that edit for a colleague's deletion. The new check of a lone editor's refusals no longer looked at that feature, and now does.

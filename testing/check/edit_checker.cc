@@ -192,9 +192,12 @@ class Workspace {
       const auto& [search, seen] = entry;
       if (search >= place) return false;
       const Query query = query_at(search);
-      return std::ranges::any_of(candidates(query), [&](const Ref& ref) {
+      const auto is_altered = [&](const Ref& ref) {
         return query.affected_by(seen.contains(ref) ? seen.at(ref) : Image(), view(ref, base_));
-      });
+      };
+      // One that only the workspace had there is no candidate once a rebase has dropped that edit.
+      return std::ranges::any_of(candidates(query), is_altered) ||
+             std::ranges::any_of(seen | std::views::keys, is_altered);
     });
   }
 

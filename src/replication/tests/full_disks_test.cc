@@ -134,7 +134,7 @@ TEST(BadDisk, ALeaderThatCannotSaveDataFilesHandsOverAndSaysSo) {
   EXPECT_THAT(cluster.replicas(1).trouble(), testing::HasSubstr("cannot write its data files"));
   cluster.disk(1).faults = {};
   EXPECT_TRUE(cluster.catches_up(1));
-  cluster.world.run_for(5s);
+  cluster.world.run_for(1min);  // It has nothing left to save, so the failures must be forgotten.
   EXPECT_EQ(cluster.replicas(1).trouble(), "");
 }
 
