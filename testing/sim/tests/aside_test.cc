@@ -230,6 +230,20 @@ TEST_P(OpenOutvoted, TheLastCommitBeforeACrashIsKept) {
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_kept), "is_kept");
 }
 
+using OpenBesideAnOutvotedCopy = Outvoted;
+
+INSTANTIATE_TEST_SUITE_P(Commits, OpenBesideAnOutvotedCopy, testing::Values(1));
+
+TEST_P(OpenBesideAnOutvotedCopy, ShardsThatMergeAreNotSetAside) {
+  const size_t kept = files_aside().size(), shards = stage_.cluster.shards(2).size();
+  node(1).crash(Crash::process);
+  world_.run_for(10min);
+  ASSERT_LT(stage_.cluster.shards(2).size(), shards);
+  node(1).start();
+  world_.run_for(60s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(files_aside().size(), kept), "kept");
+}
+
 using OpenOutvotedChild = VictoriousChild;
 
 INSTANTIATE_TEST_SUITE_P(Commits, OpenOutvotedChild, testing::Values(1));
