@@ -3,7 +3,10 @@
 import itertools
 import json
 import shutil
+import threading
 import time
+from contextlib import contextmanager
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 import requests
 from cluster import notes_of, varde, wait_until
@@ -45,11 +48,34 @@ def contents(url, collection):
     return sorted((one["properties"]["name"], one["properties"]["value"]) for one in features)
 
 
+@contextmanager
+def without_histories(url):
+    """A proxy that answers for every feature's history as the cluster does in an area that was lost."""
+
+    class Handler(BaseHTTPRequestHandler):
+        def do_GET(self):
+            reply = requests.get(url + self.path)
+            self.send_response(410 if "/history" in self.path else reply.status_code)
+            self.send_header("ETag", reply.headers.get("ETag", ""))
+            self.send_header("Content-Length", str(len(reply.content)))
+            self.send_header("Connection", "close")
+            self.end_headers()
+            self.wfile.write(reply.content)
+
+    with ThreadingHTTPServer(("127.0.0.1", 0), Handler) as server:
+        threading.Thread(target=server.serve_forever).start()
+        try:
+            yield f"http://127.0.0.1:{server.server_port}"
+        finally:
+            server.shutdown()
+
+
 def test_outvoted_commits_are_brought_back_and_later_ones_stay(make_cluster, tmp_path):
     cluster, edits = make_cluster(nodes=3), Map()
     ahead, reverted, behind = cluster.nodes
     for name, ids in (("named", "client"), ("unnamed", "server")):
         assert requests.post(f"{ahead.url}/collections", json={"id": name, "ids": ids, "storageCrs": CRS}).ok
+    assert requests.post(f"{ahead.url}/collections", json={"id": "unnamed.new", "ids": "client"}).ok
     for name in ("deleted later", "changed", "deleted", "both", "untouched", "changed, deleted", "newest"):
         edits.send(ahead.url, "POST", name, "old")
     wait_until(lambda: varde("status", "--url", ahead.url, check=False).returncode == 0)
@@ -68,6 +94,7 @@ def test_outvoted_commits_are_brought_back_and_later_ones_stay(make_cluster, tmp
     edits.send(ahead.url, "DELETE", "deleted")
     draft = {"type": "Feature", "id": "draft", "geometry": None, "properties": {}}
     assert requests.post(f"{ahead.url}/workspaces/{space}/collections/named/items", json=draft).ok
+    assert requests.post(f"{ahead.url}/collections/unnamed.new/items", json={**draft, "id": "dotted"}).ok
     for node in (reverted, ahead):
         node.pause()
     ahead.kill()
@@ -86,11 +113,16 @@ def test_outvoted_commits_are_brought_back_and_later_ones_stay(make_cluster, tmp
     wait_until(lambda: "`varde admin rescue`" in varde("status", "--url", url, check=False).stdout)
     wait_until(lambda: "catch up" not in varde("status", "--url", url, check=False).stdout)
 
-    def rescue(out):
-        return varde("admin", "rescue", "--data", ahead.data, "--url", url, tmp_path / out, check=False)
+    def rescue(out, at=url):
+        return varde("admin", "rescue", "--data", ahead.data, "--url", at, tmp_path / out, check=False)
+
+    with without_histories(url) as proxy:
+        torn = rescue("torn", proxy)
+    assert torn.returncode == 0 and "/named.doubtful.absent.geojsonl: 4 features" in torn.stdout, torn.stderr
 
     assert f"named.geojsonl: 2 features, for --crs {CRS}" in rescue("first").stdout
     assert "is not empty" in rescue("first").stderr
+    assert json.loads((tmp_path / "first/unnamed+new.geojsonl").read_text())["id"] == "dotted"
     new = tmp_path / "first/unnamed.new.geojsonl"
     varde("import", "--collection", "unnamed", "--crs", CRS, "--url", url, new)
     for name in ("named", "unnamed"):

@@ -54,6 +54,13 @@ std::string path_of(const Target& target, Feature feature) {
                      api::percent_encode(name_of(feature)));
 }
 
+// In a file's name, a dot begins the kind. No collection's name has a '+'.
+std::string stem_of(const Target& target) {
+  std::string stem = target.name;
+  std::ranges::replace(stem, '.', '+');
+  return stem;
+}
+
 Bytes without_id(Feature feature) {
   Bytes text = to_geojson(feature);
   const std::string member = fmt::format(R"("id":"{}",)", format_id(feature.id()));
@@ -109,7 +116,10 @@ Result<std::optional<Held>> Rescue::look_up(const Target& target, Feature featur
 Result<Absence> Rescue::explain_absence(const Target& target, const Version& row) {
   if (!target.exists) return Absence::unknown;
   const std::string path = path_of(target, row.feature);
-  if (TRY(get(path + "/history?limit=1"))) return Absence::deleted;
+  const Result<std::optional<HttpResponse>> history = get(path + "/history?limit=1");
+  if (history.is(Errc::history_gone)) return Absence::unknown;  // An override has cost its area the past.
+  if (!history) return history.error();
+  if (*history) return Absence::deleted;
   const std::string then = fmt::format("{}?snapshot={:016x}", path, fmt::underlying(row.begin));
   const int status = TRY(block_on(io_, client_.send(json_request("GET", then)))).status;
   return status == 404 ? Absence::lost : status == 200 ? Absence::deleted : Absence::unknown;
@@ -217,7 +227,7 @@ Status Rescue::write(const fs::path& out) const {
     std::map<std::string, Bytes> files;
     for (const auto& [id, change] : changes) {
       if (change.line.empty()) continue;
-      files[fmt::format("{}{}{}{}", target.name, space, change.kind,
+      files[fmt::format("{}{}{}{}", stem_of(target), space, change.kind,
                         change.removes ? ".deleted" : ".geojsonl")] += change.line + '\n';
     }
     for (const auto& [name, text] : files) {
