@@ -130,9 +130,11 @@ class Pass {
       co_return Done{};
     }
     std::vector<Torn> torn = CO_TRY(co_await compare(page, at));
-    // To end a replaced copy now would end the later one with it, before that has come home.
+    // To end a copy now would end a later one with it, or pass for its deletion, before that has come home.
     const auto must_wait = [&](const Torn& one) {
-      return page.keys.contains(one.row.feature().id().home) || one.fate == Torn::Fate::replaced;
+      const bool is_to_end =
+          layer_.space == kLiveMap && one.home.version == kNever && !may_be_the_last_copy(one);
+      return page.keys.contains(one.row.feature().id().home) || is_to_end;
     };
     if (is_deleted) {
       CO_TRY(co_await put_back(torn));

@@ -1635,6 +1635,35 @@ TEST_P(UnequalLags, LeaveWhatTheLatestCopyOfAFeatureSays) {
 
 INSTANTIATE_TEST_SUITE_P(Towns, UnequalLags, testing::Range(1, kTowns));
 
+// The pass meets the stale version first. The shard that has the latest lies outside that version's area.
+TEST_F(OverrideAmongMany, TakesItsOwnErasureOfAStaleVersionForNoDeletion) {
+  const std::vector<NodeId> far = stage_.shard_of(2).replicas;
+  node(team_[0]).crash(Crash::process);
+  world_.run_for(5s);
+  const std::string id = stage_.commit(team_[1], {house_in(town(0))}).document.ids.at(0);
+  const auto draw = [&](int32_t from, int32_t to) {
+    check::Write moved{check::Write::Op::replace, {.id = id}, river().item};
+    moved.item.shape->bounds = {town(from).west + 2, 4, town(to).east, 5};
+    ASSERT_EQ(stage_.commit(team_[1], {moved}).status, 200);
+    world_.run_for(2s);
+  };
+  draw(1, 2);
+  node(far[0]).crash(Crash::process);
+  world_.run_for(5s);
+  draw(2, 3);
+  lose_disks({team_[1], team_[2], far[1], far[2]});
+  std::vector<NodeId> both = team_;
+  both.insert(both.end(), far.begin(), far.end());
+  for (const NodeId each : both) stage_.cluster.introduce(each);
+  start_and_overrule(both);
+  EXPECT_EQ(stage_.ask(team_[1], check::get(check::items_target({.id = id}, 1))).status, 200);
+  for (int32_t index = 0; index < kTowns; ++index) {
+    const Answered found = stage_.search(team_[1], town(index));
+    ASSERT_EQ(found.status, 200) << found.body;
+    EXPECT_THAT(found.document.features, testing::SizeIs(index == 2 || index == 3 ? 1 : 0)) << index;
+  }
+}
+
 // So the shards that lost nothing agree among themselves, and may merge before they hear of the override.
 TEST_F(OverrideAmongMany, NoClientWritesATornFeatureBeforeTheMending) {
   using Op = check::Write::Op;
