@@ -8,3 +8,4 @@
 - **Cost.** In such a field of a file that GDAL has saved, a deliberate change of 7 to `"7"` or `[7]` is not stored.
 - **Tried.** To ask whether the saved column has lost a type. GDAL 3.6 swaps them, so it is as mixed as before.
 - **Left.** GDAL 3.6 also cuts a newly typed `14B` to 14, before import sees it.
+- **Regression.** An independent tester (a model) could not shorten `3-5` to `3` in a field that also had `1:50`, since these counted as a date and a time. A date now needs three parts, as it does for GDAL (`test_a_range_beside_a_ratio_is_no_mixture`). With `1-2-3` such an edit still takes `--overwrite`.

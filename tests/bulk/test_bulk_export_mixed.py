@@ -84,3 +84,19 @@ def test_a_spreadsheets_mixed_column_takes_text_for_a_number_and_back(houses_in,
     houses.edit(0, v="07")
     houses.edit(2, v="8")
     assert houses.send().returncode == 0 and houses.stored() == json.dumps(["07", "12A", 8])
+
+
+@pytest.mark.parametrize("ending", ["gpkg", "shp", "xlsx"])
+def test_text_that_no_export_writes_for_a_number_stays_text(houses_in, ending):
+    houses = houses_in(ending, ["A", 7.1, "B", "C", "D", 1e22, 1e-7, 2.0])
+    for row, cell in enumerate(["1E5", "7.10", "-0", "12", "1.5"]):
+        houses.edit(row, v=cell)
+    before = json.loads(houses.stored())
+    assert houses.send().returncode == 0
+    assert houses.stored() == json.dumps(["1E5", "7.10", "-0", 12, 1.5, *before[5:]])
+
+
+def test_a_range_beside_a_ratio_is_no_mixture(houses_in):
+    houses = houses_in("geojson", ["3-5", "1:50", "1/2", "12A"])
+    houses.edit(0, v="3")
+    assert houses.send().returncode == 0 and houses.stored() == json.dumps(["3", "1:50", "1/2", "12A"])

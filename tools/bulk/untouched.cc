@@ -299,7 +299,10 @@ void MixedFields::add(Feature given) {
     Types& types = types_[Bytes(key)];
     types.outer.insert(type_of(value));
     if (const size_t mark = value.find_first_not_of("0123456789", 1); value.starts_with('"') && mark > 1) {
-      types.has_dates |= value[mark] == '-' || value[mark] == '/';
+      // GDAL takes nothing of fewer than three parts for a date.
+      const auto is_in_dates = boost::is_any_of("-/");
+      types.has_dates |=
+          is_in_dates(value[mark]) && is_in_dates(value[value.find_first_not_of("0123456789", mark + 1)]);
       types.has_times |= value[mark] == ':';
     }
     if (const std::optional<Bytes> compound = compound_spelt_by(value))

@@ -13,7 +13,8 @@ Spellings = Collection[str]
 _NAMES = {type(None): "null", bool: "boolean", int: "number", float: "number", list: "list", dict: "object"}
 
 # Any value is JSON there, so text that would look like some has quotes.
-JSON: Spellings = frozenset({*_NAMES.values(), "quoted"})
+MIXED: Spellings = frozenset({*_NAMES.values(), "quoted"})
+JSON: Spellings = frozenset({*MIXED, "numeral"})  # A number may also be spelt as we never do, like 7.10.
 BITS: Spellings = ("bit",)  # Truth values are 0 and 1.
 
 
@@ -44,6 +45,8 @@ def value_of(cell: Any, spellings: Spellings) -> Any:
     if not isinstance(cell, str):
         return bool(cell) if "bit" in spellings and cell in (0, 1) else cell
     spelling, value = _spelling_of(cell)
+    if spelling == "number" and "numeral" not in spellings and cell != to_json(value):
+        return cell
     return value if spelling in spellings else cell
 
 

@@ -5,7 +5,7 @@ from collections.abc import Iterator
 from dataclasses import dataclass
 
 from osgeo import _ogr, ogr, osr
-from varde.spellings import JSON, value_of
+from varde.spellings import MIXED, value_of
 
 from . import geometry
 from .exported import Columns
@@ -52,7 +52,7 @@ def read_layer(
     for mixed in from_json(opened.layer.GetMetadataItem(MIXED_ITEM) or "[]"):
         if columns.get(mixed) == "String":
             columns[mixed] = "String(JSON)"
-            opened.getters[mixed] = lambda feature, index: value_of(feature.GetFieldAsString(index), JSON)
+            opened.getters[mixed] = lambda feature, index: value_of(feature.GetFieldAsString(index), MIXED)
     return Contents(crs, _features(opened, id_property, is_edited), columns)
 
 
