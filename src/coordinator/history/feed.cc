@@ -240,7 +240,8 @@ Task<Result<std::set<size_t>>> find_passers_by(Reader& reader, const Reads& read
     }
     co_return true;
   };
-  CO_TRY(co_await reader.in_batches(gone.size(), check));
+  const Status checked = co_await reader.in_batches(gone.size(), check);
+  if (!checked.is(Errc::history_gone) || enforced("feed-removal-history")) CO_TRY(checked);
   // After the look-ups, since the marks may be much older.
   if (first_unknown && enforced("feed-removal-history")) {
     CO_TRY(co_await reader.while_wanted(vouch_for(reader.context(), feed, areas, before(*first_unknown),
