@@ -27,6 +27,11 @@ class NarrowFeed : public Narrow {
       copy.snapshot = one.at;
       if (one.complete) history_.reads.push_back(copy);
     }
+    // A page may also leave changes out.
+    if (page.status == 200 && std::ranges::all_of(page.document.commits, &check::FeedCommit::complete)) {
+      copy.snapshot = check::parse_stamp(page.document.up_to).value();
+      history_.reads.push_back(copy);
+    }
     return page.document.next;
   }
 
