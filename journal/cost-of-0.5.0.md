@@ -12,3 +12,10 @@ Each version's runs spread by 13 to 15%, so a smaller cost would not show.
 An earlier comparison, with about half of the fixes, had the median fall by 9%, from 12,668 to 11,492, and the conflicts rise from 22-49 a run to 59-116. Its single runs were not kept, and the difference has not been traced.
 
 The mix has three replicas. A single replica's commit now takes [a second sync](bugs/damaged-end-passed-for-a-torn-write.md).
+
+At `1bdfb661`, in turn with 0.4.0 and without warm-up rounds, no operation failed and no checked answer was wrong. The median fell by 3.8%, which is inside 0.4.0's spread. One landing took 1.7 s, against at most 0.34 s.
+
+| | Operations per CPU-second | Search p99, ms | Fix p99, ms | Fix attempts that met a conflict |
+| --- | --- | --- | --- | --- |
+| 0.4.0 | 11,915; 12,562; 11,261 | 5.3; 4.9; 5.1 | 18.7; 18.7; 19.7 | 103; 28; 116 |
+| 0.5.0 | 11,462; 11,525; 11,273 | 5.0; 5.2; 5.6 | 18.7; 19.2; 19.7 | 55; 59; 331 |
