@@ -96,6 +96,20 @@ def test_text_that_no_export_writes_for_a_number_stays_text(houses_in, ending):
     assert houses.stored() == json.dumps(["1E5", "7.10", "-0", 12, 1.5, *before[5:]])
 
 
+@pytest.mark.parametrize("ending", ["gpkg", "shp", "xlsx", "fgb"])
+def test_text_like_json_that_the_map_cannot_hold_stays_text(houses_in, ending):
+    texts = ["3E501", "1" * 25, "[1e999]", r'["\ud800"]', "[" * 70 + "]" * 70]
+    houses = houses_in(ending, [*"ABCDE", 7, [1]])
+    for row, text in enumerate(texts):
+        houses.edit(row, v=text)
+    assert houses.send().returncode == 0 and houses.stored() == json.dumps([*texts, 7, [1]])
+    houses.path = houses.path.with_stem("again")
+    export(houses.cluster, houses.name, houses.path)
+    houses.edit(5, row=10)
+    assert houses.send().returncode == 0 and houses.stored() == json.dumps([*texts, 7, [1]])
+    assert 10 in json.loads(houses.stored("row"))
+
+
 def test_a_range_beside_a_ratio_is_no_mixture(houses_in):
     houses = houses_in("geojson", ["3-5", "1:50", "1/2", "12A"])
     houses.edit(0, v="3")

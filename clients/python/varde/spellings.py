@@ -3,6 +3,8 @@
 Whoever writes the column records its spellings. A cell is read by those alone, never by what it looks like.
 """
 
+import math
+import re
 from collections.abc import Collection
 from typing import Any
 
@@ -16,6 +18,9 @@ _NAMES = {type(None): "null", bool: "boolean", int: "number", float: "number", l
 MIXED: Spellings = frozenset({*_NAMES.values(), "quoted"})
 JSON: Spellings = frozenset({*MIXED, "numeral"})  # A number may also be spelt as we never do, like 7.10.
 BITS: Spellings = ("bit",)  # Truth values are 0 and 1.
+
+_DEEPEST = 64  # The map takes no properties that are nested further.
+_SURROGATE = re.compile(r"[\ud800-\udfff]")
 
 
 def _spelling_of(cell: str) -> tuple[str, Any]:
@@ -41,13 +46,27 @@ class Found:
         return sorted(self._spelt - self._mimicked)
 
 
+def _is_storable(value: Any, depth: int = 0) -> bool:
+    """Python also reads JSON that no feature can have, such as 3E501."""
+    if isinstance(value, list | dict):
+        parts = [*value, *value.values()] if isinstance(value, dict) else value
+        return depth < _DEEPEST and all(_is_storable(part, depth + 1) for part in parts)
+    if isinstance(value, str):
+        return not _SURROGATE.search(value)
+    if isinstance(value, float):
+        return math.isfinite(value)
+    return value is None or -(1 << 63) <= value < 1 << 64
+
+
 def value_of(cell: Any, spellings: Spellings) -> Any:
     if not isinstance(cell, str):
         return bool(cell) if "bit" in spellings and cell in (0, 1) else cell
     spelling, value = _spelling_of(cell)
-    if spelling == "number" and "numeral" not in spellings and cell != to_json(value):
+    if spelling not in spellings:
         return cell
-    return value if spelling in spellings else cell
+    if "numeral" in spellings:  # The column is declared as JSON, so what the map cannot hold is refused.
+        return value
+    return value if _is_storable(value) and (spelling != "number" or cell == to_json(value)) else cell
 
 
 def json_cell(value: Any) -> str:
