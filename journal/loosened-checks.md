@@ -132,3 +132,6 @@ Testers (models) who wrote none of them found these looser, and they stand:
 - The tests of kept folders accept the warning that the machine has run another copy, so they would miss a false one.
 
 Seed 29011440 blamed a right 409. A workspace had moved a feature into a receipt's box, and a rebase then dropped that edit for a colleague's deletion. The new check of a lone editor's refusals no longer looked at that feature, and now does.
+
+`test_a_restored_collection_refuses_the_past_that_an_override_tore` failed in 4 of 64 runs, at its demand that the original refuses some history. In eight such clusters that were looked at, the override had not
+left a feature whose id's shard kept the commit while an area's lost it, so there was nothing to refuse. No command places a shard, so the test now takes another cluster in that case, and compares the copy in each. It passed 64 of 64.

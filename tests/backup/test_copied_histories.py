@@ -58,13 +58,19 @@ def test_versions_from_another_restore_have_no_false_dates(make_cluster, tmp_pat
 
 
 def test_a_restored_collection_refuses_the_past_that_an_override_tore(make_cluster, tmp_path):
-    live = Service(tear_and_overrule(make_cluster(**TEARABLE)))
-    live.call("PATCH", "/collections/c", 200, json={"historySeconds": 9999})
-    varde("backup", tmp_path / "backup", "--url", live.url)
-    varde("restore", tmp_path / "backup", "--collection", "c", "--as", "copy", "--url", live.url)
-    original, copy = (
-        [live.call("GET", f"/collections/{name}/items/{one}/history", None).status_code for one in IDS]
-        for name in ("c", "copy")
-    )
-    assert 410 in original and copy == original
-    assert len(live.features("copy")) == len(IDS)
+    # A history is torn only if the shard of its area lost what that of its id kept. The cluster places
+    # them as it likes, and about one in ten has no such pair.
+    for attempt in range(8):
+        live, backup = Service(tear_and_overrule(make_cluster(**TEARABLE))), tmp_path / f"backup-{attempt}"
+        live.call("PATCH", "/collections/c", 200, json={"historySeconds": 9999})
+        varde("backup", backup, "--url", live.url)
+        varde("restore", backup, "--collection", "c", "--as", "copy", "--url", live.url)
+        original, copy = (
+            [live.call("GET", f"/collections/{name}/items/{one}/history", None).status_code for one in IDS]
+            for name in ("c", "copy")
+        )
+        assert copy == original
+        assert len(live.features("copy")) == len(IDS)
+        if 410 in original:
+            return
+    pytest.fail("no history was refused")
