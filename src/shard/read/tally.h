@@ -48,6 +48,8 @@ class Tally {
   Duration spent_{};
   std::optional<Instant> began_;
   bool is_late_ = false;  // It should answer soon, which earns its request more time.
+  // Its tests cost a walk more than the rows that it passes over. So a sweep would save little.
+  bool has_costly_tests_ = false;
   std::optional<Instant>
       missed_at_;  // When the last step ended, if it has to wait for the disk or another thread.
 };

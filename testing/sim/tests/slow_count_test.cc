@@ -65,5 +65,40 @@ TEST_F(SlowCount, HasThatTimeAlsoInACommit) {
   EXPECT_GT((stage_.world.now() - began) / 1s, kAnswerWithin / 1s);
 }
 
+// Together they keep the thread busy for far longer than a request has.
+TEST(CountsOfAPile, WithACostlyFilterEarnTheirTimeAndLetOthersThrough) {
+  constexpr size_t kCommits = 4, kEach = 5000, kCounts = 32;
+  Stage stage({.nodes = 1});
+  ASSERT_EQ(stage.ask(1, check::post("/collections", R"({"id":"marks"})")).status, 201);
+  const std::vector<std::string> writes(
+      kEach, R"({"op":"insert","collection":"marks","feature":{"type":"Feature","properties":{"t":"abab"},)"
+             R"("geometry":{"type":"Point","coordinates":[10,60]}}})");
+  const Bytes body = fmt::format(R"({{"writes":[{}]}})", fmt::join(writes, ","));
+  for (size_t i = 0; i < kCommits; ++i)
+    ASSERT_EQ(stage.cluster.call(1, check::post("/transactions", body))->status, 200);
+  const std::vector<std::string> terms(12, "ACCENTI(CASEI(t))%20NOT%20LIKE%20'%25a_b%25x%25'");
+  const HttpRequest count =
+      check::get(fmt::format("/collections/marks/count?filter={}", fmt::join(terms, "%20AND%20")));
+
+  stage.world.costs = CpuCosts{.turn = 10ms};
+  const Duration began = stage.world.now();
+  Scope scope;
+  std::vector<Future<Result<HttpResponse>>> counts;
+  while (counts.size() < kCounts)
+    counts.push_back(start(stage.cluster.clients(), scope, stage.cluster.send(0, count, 10min)));
+  while (!std::ranges::all_of(counts, [](const auto& one) { return one.ready(); })) {
+    const Duration asked = stage.world.now();
+    ASSERT_EQ(stage.search(1, town(0)).status, 200);
+    ASSERT_LT(stage.world.now() - asked, 1s);
+    stage.world.run_for(1s);
+  }
+  EXPECT_GT(stage.world.now() - began, kAnswerWithin);
+  for (const auto& one : counts) {
+    const Result<HttpResponse> reply = *stage.world.run(one);
+    ASSERT_TRUE(reply) << reply.error().detail;
+    ASSERT_THAT(reply->body, testing::HasSubstr(fmt::format(R"("count":{},)", kCommits * kEach)));
+  }
+}
+
 }  // namespace
 }  // namespace varde::sim
