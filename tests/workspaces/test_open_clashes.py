@@ -1,9 +1,11 @@
 """Lists of clashes that are inexact. journal/clashes-that-stay-inexact.md has the arguments."""
 
+import pytest
 from history_helpers import outlast_window
 from known import fails_from_here
 from service import insert, move, next_link, point, update
 
+from workspaces.test_reordered_fields import FEW, TOO_MANY_TO_LIST, read_roads, rest_on, set_back
 from workspaces.test_workspace_tracking import clashes
 
 BOX = "0,0,2,2"
@@ -40,6 +42,20 @@ def test_an_old_receipt_of_a_later_page_names_the_feature_that_left(own_map, req
     named = [clash["id"] for clash in old_clashes(own_map, receipt)]
     fails_from_here(request, "the receipt has only a digest of the answer")
     assert named == roads[:1]
+
+
+@pytest.mark.parametrize(
+    ("count", "features", "names"), [(FEW, 1, ["lanes", "name", "speed"]), (TOO_MANY_TO_LIST, 2, ["speed"])]
+)
+def test_an_old_receipt_stands_after_many_fields_are_set_back(own_map, request, count, features, names):
+    roads, receipt = read_roads(own_map, count)
+    for road in roads[:features]:
+        set_back(own_map, road, *names)
+    outlast_window(own_map)
+    reply = rest_on(own_map, [receipt], None)
+    assert "commit" in reply or reply["status"] == 409
+    fails_from_here(request, "only a few earlier orders of fields are tried")
+    assert "commit" in reply
 
 
 def test_a_search_clashes_only_under_the_version_that_it_saw(own_map, request):

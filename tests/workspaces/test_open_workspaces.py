@@ -1,8 +1,7 @@
 """Known issues of workspaces, receipts and history. Only `pytest.fail` is excused, not a failed set-up."""
 
 import pytest
-from history_helpers import outlast_window
-from service import Service, point, update
+from service import Service, point
 
 from workspaces.test_workspace_tracking import UTM, clashes
 
@@ -27,17 +26,3 @@ def test_a_tracked_area_is_exact_in_a_gridded_crs_that_nothing_is_stored_in(own_
     inside, _outside = live.add(roads, point(-6.6, 57.5), point(-7.03, 57.1))
     assert inside in clashes(edit)
     demand(clashes(edit) == [inside], "a change outside the area clashes")
-
-
-@known("a receipt's digest depends on the order of fields")
-def test_an_old_receipt_stands_after_a_field_is_cleared_and_set_back(own_map):
-    live = own_map
-    (road,) = live.add("roads", point(1, 1, speed=50, name="Storgata"))
-    page = live.search("roads", bbox="0,0,2,2")
-    for speed in (None, 50):
-        live.commit(update("roads", road, speed=speed))
-    outlast_window(live)
-    assert live.features("roads") == page["features"]
-    reply = live.commit(update("roads", road, lanes=2), reads=[page["receipt"]], status=None)
-    assert "commit" in reply or reply["status"] == 409
-    demand("commit" in reply, "the same answer clashes")

@@ -6,6 +6,7 @@
 #include "coordinator/commit/plan.h"
 #include "coordinator/search/cells.h"
 #include "coordinator/search/counts.h"
+#include "map/feature/field_order.h"
 #include "map/feature/patch.h"
 
 namespace varde {
@@ -13,22 +14,29 @@ namespace {
 
 constexpr size_t kRosterIdBytes = 2048;
 constexpr size_t kLeastCrowd = 16;  // Of receipts that are worth reading together.
+constexpr size_t kMostImageBytes = 256 << 10;
 constexpr size_t kNarrowAtOnce = 64, kWideAtOnce = 4;
 
 using Features = std::map<FeatureId, Seen>;
 
 struct Reading {
   Features features;
-  std::vector<FeatureId> rewritten;  // Those with a version after `since`.
+  std::vector<FeatureId> rewritten;   // Those with a version after `since`.
+  std::map<FeatureId, Bytes> images;  // What was read of the first few of those.
   uint64_t digest = 0;
   Timestamp at{};
 };
 
 Task<Result<Reading>> read_all(Reader& reader, const Predicate& read, View view, Timestamp since) {
   Reading reading;
+  size_t room = read.query().ids_only ? 0 : kMostImageBytes;
   const auto note = [&](Feature feature, Timestamp version) {
     reading.digest += (reading.features[feature.id()] = read.seen(feature)).fingerprint;
-    if (version > since) reading.rewritten.push_back(feature.id());
+    if (version <= since) return;
+    reading.rewritten.push_back(feature.id());
+    if (reading.rewritten.size() > kRosterFeatures || feature.bytes().size() > room) return;
+    room -= feature.bytes().size();
+    reading.images[feature.id()] = read.what_is_read(feature);
   };
   reading.at = CO_TRY(co_await reader.for_each(read, view, note));
   co_return reading;
@@ -100,14 +108,33 @@ struct Differences {
   bool any = false, incomplete = false;
 };
 
+// The features that have their `earlier` fingerprint with their fields in another order. Each order that is
+// tried might match by chance, once in 2^64, so they are few.
+Task<std::set<FeatureId>> guess_reordered(Env& env, const Predicate& read, const Reading& now,
+                                          FunctionRef<uint64_t(const FeatureId&)> earlier) {
+  std::set<FeatureId> reordered;
+  Meter meter(env);
+  for (const auto& [id, image] : now.images) {
+    co_await meter.pace();
+    const uint64_t wanted = earlier(id);
+    const auto is_it = [&](Feature order) { return read.seen(order).fingerprint == wanted; };
+    if (wanted != now.features.at(id).fingerprint && any_earlier_order(Feature(image), is_it))
+      reordered.insert(id);
+  }
+  co_return reordered;
+}
+
 // A digest depends on the order of fields, so versions that are still kept have the last word.
-Task<Status> drop_reordered(Reader& reader, const Predicate& read, const Receipt& receipt, View now,
-                            std::vector<FeatureKey>& altered) {
+// False if they are gone.
+Task<Result<bool>> drop_reordered(Reader& reader, const Predicate& read, const Receipt& receipt, View now,
+                                  std::vector<FeatureKey>& altered) {
   std::set<FeatureKey> reordered;
+  bool is_kept = true;
   const auto compare = [&](size_t first, size_t count) -> Task<Result<bool>> {
     const auto batch = std::span(altered).subspan(first, count);
     Result<Reader::Lookups> earlier = co_await reader.look_up(batch, view_of(receipt));
-    if (earlier.is(Errc::history_gone)) co_return false;
+    is_kept = !earlier.is(Errc::history_gone);
+    if (!is_kept) co_return false;
     const Reader::Lookups before = CO_TRY(std::move(earlier));
     const Reader::Lookups after = CO_TRY(co_await reader.look_up(batch, now));
     for (size_t i = 0; i < count; ++i) {
@@ -120,7 +147,7 @@ Task<Status> drop_reordered(Reader& reader, const Predicate& read, const Receipt
   };
   CO_TRY(co_await reader.in_batches(altered.size(), compare));
   std::erase_if(altered, [&](const FeatureKey& key) { return reordered.contains(key); });
-  co_return Done{};
+  co_return is_kept;
 }
 
 // False if there are none after all.
@@ -133,6 +160,10 @@ Task<Result<bool>> list_differences(Reader& reader, const Predicate& read, const
   };
   const std::optional<Features> then = CO_TRY(co_await recall(reader, read, receipt, now));
   if (!then) {
+    const auto if_alone = [&](const FeatureId& id) {
+      return now.features.at(id).fingerprint + receipt.digest - now.digest;
+    };
+    if (!(co_await guess_reordered(reader.env(), read, now, if_alone)).empty()) co_return false;
     differences.incomplete = true;
     for (const FeatureId& id : now.rewritten) list(differences.possible, now.features.at(id));
     co_return true;
@@ -151,7 +182,13 @@ Task<Result<bool>> list_differences(Reader& reader, const Predicate& read, const
     }
   }
   const bool explained = !altered.empty();
-  CO_TRY(co_await drop_reordered(reader, read, receipt, now_view, altered));
+  if (!CO_TRY(co_await drop_reordered(reader, read, receipt, now_view, altered))) {
+    const auto as_then = [&](const FeatureId& id) {
+      return (then->contains(id) ? *then : now.features).at(id).fingerprint;
+    };
+    const std::set<FeatureId> reordered = co_await guess_reordered(reader.env(), read, now, as_then);
+    std::erase_if(altered, [&](const FeatureKey& key) { return reordered.contains(key.id); });
+  }
   for (const FeatureKey& key : altered) list(differences.certain, then->at(key.id));
   const auto classify = [&](size_t first, size_t count) -> Task<Result<bool>> {
     const auto batch = std::span(came_or_went).subspan(first, count);
