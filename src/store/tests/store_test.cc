@@ -326,6 +326,36 @@ TEST_F(StoreTest, CleanUpReachesMemoryAndOldRetries) {
   EXPECT_EQ(count(store, 2, 2), kRows);
 }
 
+TEST_F(StoreTest, CleanUpOfWholeFilesNeedsNoRoom) {
+  write_and_flush(1);
+  write_and_flush(2);
+  settle(store);
+  ASSERT_EQ(store.stats().old_versions, kRows);
+  env.disk().faults.capacity = 0;
+  settle(store, {.edition = 5, .horizon = Timestamp{2}});
+  EXPECT_EQ(store.stats().old_versions, 0);
+  EXPECT_EQ(store.cleaned_horizon(), Timestamp{2});
+  EXPECT_EQ(store.cleaned_edition(), 5);
+  EXPECT_EQ(count(store, 2, 2), kRows);
+}
+
+TEST_F(StoreTest, ACheckpointNamesNoFileWhoseRowsHaveAllEnded) {
+  write_and_flush(1);
+  const auto first = checkpoint(store)->files;
+  ASSERT_THAT(first, testing::SizeIs(1));
+  put_all(store, 2);
+  EXPECT_THAT(checkpoint(store)->files, testing::Not(testing::Contains(*first.begin())));
+  EXPECT_EQ(count(store, 1, 1), kRows);
+}
+
+TEST_F(StoreTest, AHalfOfASplitNamesNoFileOfTheOthersRowsAlone) {
+  write_and_flush(1);
+  const Key cut = key_of({0, 128});
+  const auto right = store.split({0, cut}, {cut, kEndKey});
+  EXPECT_THAT(checkpoint(*right)->files, testing::IsEmpty());
+  EXPECT_EQ(count(store, 1, 1), kRows);
+}
+
 TEST_F(StoreTest, ASplitSharesFilesUntilOneHalfLeaves) {
   write_and_flush(1);
   const uint64_t before = env.disk().used_bytes();
