@@ -1,4 +1,5 @@
 // Preloaded into a node. Operation number $FAIL_AT on a file in the folder $FAIL_IN gives EIO, and is logged.
+// So does every read of the file $UNREADABLE, if that is set.
 #define _GNU_SOURCE
 #include <dirent.h>
 #include <dlfcn.h>
@@ -17,11 +18,20 @@ static int fails_path(const char* path) {
   return 1;
 }
 
-static int fails_fd(int fd) {
+static int is_unreadable(const char* path) {
+  const char* unreadable = getenv("UNREADABLE");
+  if (!unreadable || strcmp(path, unreadable) != 0) return fails_path(path);
+  errno = EIO;
+  return 1;
+}
+
+static int path_of_fd(int fd, int (*test)(const char*)) {
   char link[32], path[4096] = "";
   snprintf(link, sizeof link, "/proc/self/fd/%d", fd);
-  return readlink(link, path, sizeof path - 1) > 0 && fails_path(path);
+  return readlink(link, path, sizeof path - 1) > 0 && test(path);
 }
+
+static int fails_fd(int fd) { return path_of_fd(fd, fails_path); }
 
 #define WRAP(type, name, fails, parameters, arguments) \
   type name parameters { return (fails) ? -1 : ((type(*) parameters)dlsym(RTLD_NEXT, #name))arguments; }
@@ -35,5 +45,6 @@ WRAP(int, fstat, fails_fd(fd), (int fd, void* into), (fd, into))
 WRAP(int, fsync, fails_fd(fd), (int fd), (fd))
 WRAP(int, fdatasync, fails_fd(fd), (int fd), (fd))
 WRAP(int, unlinkat, fails_fd(at), (int at, const char* name, int flags), (at, name, flags))
-WRAP(ssize_t, pread, fails_fd(fd), (int fd, void* into, size_t size, off_t at), (fd, into, size, at))
+WRAP(ssize_t, pread, path_of_fd(fd, is_unreadable), (int fd, void* into, size_t size, off_t at),
+     (fd, into, size, at))
 WRAP(ssize_t, pwrite, fails_fd(fd), (int fd, const void* from, size_t size, off_t at), (fd, from, size, at))

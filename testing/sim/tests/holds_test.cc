@@ -87,6 +87,18 @@ TEST(Hold, BeginsAfterTheCommitsThatItCannotStop) {
   EXPECT_EQ(clashes, 1);
 }
 
+// Its nodes find the same disks and wall clocks as in the next test.
+TEST(Hold, DoesNotReturnAfterAnOutageThatOutlastsIt) {
+  Stage stage;
+  ASSERT_EQ(stage.ask(1, check::post(watcher_of(stage, town(0)) + "/hold")).status, 200);
+  stage.world.run_for(100ms);
+  for (NodeId node = 1; node <= stage.cluster.nodes(); ++node) stage.cluster.node(node).crash(Crash::process);
+  stage.world.run_for(20s);
+  for (NodeId node = 1; node <= stage.cluster.nodes(); ++node) stage.cluster.node(node).start();
+  stage.world.run_for(1s);
+  EXPECT_LT(time_to_build_in(stage, town(0)), 3s);
+}
+
 // It forgets past leaps.
 TEST(OpenHold, OutlastsARestartOfItsShardsLeader) {
   Stage stage;

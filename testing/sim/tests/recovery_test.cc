@@ -1570,6 +1570,32 @@ TEST_F(OverrideAmongMany, AShardNeitherAnswersNorMergesUntilItHasBeenCompared) {
   expect_houses(1);
 }
 
+// Nothing in the survivor shows that the absent shard is related.
+TEST_F(OverrideAmongMany, ShowsNoFeatureAtThePlaceThatItLeftForAnAbsentShard) {
+  const std::vector<NodeId> far = stage_.shard_of(1).replicas;
+  const std::string id = stage_.commit(1, {house_in(town(1))}).document.ids.at(0);
+  const auto move_to = [&](int32_t index) {
+    const check::Write move{check::Write::Op::replace, {.id = id}, house_in(town(index)).item};
+    ASSERT_EQ(stage_.commit(team_[1], {move}).status, 200);
+    world_.run_for(2s);
+  };
+  move_to(0);
+  node(team_[0]).crash(Crash::process);
+  world_.run_for(5s);
+  move_to(1);
+  lose_disks({team_[1], team_[2]});
+  for (const NodeId each : team_) node(each).start();
+  world_.run_for(10s);
+  overrule_and_at_once(team_[1], [&] {
+    for (const NodeId each : {far[0], far[1]}) node(each).crash(Crash::process);
+  });
+  EXPECT_THAT(stage_.search(team_[0], town(0)).document.features, testing::IsEmpty());
+  for (const NodeId each : far) node(each).start();
+  world_.run_for(20s);
+  EXPECT_THAT(stage_.search(team_[0], town(1)).document.features, testing::SizeIs(1));
+  expect_houses(1);
+}
+
 TEST_F(OverrideAmongMany, LeavesAFeatureThatOnlyItsHomeHasMissedIfThatCommitsBeforeTheMending) {
   expect_a_missed_river_to_outlast_a_commit(10s);
 }

@@ -1,4 +1,5 @@
 // The catalogue keeps only the newest records of keyed requests, and shards have the others.
+#include <gmock/gmock.h>
 #include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
@@ -21,6 +22,16 @@ void flood(Cluster& cluster, const std::string& missing) {
     for (const Result<HttpResponse>& reply : replies) ASSERT_EQ(reply->status, 404);
   }
   cluster.world().run_for(8s);
+}
+
+// Returns a node that still runs.
+NodeId crash_all_but_the_catalogue(Stage& stage) {
+  const Survey survey = *stage.cluster.run(stage.cluster.survey(1, 10s)).value();
+  for (NodeId id = 1; id <= stage.cluster.nodes(); ++id) {
+    if (!survey.catalogue.contains(id)) stage.cluster.node(id).crash(Crash::process);
+  }
+  stage.world.run_for(3s);
+  return *survey.catalogue.begin();
 }
 
 TEST(StoredRequests, KeepARepeatedDeletionFromASuccessorAlsoAfterARestore) {
@@ -63,15 +74,24 @@ TEST(StoredRequests, KeepAWriteToAMissingCollectionRefused) {
   EXPECT_EQ(stage.ask(2, with_retry_key(check::post(write.target, write.body), 2)).status, 201);
 }
 
+// The catalogue cannot tell this request from that of the next test.
+TEST(StoredRequests, AnOldOneIsNotTakenForNewWhileItsShardIsDown) {
+  Stage stage({.nodes = 9, .settings = {.repair_after = 1h}});
+  const HttpRequest deletion = with_retry_key({"DELETE", "/collections/wells"}, 1);
+  ASSERT_EQ(stage.ask(1, deletion).status, 404);
+  flood(stage.cluster, "/collections/none");
+  ASSERT_EQ(stage.ask(1, check::post("/collections", R"({"id":"wells"})")).status, 201);
+  const NodeId asked = crash_all_but_the_catalogue(stage);
+  EXPECT_THAT(stage.ask(asked, deletion).status, testing::AnyOf(503, 504));
+  for (NodeId id = 1; id <= stage.cluster.nodes(); ++id) stage.cluster.node(id).start();
+  stage.world.run_for(10s);
+  EXPECT_EQ(stage.ask(asked, check::get("/collections/wells/items")).status, 200);
+}
+
 TEST(OpenStoredRequests, ANewOneNeedsOnlyTheCatalogue) {
   Stage stage({.nodes = 9, .settings = {.repair_after = 1h}});
   flood(stage.cluster, "/collections/none");
-  const Survey survey = *stage.cluster.run(stage.cluster.survey(1, 10s)).value();
-  for (NodeId id = 1; id <= stage.cluster.nodes(); ++id) {
-    if (!survey.catalogue.contains(id)) stage.cluster.node(id).crash(Crash::process);
-  }
-  stage.world.run_for(3s);
-  const NodeId asked = *survey.catalogue.begin();
+  const NodeId asked = crash_all_but_the_catalogue(stage);
   const HttpRequest deletion{"DELETE", "/collections/none"};
   ASSERT_EQ(stage.ask(asked, deletion).status, 404);
   const int status = stage.ask(asked, with_retry_key(deletion, 1)).status;
