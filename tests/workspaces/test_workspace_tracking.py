@@ -153,3 +153,13 @@ def test_a_tracked_area_is_exact_in_a_second_projection(own_map):
     assert edit.ids(roads, bbox="4,59,7,62") == []
     inside, _outside = live.add(roads, point(5.4, 60.5), point(4.9, 60.2))
     assert clashes(edit) == [inside]
+
+
+def test_a_search_that_is_repeated_after_a_patch_clashes_under_the_patched_version(own_map):
+    [road] = own_map.add("roads", point(1, 1, lanes=1, speed=50))
+    edit, fast_and_wide = own_map.workspace(), "lanes = 2 AND speed = 80"
+    assert edit.ids("roads", filter=fast_and_wide) == []
+    edit.commit(update("roads", road, lanes=2))
+    assert edit.ids("roads", filter=fast_and_wide) == []
+    own_map.commit(update("roads", road, speed=80))
+    assert clashes(edit) == [road]

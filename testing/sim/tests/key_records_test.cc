@@ -91,6 +91,15 @@ TEST_F(OldKeyRecords, AreMadeUntilTheRetryWindowHasPassedAfterTheUpgrade) {
   EXPECT_EQ(records_of_a_write(), 1);
 }
 
+// The first is named and placed by the converted geometry, which another processor may round otherwise.
+TEST_F(OldKeyRecords, OfAConvertedInsertHaveASecondOffTheMap) {
+  ASSERT_EQ(send(check::post("/collections", R"({"id":"utm","storageCrs":"EPSG:25833"})")).status, 201);
+  ASSERT_EQ(send_keyed(check::post("/collections/utm/items", Bytes(kWell))).status, 201);
+  const std::multiset<Key> homes = homes_of(Layer::Kind::retries);
+  EXPECT_EQ(homes.count(*homes_of(Layer::Kind::features).begin()), 1);
+  EXPECT_EQ(std::ranges::count_if(homes, [](Key home) { return home >= kOffMap; }), 1);
+}
+
 // A node that has missed the end of the upgrade may be asked for a page of a later backup.
 TEST(EndOfOldKeyRecords, IsNotPassedOnWithABackupsRequest) {
   Stage stage({.release = kOldRelease});

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest-spi.h>
 
+#include "shard/protocol/messages.h"
 #include "sim/rolling_upgrade.h"
 #include "sim/stage.h"
 
@@ -152,6 +153,35 @@ TEST(Rules, ThatHaveEndedStillHoldInEarlierSnapshots) {
     ASSERT_EQ(stage.commit(1, {plot(4, 2 * step), plot(4, 2 * step)}, {receipt}).status, 409) << step;
   }
   EXPECT_GT(covered, 3);
+}
+
+// The old rule binds for as long as the new ones are checked. The check stalls as it asks for the features.
+TEST(Rules, ThatEndAfterACheckStillHoldInSnapshotsOfItsTime) {
+  constexpr NodeId kChecking = 6;
+  for (int stalls_at = 1; stalls_at <= 2; ++stalls_at) {
+    Stage stage({.nodes = kChecking});
+    ASSERT_EQ(stage.ask(1, patch(kNoOverlap)).status, 200);
+    int searches = 0;
+    stage.world.watch = [&](HostId from, HostId /*to*/, BytesView message) {
+      searches += node_of(from) == kChecking && Decoder(message).read<Verb>() == SearchRequest::kVerb;
+    };
+    std::string receipt;
+    const auto overwrite = [&] {
+      ASSERT_TRUE(stage.world.run_until([&] { return searches >= stalls_at; }, 5s)) << stalls_at;
+      stage.cluster.node(kChecking).pause(true);
+      receipt = stage.search(1, {0, 0, 1, 1}).document.receipt;
+      stage.world.run_for(10ms);
+      EXPECT_EQ(stage.commit(1, {plot(0, 0)}).status, 200);
+      EXPECT_THAT(stage.ask(1, check::get(kRoads)).body, HasSubstr("checking"));
+      stage.cluster.node(kChecking).pause(false);
+    };
+    const HttpRequest ending =
+        patch(R"({"noOverlap":false,"schema":{"properties":{"name":{"type":"string"}}}})");
+    ASSERT_EQ(stage.ask(kChecking, ending, overwrite).status, 200);
+    stage.world.watch = nullptr;
+    ASSERT_THAT(stage.ask(1, check::get(kRoads)).body, Not(HasSubstr(R"("noOverlap":true)")));
+    EXPECT_EQ(stage.commit(1, {plot(4, 0), plot(4, 0)}, {receipt}).status, 409) << stalls_at;
+  }
 }
 
 // The upgrade ends at some moment of the request, which has read its schema by then.
