@@ -51,6 +51,12 @@ Later seeds found two more things. Neither is fixed or has a script.
 | 7173217 at `c3665388`; 8001609 on an earlier build | One turn took over the simulator's 25 ms. In the second it applied a merge |
 | `--archive` 7168292 at `f963bcd2` | A lone voter's disk went back together with its note. It went on alone, found that out, and stopped for good. That looks like the fault model's clone, which the simulator should not play |
 
+## Replayed
+
+At `8f589a25`, 25 runs were played again: the seeds above that are not fixed, and those of [open-bugs.md](open-bugs.md). 23 pass. That is weak evidence, since a seed's faults move with the code.
+But 1,882 new seeds, from 41,000,000 on, met no wait or refusal either: 900 plain, 300 each with `--zones`, `--indexes` and `--archive`, and 82 with `--destroy`.
+The other two, 29003534 and `--rules` 29005290, were the 504 of a keyed refusal that had only 1.5 s to be recorded.
+
 ## The README's rows
 
 | Row | Outcome |

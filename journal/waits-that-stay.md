@@ -19,8 +19,12 @@ Each was read again beside the code. Unless a row says so, nothing was built for
 Two others are not needed for safety.
 
 - **An unreadable sector of the log stops its node.** Taking it for corruption would repair it from the peers. But a read can fail for a while, and on every node at once, and a start would then give up sound commits for good. One node is a minority, and joins again when emptied.
+  It was built, by reading such a part as noise. `test_a_node_starts_although_a_file_of_its_log_stays_unreadable` then passed, but one passing error at a start stopped an only replica: `OnlyReplica.SurvivesTheFailureOfEachReadOfAStart`. So it was taken out.
 - **Overruled shards wait for shards that were not.** A feature is compared with its home, which may be any shard, and a feature that moved in a lost commit has left no trace in the survivor.
-  So the shard that is down may hold the only sign that a region's answer is wrong. Opening by ids alone would be safe, and was not built.
+  So the shard that is down may hold the only sign that a region's answer is wrong.
+  Both ways of opening were built, and taken out. Opened whole, the shard showed a feature at a place that it had left: `OverrideAmongMany.ShowsNoFeatureAtThePlaceThatItLeftForAnAbsentShard`.
+  Opened by ids alone, which I had thought safe, it gave 404 for a feature that the mending then brought back: `OverrideAmongMany.LeavesAFeatureThatOnlyItsHomeHasMissed*`.
+  With every shard up, the wait was 1.7 s for 450,000 generated features and 7.3 s for 1.8 million. That was one run each, on three nodes of one thread, with no history.
 
 ## Old disks and clones
 

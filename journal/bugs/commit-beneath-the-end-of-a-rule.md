@@ -9,6 +9,7 @@
 - **Later.** Another independent tester (a model) found that the floors were raised before that check, although the old rules bind throughout it. They now are after it.
   `test_no_commit_goes_beneath_one_from_the_check_that_ends_a_rule` shows it. It takes a commit from before the checking node had fetched half of the features, and so stays clear of the open case below.
   It is a race, and a miss passes. Without the fix it failed in 19 runs of 20. In the simulator, pausing the node at each step of the `PATCH` did not show the bug even without the fix.
+  `Rules.ThatEndAfterACheckStillHoldInSnapshotsOfItsTime` now does, by pausing the node as it asks for the features. The committing node must first hear that the rule has ended, or its 409 has another cause.
 - **Open, by reading.** A write can still go beneath a commit made between the raising of the floors and the change in the catalogue, normally milliseconds. The same attempt did not show this either, so it has no expected failure.
   Ending a rule in two steps would close that, with a new state in the catalogue. It was not tried.
 - **Not examined.** The floor is in the leader's memory. After a failover it is the shard's ceiling, which may be lower.

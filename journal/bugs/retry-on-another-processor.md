@@ -9,7 +9,8 @@
 **Fix.** A keyed transaction that converts any geometry writes and looks for a second record, named by the request as it was sent. If its first write is
 such an insert, that record lies off the map. The first record stays, since 0.2.0 knows only that.
 
-**Test.** `test_nodes_that_convert_differently_know_each_others_writes` in `tests/api/test_repeats.py`. It can fail only on a processor with FMA.
+**Test.** `test_nodes_that_convert_differently_know_each_others_writes` in `tests/api/test_repeats.py`. It could fail only on a processor with FMA, and no longer meets these records, which only an upgrade makes.
+`OldKeyRecords.OfAConvertedInsertHaveASecondOffTheMap` fails without the second record on any processor.
 
 **Cost.** One more row for such a write, and one more shard in its commit if it begins with an insert.
 
