@@ -56,9 +56,13 @@ inline Error key_of_predecessor() {
   return {Errc::deleted, "this Idempotency-Key was used for a deleted collection of the same name"};
 }
 
-// After a request has failed, it may look for an earlier try until then, and still be answered in time.
-inline Instant last_look_deadline(Env& env, Instant deadline) {
-  return std::min<Instant>(env.now() + 1500ms, deadline + 500ms);
+// After a request has failed, it may record that or look for an earlier try until then, and still be answered
+// in time. A refusal has all the time that a commit would have had. Where the client must repeat the request
+// anyway, waiting gains it little, and adds to the load.
+inline Instant last_look_deadline(Env& env, Instant deadline, const Error& failure) {
+  const Instant latest = deadline + 500ms;
+  const bool is_refusal = !invites_a_retry(failure) || failure.code == Errc::deleted;
+  return is_refusal ? latest : std::min<Instant>(env.now() + 1500ms, latest);
 }
 
 inline RowKey retry_row(FeatureId id) { return {{kLiveMap, Layer::Kind::retries}, id}; }

@@ -185,15 +185,20 @@ class ShortTransaction {
     co_return reply.is(Errc::deleted) ? reply.error() : Error{Errc::outcome_unknown, reply.error().detail};
   }
 
+  // A large request must not keep scarce memory while a retry record's shard has no majority.
+  Task<Status> await_home_of(const Change& record, Instant deadline) {
+    if (!is_large_ || !lacks_majority(context_.router, record.row.id.home)) co_return Done{};
+    const Status led = co_await await_majority(context_, record.row.id.home, deadline);
+    if (!led) co_return Error{Errc::outcome_unknown, led.error().detail};
+    co_return Done{};
+  }
+
   // Fails, to stop the planning, if an earlier try has settled the request or cannot be ruled out.
   Task<Status> find_earlier_try(Instant deadline) {
     std::optional<Row> record;
     for (const Change& own : retry_records_) {
       if (record) break;
-      if (is_large_ && lacks_majority(context_.router, own.row.id.home)) {
-        const Status led = co_await await_majority(context_, own.row.id.home, deadline);
-        if (!led) co_return Error{Errc::outcome_unknown, led.error().detail};
-      }
+      CO_TRY(co_await await_home_of(own, deadline));
       record = CO_TRY(co_await find_retry_record(context_, own.row, deadline));
     }
     if (!record) co_return Done{};
@@ -223,8 +228,9 @@ class ShortTransaction {
     if (invites_a_retry(*error_) && session_.gone && session_.gone()) co_return Done{};  // Nobody is told.
     // It was only turned away from a line, like a request that is not admitted. A look would load the leader.
     if (error_->code == Errc::overloaded && awaits_first_turn_) co_return Done{};
-    const Instant deadline = last_look_deadline(context_.env, deadline_);
+    const Instant deadline = last_look_deadline(context_.env, deadline_, *error_);
     if ((transaction_.retry.refusal || !invites_a_retry(*error_)) && enforced("final-refusals")) {
+      for (const Change& own : retry_records_) CO_TRY(co_await await_home_of(own, deadline));
       const bool is_unread = transaction_.size() == 0 && context_.catalog.format() >= 4;
       const Bytes result = encode(Refusal{0, *error_, outcome_.refused, is_unread});
       Plan plan{.after = transaction_.successors.since};

@@ -339,8 +339,8 @@ Task<Result<Reverted>> revert_commit(const Context& context, Committer& committe
       co_return *earlier;
     Result<Workspace> opened = co_await first_try();
     if (opened || !is_final(opened.error())) co_return opened;
-    co_return co_await workspaces.refuse_opening(session, key, opened.error(),
-                                                 last_look_deadline(context.env, reverter.deadline()));
+    co_return co_await workspaces.refuse_opening(
+        session, key, opened.error(), last_look_deadline(context.env, reverter.deadline(), opened.error()));
   };
   Result<Workspace> opened = co_await once();
   if (opened || opened.error().detail != kAmbiguous) co_return Reverted{CO_TRY(std::move(opened))};

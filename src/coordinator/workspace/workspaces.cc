@@ -43,8 +43,8 @@ Task<Result<Workspace>> Workspaces::open(Session& session, Workspace workspace, 
   if (opened || retry_key.empty() || opened.is(Errc::outcome_unknown)) co_return opened;
 
   // The failure may be the work of an earlier try.
-  const std::optional<Workspace> earlier =
-      CO_TRY(co_await opened_with(session, retry_key, last_look_deadline(context_.env, deadline)));
+  const std::optional<Workspace> earlier = CO_TRY(
+      co_await opened_with(session, retry_key, last_look_deadline(context_.env, deadline, opened.error())));
   if (!earlier) co_return opened;
   if (opened.is(Errc::exists)) chores_.spawn(release_pins(workspace.id));
   co_return *earlier;
