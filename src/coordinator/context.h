@@ -29,7 +29,7 @@ struct Context {
   mutable Recent<std::vector<Finding>> listings;  // Their clashes.
   mutable Recent<ChangeRun> feeds;
   mutable SharedRound fresh_everywhere{env}, settled_everywhere{env};
-  bool is_stopping = false;
+  std::optional<Instant> stops_work_at;  // Once its host is stopping.
 
   [[nodiscard]] Instant deadline() const { return env.now() + kRequestTime; }
 };

@@ -1,5 +1,6 @@
 #include "coordinator/database.h"
 
+#include "base/env/planned_stop.h"
 #include "coordinator/backup/mender.h"
 #include "coordinator/commit/transactions.h"
 #include "coordinator/history/feature_history.h"
@@ -32,7 +33,7 @@ Database::Database(Rpc& rpc, Router& router, Catalog& catalog, std::shared_ptr<M
 
 Database::~Database() = default;
 
-void Database::retire() { parts_->context.is_stopping = true; }
+void Database::retire() { parts_->context.stops_work_at = parts_->context.env.now() + kWorkDuringAStop; }
 
 Backups& Database::backups() { return parts_->backups; }
 

@@ -282,7 +282,7 @@ class Database {
            size_t overview_bytes, size_t largest_commit);
   ~Database();
 
-  void retire();  // The host is stopping, so no request earns more time.
+  void retire();  // The host is stopping, so no request earns time beyond that.
 
   // As in coordinator/rules/fence.h. A request that finds its change made already must still fence, since it
   // may be a repeat.

@@ -3,6 +3,7 @@
 #include "api/admin/health.h"
 #include "api/http/call.h"
 #include "base/counted.h"
+#include "base/env/planned_stop.h"
 #include "coordinator/database.h"
 #include "coordinator/tokens.h"
 #include "host/readiness.h"
@@ -143,7 +144,7 @@ Task<HttpResponse> Host::handle(const HttpRequest& request) {
 }
 
 Task<> Host::retire() {
-  const Instant deadline = parts_->env.now() + kAnswerWithin;
+  const Instant deadline = parts_->env.now() + kLongestStop;
   parts_->member.catalog().retire();
   if (parts_->database) parts_->database->retire();
   co_await parts_->member.replicas().retire();

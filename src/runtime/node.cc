@@ -9,6 +9,7 @@
 #include <future>
 
 #include "api/admin/health.h"
+#include "base/env/planned_stop.h"
 #include "runtime/disk/posix_disk.h"
 #include "runtime/net/socket.h"
 
@@ -19,7 +20,6 @@ __llvm_profile_dump();  // NOLINT(bugprone-reserved-identifier,readability-ident
 namespace varde {
 namespace {
 
-constexpr Duration kLongestStop = 20s;
 // Clients that were told to leave are given this long to send what they had already begun.
 constexpr Duration kQuietBeforeExit = 200ms;
 constexpr size_t kMaxGreetings = 4096;

@@ -9,7 +9,8 @@ constexpr size_t kPairsInABatch = 1024, kBatchesAtOnce = 3;
 constexpr Duration kCostOfABatch = 1s;  // Each batch earns the request time.
 
 Error too_slow(const Context& context) {
-  if (context.is_stopping) return {Errc::unavailable, "the node is stopping: repeat the request at another"};
+  if (context.stops_work_at)
+    return {Errc::unavailable, "the node is stopping: repeat the request at another"};
   return {Errc::overloaded, "its rules take too long to check: write fewer features at once"};
 }
 

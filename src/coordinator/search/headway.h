@@ -8,7 +8,7 @@
 
 namespace varde {
 
-// Puts off a request's deadline, for as long as its client waits and its host is not stopping.
+// Puts off a request's deadline, for as long as its client waits, but not beyond its host's planned stop.
 class Headway {
  public:
   Headway(const Context& context, Session& session, Instant& deadline)
@@ -36,11 +36,13 @@ class Leeway {
 
   // For a step that has done a part of its work, and has more to do.
   void note_progress() const {
-    if (headway_ == nullptr || headway_->stopped_ || headway_->context_.is_stopping) return;
+    if (headway_ == nullptr || headway_->stopped_) return;
     Session& session = headway_->session_;
     if (session.gone && session.gone()) return;
     const Instant now = headway_->context_.env.now();
-    const Duration more = now - std::max(instant_, std::exchange(headway_->earned_until_, now));
+    Duration more = now - std::max(instant_, std::exchange(headway_->earned_until_, now));
+    if (const std::optional<Instant> end = headway_->context_.stops_work_at)
+      more = std::min(more, std::max<Duration>(*end - headway_->deadline_, 0s));
     headway_->deadline_ += more;
     session.headway += more;
     session.allow(more);

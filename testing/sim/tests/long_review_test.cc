@@ -4,6 +4,7 @@
 #include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
+#include "base/env/planned_stop.h"
 #include "sim/stage.h"
 
 namespace varde::sim {
@@ -91,17 +92,52 @@ TEST_F(LongReview, LandsPolygonsWhoseBoxesAllMeet) {
   EXPECT_EQ(landed.status, 200) << landed.body;
 }
 
+struct AtAStop {
+  int status = 0;
+  Duration took;  // Since the stop began.
+};
+
+AtAStop stop_during(Stage& stage, const HttpRequest& request, Duration turn) {
+  stage.world.costs = CpuCosts{.turn = turn};
+  Scope scope;
+  const auto asked = start(stage.cluster.clients(), scope, stage.cluster.send(0, request, 10min));
+  stage.world.run_for(2s);
+  stage.cluster.node(1).retire();
+  const Duration began = stage.world.now();
+  const Result<HttpResponse> reply = *stage.world.run(asked);
+  return {reply ? reply->status : 0, stage.world.now() - began};
+}
+
+TEST_F(LongReview, LandsAtANodeThatStops) {
+  insert_into(kPlots, strips());
+  const AtAStop landing = stop_during(stage_, check::post(root_ + "/commit"), 30ms);
+  EXPECT_EQ(landing.status, 200);
+  EXPECT_GT(landing.took, kAnswerWithin);
+}
+
 TEST_F(LongReview, IsAnsweredByANodeThatStops) {
   insert_into(kPlots, strips());
-  stage_.world.costs = CpuCosts{.turn = 100ms};
-  Scope scope;
-  const auto landing =
-      start(stage_.cluster.clients(), scope, stage_.cluster.send(0, check::post(root_ + "/commit"), 10min));
-  stage_.world.run_for(2s);
-  stage_.cluster.node(1).retire();
-  const Result<HttpResponse> reply = *stage_.world.run(landing);
-  ASSERT_TRUE(reply) << reply.error().detail;
-  EXPECT_EQ(reply->status, 503);
+  const AtAStop landing = stop_during(stage_, check::post(root_ + "/commit"), 100ms);
+  EXPECT_EQ(landing.status, 503);
+  EXPECT_LT(landing.took, kLongestStop);
+}
+
+using OpenLongReview = LongReview;
+
+// The stop must end within 20 s.
+TEST_F(OpenLongReview, LandsThoughItOutlastsAStop) {
+  insert_into(kPlots, strips());
+  const int status = stop_during(stage_, check::post(root_ + "/commit"), 100ms).status;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status, 200), "503");
+}
+
+TEST(LongCheck, OfAKeyedTransactionEndsAtANodeThatStops) {
+  Stage stage({.nodes = 1});
+  ASSERT_EQ(stage.ask(1, check::post("/collections", kPlots)).status, 201);
+  const AtAStop commit =
+      stop_during(stage, check::with_retry_key(check::post("/transactions", strips()), 1), 30ms);
+  EXPECT_EQ(commit.status, 200);
+  EXPECT_GT(commit.took, kAnswerWithin);
 }
 
 int status_of_slow(const HttpRequest& transaction) {
