@@ -160,6 +160,40 @@ def test_an_attribute_does_not_take_the_name_of_a_field(read, tmp_path):
     assert found["properties"]["width_unit"] == "feet" and "width_unit_" not in found["properties"]
 
 
+WIDTH, FEET = '<a:width uom="m">4</a:width>', "<a:width_uom>feet</a:width_uom>"
+
+
+@pytest.mark.parametrize("inside", [WIDTH + FEET, FEET + WIDTH, f"<a:b>{WIDTH}{FEET}</a:b>"])
+def test_a_unit_is_never_listed_with_an_element_of_its_name(cluster, tmp_path, inside):
+    done = load(cluster, tmp_path.name, gml(tmp_path, spot() + inside), check=False)
+    assert done.returncode == 1 and '"width_uom" and the uom of "width" would share one field' in done.stderr
+
+
+@pytest.mark.parametrize("prefix", ["x", "xlink"])
+def test_a_link_is_never_listed_with_an_element_of_its_name(read, tmp_path, prefix):
+    link = f'<a:k xmlns:{prefix}="http://www.w3.org/1999/xlink" {prefix}:href="u">1</a:k>'
+    (found,) = read(gml(tmp_path, f"{spot()}{link}<a:k_href>v</a:k_href>"))
+    assert found["properties"] == {"k": "1", "k_href": "v"}
+
+
+@pytest.mark.parametrize("is_first", [True, False])
+@pytest.mark.parametrize(
+    ("nested", "own", "meant"),
+    [
+        ("<gml:name>in</gml:name>", "<gml:name>own</gml:name>", {"b|name": "in", "name": "own"}),
+        ("<a:n>in</a:n>", "<a:n>own</a:n><a:n_>too</a:n_>", {"b|n": "in", "n": "own", "n_": "too"}),
+        ("<a:n>in</a:n>", "<a:n_>too</a:n_><a:n>own</a:n>", {"b|n": "in", "n": "own", "n_": "too"}),
+        (WIDTH, FEET, {"width": "4", "b|width_uom": "m", "width_uom": "feet"}),
+    ],
+)
+def test_a_features_own_element_keeps_its_name_beside_a_nested_one(
+    read, tmp_path, is_first, nested, own, meant
+):
+    insides = [f"<a:b>{nested}</a:b>", own][:: 1 if is_first else -1]
+    found = read(gml(tmp_path, *(inside + spot() for inside in insides)))
+    assert {key: value for one in found for key, value in one["properties"].items() if value} == meant
+
+
 @pytest.mark.parametrize("tag", ["name", "description", "identifier"])
 def test_the_properties_that_gml_itself_defines_are_read(read, tmp_path, tag):
     (found,) = read(gml(tmp_path, f"<gml:{tag}>Storgata</gml:{tag}>" + spot()))

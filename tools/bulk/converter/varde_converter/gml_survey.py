@@ -43,6 +43,8 @@ class Contents:
     local_links: set[str] = field(default_factory=set)
     linked_part: str = ""  # Of a geometry.
     unread: set[str] = field(default_factory=set)  # The attributes that GDAL passes over.
+    # Elements such as width_uom, beside one with that attribute. GDAL would make one list of the two.
+    like_attributes: set[str] = field(default_factory=set)
 
 
 @dataclass
@@ -57,6 +59,7 @@ class _Open:
     shapes: int = 0
     holders: set[str] = field(default_factory=set)
     children: set[str] = field(default_factory=set)
+    attributes: set[str] = field(default_factory=set)  # The children's units and links, as GDAL names them.
     namings: set[tuple[str, str]] = field(default_factory=set)
 
 
@@ -133,6 +136,7 @@ class Survey:
             self._open[-2].crs_name = element.get("srsName") or self._open[-2].crs_name
             return
         link = element.get(_LINK, "")
+        above.attributes.update(f"{tag}_{local(key)}" for key in ("uom", _LINK) if key in element.attrib)
         keys = {local(key) for key in element.attrib if key != _NIL}
         self.has_links |= bool(link)
         self.has_attributes |= len(self._open) > 2 and bool(keys - {"uom", "id", "fid"})
@@ -162,6 +166,9 @@ class Survey:
         elif tag == "Envelope" and (dimension := element.get("srsDimension")):
             self.of_envelopes.add(dimension)
             self._take_envelope(dimension)
+        if alike := self._open[-1].attributes & self._open[-1].children:
+            for owner in self._open:
+                owner.contents.like_attributes |= alike
         ended = self._open.pop()
         if ended.is_in_shape and tag in _POSITIONS:
             ended.namings.add((ended.outer_name, ended.crs_name))
