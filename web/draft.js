@@ -11,7 +11,7 @@
 import { isPassing, itemPath, itemsPath, newRetryKey, request, same } from "./api.js";
 import { isCollapsed, LEAST_VERTICES, positions } from "./geometry.js";
 import { readShape, receiptsOfSnaps } from "./grounds.js";
-import { parseTyped, refuseRounded } from "./json.js";
+import { parseTyped } from "./json.js";
 import { difference, isObject } from "./patch.js";
 import { rememberSplit } from "./splits.js";
 
@@ -160,7 +160,6 @@ export class Draft {
         { op: "update", collection, id, ifMatch: etag, patch: { geometry: kept } },
         { op: "insert", collection, feature },
       ];
-      refuseRounded(writes);
       const [path, content] = [`${this.#root}/transactions`, { geometry: kept, properties }];
       await this.#send({ method: "POST", path, key: newRetryKey(), body: { writes }, content, isSplit: true });
     }).catch(async (error) => {
@@ -237,7 +236,6 @@ export class Draft {
     const [method, body] = this.#changeTo(content) ?? [];
     if (!method) return undefined;
     const [root, collection, { id, etag } = {}] = [this.#root, this.collection, this.#stored ?? undefined];
-    refuseRounded([id, body]);
     const reads = await receiptsOfSnaps(root, this.#snaps, body?.geometry);
     const own = root && method === "PATCH" && !body.geometry && (await readShape(root, collection, id));
     if (own) reads.push(own.receipt);

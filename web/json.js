@@ -1,5 +1,7 @@
 // JSON whose values survive being read, edited and sent back.
 
+import "./raw-json.js";
+
 // JavaScript would write 1.0, -0.0 and 1e20 as integers, and round an integer beyond 2^53.
 const isFragile = (number, source) =>
   Number.isInteger(number) && !(Number.isSafeInteger(number) && String(number) === source);
@@ -9,7 +11,7 @@ const MAY_HOLD_FRAGILE = /[\s:,[]-?(\d{16}|\d+\.0\b|[\d.]+e)/;
 function parseExactly(text) {
   return JSON.parse(text, (_, value, context) => {
     if (value === Infinity || value === -Infinity) throw new Error("A number is too large to be stored.");
-    return JSON.rawJSON && isFragile(value, context.source) ? JSON.rawJSON(context.source) : value;
+    return isFragile(value, context.source) ? JSON.rawJSON(context.source) : value;
   });
 }
 
@@ -20,10 +22,10 @@ function takeStoredValues(plain, exact) {
   }
 }
 
-// Fragile numbers stay as their text in ids and properties, where the browser can do that.
+// Fragile numbers stay as their text in ids and properties.
 export function parseReply(text) {
   const reply = JSON.parse(text);
-  if (JSON.rawJSON && MAY_HOLD_FRAGILE.test(text)) takeStoredValues(reply, parseExactly(text));
+  if (MAY_HOLD_FRAGILE.test(text)) takeStoredValues(reply, parseExactly(text));
   return reply;
 }
 
@@ -39,13 +41,4 @@ export function parseTyped(text) {
     objects.at(-1).add(JSON.parse(string));
   }
   return value;
-}
-
-// For a browser without JSON.rawJSON.
-export function refuseRounded(value) {
-  JSON.stringify(value, (_, one) => {
-    if (Number.isInteger(one) && !Number.isSafeInteger(one))
-      throw new Error("This browser would round a large number in the feature. Use a newer one.");
-    return one;
-  });
 }

@@ -3,7 +3,7 @@
 import { same } from "./api.js";
 
 export const isObject = (value) =>
-  typeof value === "object" && value && !Array.isArray(value) && !JSON.isRawJSON?.(value);
+  typeof value === "object" && value && !Array.isArray(value) && !JSON.isRawJSON(value);
 
 // The merge patch that turns `before` into `after`.
 export function difference(before, after) {

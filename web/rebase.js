@@ -3,7 +3,7 @@
 
 import { account } from "./account.js";
 import { get, idText, isPassing, itemPath, newRetryKey, request, same, unlessAbsent } from "./api.js";
-import { parseReply, refuseRounded } from "./json.js";
+import { parseReply } from "./json.js";
 
 const nameOf = (root) => `rebase ${root}`;
 const noteOf = (root) => `left behind ${root}`;
@@ -15,7 +15,6 @@ export async function rebase(root, body, sequel) {
     await request("POST", `${root}/rebase`, { body });
     return localStorage.removeItem(nameOf(root));
   }
-  refuseRounded(sequel.map(({ feature, properties }) => [feature.id, properties]));
   await tryOut(sequel.filter(({ side }) => side === "theirs"));
   const base = await baseOf(root);
   const [earlier, plan] = [localStorage.getItem(nameOf(root)), { body, sequel, base, key: newRetryKey() }];

@@ -11,4 +11,4 @@ Found by an independent tester (a model), on the map page.
 | A stale save said "write 0: the feature has changed since that ETag was given" | The server's words were passed on | The page reads the feature, and says whether it was changed or deleted, and what to do |
 
 Tests: `tests/map_page/test_map_saves.py`.
-Cost: a reply that may hold such a number is parsed twice. A browser without `JSON.rawJSON` refuses to send a large integer, but cannot tell `1.0` from `1`.
+Cost: a reply that may hold such a number is parsed twice. Browsers without `JSON.rawJSON` were [mended later](map-page-lost-a-numbers-kind-in-older-browsers.md).

@@ -41,19 +41,18 @@ def test_text_that_cannot_be_stored_as_typed_is_refused(own_map, opened, page):
     assert properties_in(own_map) == [alike]
 
 
-def test_numbers_keep_their_kind(own_map, opened, page):
-    numbers = [1.0, -0.0, 1e20, 2**63 - 1, 1e-7]
-    opened(list=[*numbers, "old"], n=2)
-    page.save(page.value("#properties").replace("old", "new").replace('"n": 2', '"n": 2.0'))
-    assert repr(properties_in(own_map)) == repr([{"list": [*numbers, "new"], "n": 2.0}])
-
-
-def test_a_browser_that_would_round_a_number_refuses_to_send_it(own_map, opened, page):
-    page.browser.execute_cdp_cmd("Page.addScriptToEvaluateOnNewDocument", {"source": "delete JSON.rawJSON"})
-    opened(list=[2**63 - 1, "old"])
-    page.type(page.value("#properties").replace("old", "new"))
-    page.click("#save", then="would round")
-    assert properties_in(own_map) == [{"list": [2**63 - 1, "old"]}]
+@pytest.mark.parametrize("is_old_browser", [False, True])
+def test_numbers_keep_their_kind(own_map, opened, page, is_old_browser):
+    if is_old_browser:
+        source = "delete JSON.rawJSON; delete JSON.isRawJSON"
+        page.browser.execute_cdp_cmd("Page.addScriptToEvaluateOnNewDocument", {"source": source})
+    kept = [1.0, -0.0, 1e20, 2**63 - 1, 1e-7, '1.0 "2.0" \\', {"3.0": 3.0}]
+    opened(list=[*kept, "old"], n=2)
+    text = page.value("#properties")
+    page.type(text.replace('"n": 2', '"n": 1e999'))
+    page.click("#save", then="too large")
+    page.save(text.replace("old", "new").replace('"n": 2', '"n": 2.0'))
+    assert repr(properties_in(own_map)) == repr([{"list": [*kept, "new"], "n": 2.0}])
 
 
 def test_a_save_of_nothing_says_so(opened, page):
