@@ -12,6 +12,7 @@ const PAGE = 10000;
 const MOST_UNDER_A_CLICK = 500;
 const REVALIDATE_MILLISECONDS = 5000;
 const AGE_MILLISECONDS = 1000;
+const OVERVIEW_HINT = "Later commits may show in part. Zoom in for one moment of the map, or of your workspace.";
 const PICK_PIXELS = 9;
 const COLOURS = ["#8a63a8", "#4f8040", "#a57d1e", "#b0506a", "#2f8377", "#6670b8"];
 const USUAL_COLOURS = [
@@ -198,6 +199,7 @@ export class Layers {
     const count = this.shown.reduce((sum, layer) => sum + layer.count, 0);
     const overview = `Overview of the live map, ${lag} s old${lacking ? `, with ${counted(lacking, "edit")} of yours` : ""}`;
     byId("shown").textContent = lag > 0 ? overview : tiled.length ? `Over ${counted(LIMIT, "feature")}` : counted(count, "feature");
+    byId("shown").title = lag > 0 ? OVERVIEW_HINT : "";
     byId("shown").className = lag > 0 ? "partial" : "";
   }
 

@@ -83,6 +83,8 @@ def test_own_commits_show_at_once_over_an_old_overview(town, page):
     edit.add("paths", point(*farther))
     page.visit(town.url, id_of(edit), COUNTRY)
     wait_until(lambda: is_inked(page, farther))
+    page.wait_for("#shown", "Overview of the live map")
+    assert "may show in part" in page.find("#shown").get_attribute("title")
     page.click("#commit", then="Committed")
     page.wait_for("#shown", "with 2 edits of yours")
     wait_until(lambda: is_inked(page, farther))
