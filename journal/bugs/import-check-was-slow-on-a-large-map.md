@@ -21,3 +21,5 @@
   The scan for a record without geometry stays too (`tests/bulk/test_open_import.py`). Features that are made without one lie off the map, and could be
   searched alone. But one that loses its geometry keeps its home on the map, and no index lists those, so that would weaken the check. Counts with and
   without a box would tell whether there are any, but a count scans too. An exact cure needs a new index.
+- **Tried for that scan,** by hand on one node with a million points: adding one of the record's values to the filter. The search took 0.4 to 0.5 s as it is, 0.4 s with the value, and under 5 ms with an index on that field.
+  So it helps only where such an index happens to exist, and was not kept. The scan costs time only, is made once for each import, and is announced after 5 s.

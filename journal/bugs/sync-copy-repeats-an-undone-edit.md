@@ -15,3 +15,4 @@
   between the two leaves none until the first copy repeats its sync.
 - **Availability.** A sync with an addition, or an edit of a feature that has changed, reads the record of its tag. Every sync has always needed one random shard off the map, for its retry key. Where there are several, it may now need a second, and waits or fails with its edits kept while that is down.
   To go on without the record would take an unknown for "no copy has sent this". To put the retry key beside the tag would hide an earlier try through a node of 0.4.0, and so double its edits.
+  `test_an_addition_is_synced_without_the_shard_that_knows_of_copies` shows it as an expected failure.
