@@ -3,6 +3,7 @@
 import json
 
 import pytest
+from gis_clients import test_api_qgis
 from osgeo import ogr
 from service import point
 
@@ -23,6 +24,21 @@ class Houses:
         for key, value in values.items():
             house[key] = value
         assert layer.SetFeature(house) == 0
+
+    def edit_in_qgis(self, folder, edits):
+        script = f"""
+from qgis.core import QgsApplication, QgsFeature, QgsVectorLayer
+application = QgsApplication([], False)
+application.initQgis()
+layer = QgsVectorLayer({str(self.path)!r}, "houses", "ogr")
+[second] = [one for one in layer.getFeatures() if one["row"] == 1]
+assert layer.startEditing()
+{edits}
+assert layer.commitChanges()
+del layer
+application.exitQgis()
+"""
+        test_api_qgis.python(folder, "-c", script)
 
     def send(self, *options):
         return load(self.cluster, self.name, self.path, "--upsert", *options, check=False)
@@ -108,6 +124,45 @@ def test_text_like_json_that_the_map_cannot_hold_stays_text(houses_in, ending):
     houses.edit(5, row=10)
     assert houses.send().returncode == 0 and houses.stored() == json.dumps([*texts, 7, [1]])
     assert 10 in json.loads(houses.stored("row"))
+
+
+@pytest.mark.parametrize("ending", ["shp", "xlsx"])
+def test_a_copied_number_stays_one_beside_text_that_no_export_writes_for_one(houses_in, ending):
+    houses = houses_in(ending, ["7.10", "3E501", 3])
+    source = ogr.Open(str(houses.path), 1)
+    layer = source.GetLayer(0)
+    for copy in list(layer):
+        copy["varde_id"] = copy["varde_etag"] = None
+        copy["row"] += 10
+        copy.SetFID(-1)
+        assert layer.CreateFeature(copy) == 0
+    del layer, source
+    assert houses.send().returncode == 0
+    stored = {one["properties"]["row"]: one["properties"]["v"] for one in houses.live.features(houses.name)}
+    assert stored == {0: "7.10", 1: "3E501", 2: 3, 10: "7.10", 11: "3E501", 12: 3}
+
+
+def test_quotes_in_a_field_of_only_text_are_not_refused(houses_in):
+    houses = houses_in("geojson", ['"a"', "b"])
+    houses.edit(1, v='"c"')
+    assert houses.send().returncode == 0 and houses.stored() == json.dumps(['"a"', '"c"'])
+
+
+@test_api_qgis.pytestmark
+def test_the_quotes_that_qgis_puts_round_text_are_not_stored(houses_in, tmp_path):
+    houses = houses_in("geojson", [7, "old"])
+    script = """
+added = QgsFeature(layer.fields())
+added["v"] = "added"
+added.setGeometry(second.geometry())
+assert layer.addFeature(added) and layer.changeAttributeValue(second.id(), layer.fields().indexOf("v"), "new")
+"""
+    houses.edit_in_qgis(tmp_path, script)
+    assert refusal(houses.send()).count('"v" has text in quotes') == 2
+    assert houses.stored() == json.dumps([7, "old"]) and len(houses.live.features(houses.name)) == 2
+    houses.path.write_text(houses.path.read_text().replace(r"\"", ""))
+    assert houses.send().returncode == 0
+    assert {one["properties"]["v"] for one in houses.live.features(houses.name)} == {7, "new", "added"}
 
 
 def test_a_range_beside_a_ratio_is_no_mixture(houses_in):

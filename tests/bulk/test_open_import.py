@@ -4,16 +4,18 @@ import shutil
 
 import pytest
 from api.test_undelete_tries import undelete
+from gis_clients import test_api_qgis
 from gis_clients.test_open_qgis import known
 from osgeo import ogr
 
-from bulk import test_bulk_edited_exports, test_bulk_repeats
+from bulk import test_bulk_edited_exports, test_bulk_export_mixed, test_bulk_repeats
 from bulk.test_bulk import load, point
 from bulk.test_bulk_export_doubts import await_forgetting, forgetful_district
 from bulk.test_bulk_formats import export
 
 crowded = test_bulk_repeats.crowded
 district = test_bulk_edited_exports.district
+houses_in = test_bulk_export_mixed.houses_in
 
 
 @known("the second copy has the very bytes that a second round of edits in the first would have")
@@ -66,4 +68,14 @@ def test_a_copied_number_stays_one_beside_text_that_looks_like_it(cluster, live,
     del layer, source
     load(cluster, roads, path, "--upsert")
     if "3" in [one["properties"]["house"] for one in live.features(roads)]:
+        pytest.fail("it has become text")
+
+
+@test_api_qgis.pytestmark
+@known("QGIS saves it as text, and the file is the same as when that text is meant")
+def test_a_number_that_qgis_sets_in_a_mixed_field_of_geojson_stays_one(houses_in, tmp_path):
+    houses = houses_in("geojson", [7, "old"])
+    houses.edit_in_qgis(tmp_path, 'layer.changeAttributeValue(second.id(), layer.fields().indexOf("v"), 5)')
+    houses.send()
+    if houses.stored() == '[7, "5"]':
         pytest.fail("it has become text")

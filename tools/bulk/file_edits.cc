@@ -279,11 +279,11 @@ Result<std::optional<FileEdit>> FileEdits::edit_of(uint64_t number, Feature in_f
     if (etag) TRY(check_etag_is_own(in_file, text));
     return std::optional(FileEdit{Bytes(in_file.bytes()), {etag}});
   }
-  if (id == FeatureId{}) return addition_of(number);
+  const SavedAs form = options_.is_table ? SavedAs::table : form_of_geojson(text);
+  if (id == FeatureId{}) return addition_of(number, form);
   Bytes named = with_own_names(in_file, base_->about("names"));
   Bytes mine = with_id(Feature(named), id, in_file.client_id());
   const ExportBase::Entry* entry = base_->find(id);
-  const SavedAs form = options_.is_table ? SavedAs::table : form_of_geojson(text);
   if (etag && (entry == nullptr || *etag != entry->version)) {
     return Error{
         Errc::unprocessable,
@@ -298,6 +298,7 @@ Result<std::optional<FileEdit>> FileEdits::edit_of(uint64_t number, Feature in_f
   }
   if (entry == nullptr || entry->stored.empty()) {
     TRY(check_not_missing(id));
+    TRY(check_not_quoted(Feature(mine), "{}", form));
     note_edit(number, Feature(mine), kNotExported);
     FileEdit edit{std::move(named)};
     if (entry != nullptr) edit.origin.perhaps = {entry->perhaps.begin(), entry->perhaps.end()};
@@ -358,10 +359,21 @@ Status FileEdits::check_meant(Feature mine, Feature given, SavedAs form) const {
                 "back. If you meant that, pass --overwrite",
                 key);
   }
-  return Done{};
+  return check_not_quoted(mine, given.properties(), form);
 }
 
-Result<std::optional<FileEdit>> FileEdits::addition_of(uint64_t number) {
+Status FileEdits::check_not_quoted(Feature mine, BytesView given_properties, SavedAs form) const {
+  if (options_.wins_clashes || form != SavedAs::geojson_of_gdal) return Done{};
+  const BytesView key = mixed_fields_.first_quoted(mine, given_properties);
+  if (key.empty()) return Done{};
+  return fail(
+      Errc::unprocessable,
+      "{} has text in quotes, which QGIS adds where a field has several types. Take them off in a text "
+      "editor, or edit an export to GeoPackage. If you meant them, pass --overwrite",
+      key);
+}
+
+Result<std::optional<FileEdit>> FileEdits::addition_of(uint64_t number, SavedAs form) {
   const auto found = without_ids_.find(number);
   if (found == without_ids_.end()) return Error{Errc::unprocessable, "it has changed during the import"};
   if (was_added(number)) {
@@ -377,6 +389,7 @@ Result<std::optional<FileEdit>> FileEdits::addition_of(uint64_t number) {
         "again. If this one is new, pass --allow-duplicates"};
   }
   TRY(check_not_missing(mine.id()));
+  TRY(check_not_quoted(mine, "{}", form));
   note_edit(number, mine, kNotExported);
   return std::optional(FileEdit{with_id(mine, {}, {}), {}, id_on_map(mine)});
 }

@@ -96,9 +96,10 @@ class FileEdits {
     Landed landed = Landed::no;
   };
 
-  Result<std::optional<FileEdit>> addition_of(uint64_t number);
+  Result<std::optional<FileEdit>> addition_of(uint64_t number, SavedAs form);
   [[nodiscard]] Status check_not_missing(FeatureId id) const;
   [[nodiscard]] Status check_meant(Feature mine, Feature given, SavedAs form) const;
+  [[nodiscard]] Status check_not_quoted(Feature mine, BytesView given_properties, SavedAs form) const;
   [[nodiscard]] Status check_not_undone(FeatureId id) const;
   [[nodiscard]] Bytes as_edited(const Row& row) const;
   [[nodiscard]] Bytes with_untouched(Feature saved, Feature given, SavedAs form) const;

@@ -326,9 +326,22 @@ BytesView MixedFields::first_cut(Feature saved, Feature given) const {
 
 BytesView MixedFields::first_cleared(Feature saved, Feature given) const {
   return first_where(saved, given, [&](BytesView key, BytesView is, BytesView was) {
-    const auto found = types_.find(key);
-    return is == "null" && was != "null" && found != types_.end() && found->second.outer.size() > 1;
+    return is == "null" && was != "null" && is_json_to_gdal(key);
   });
+}
+
+BytesView MixedFields::first_quoted(Feature saved, BytesView given_properties) const {
+  for (const auto& [key, value] : json::members(saved.properties())) {
+    if (value.starts_with(R"("\")") && is_json_to_gdal(key) && spelt_by(value) &&
+        value != json::find(given_properties, key))
+      return key;
+  }
+  return {};
+}
+
+bool MixedFields::is_json_to_gdal(BytesView key) const {
+  const auto found = types_.find(key);
+  return found != types_.end() && found->second.outer.size() > 1;
 }
 
 // GDAL puts a space inside each brace, which JSON libraries do not.

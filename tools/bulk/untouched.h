@@ -29,8 +29,12 @@ class MixedFields {
   [[nodiscard]] BytesView first_cleared(Feature saved, Feature given) const;
   // GDAL 3.6 keeps only as much of a text there as is JSON, such as 12 of 12A.
   [[nodiscard]] BytesView first_cut(Feature saved, Feature given) const;
+  // QGIS hands GDAL a text there as JSON, and GDAL keeps the quotes. A new feature was given no properties.
+  [[nodiscard]] BytesView first_quoted(Feature saved, BytesView given_properties) const;
 
  private:
+  [[nodiscard]] bool is_json_to_gdal(BytesView key) const;
+
   struct Types {
     std::set<char> outer, inner;
     bool has_dates = false, has_times = false;  // Or text that begins like them. To GDAL these are two types.

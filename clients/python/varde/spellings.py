@@ -37,12 +37,13 @@ class Found:
 
     def add(self, value: Any) -> None:
         if isinstance(value, str):
-            self._mimicked.add(_spelling_of(value)[0])
+            if (meant := value_of(value, MIXED)) is not value:
+                self._mimicked.add(_NAMES.get(type(meant), "quoted"))
         elif value is not None:
             self._spelt.add(_NAMES[type(value)])
 
     def spellings(self) -> list[str]:
-        """One that some text has too tells nothing."""
+        """One by which some text would be misread tells nothing."""
         return sorted(self._spelt - self._mimicked)
 
 
