@@ -29,4 +29,4 @@ The returning node's router could also keep the lost child for ever, if the majo
 
 **Left.** The first two steps go by one host's replicas, so they miss a shard that has moved to other threads or nodes meanwhile. The later commits then leave the map, and must be rescued: `OpenOutvotedChild.*`. The third step is skipped on a disk that an override has marked, where a stale leader yields by design.
 
-**What a tester of the fix (a model) found.** The child still wins if the other two nodes have had a power cut, or if the returning node pauses for over 30 s, in 44 of 44 runs of the first. In one of 43, `varde admin rescue` then missed 13 features, which did not repeat. And the second step also fits the leftover of an ordinary merge (`OpenBesideAnOutvotedCopy.*`). Neither is fixed, and a simulator script did not meet the first in twelve tries. All three steps guess from one host's replicas. A child would have to prove that its fork is in its parent's committed log.
+**What a tester of the fix (a model) found** is in [lost-split-won-after-a-power-cut.md](lost-split-won-after-a-power-cut.md), which changes the first two steps, and in [merged-shards-set-aside.md](merged-shards-set-aside.md).

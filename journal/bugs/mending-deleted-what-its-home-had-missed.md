@@ -11,3 +11,4 @@
 - **Tests.** `TornPast.LeavesAFeatureThatOnlyItsHomeHasMissed`, `OverrideAmongMany.LeavesAFeatureThatOnlyItsHomeHasMissedIfThatCommitsBeforeTheMending`, and `RevivesNoFeatureWhoseDeletionOnlyItsCopiesHaveMissed` for the other side.
 - **Cost.** A field of format 5. A closed shard frees no old versions. The pass asks once more for each page with such a row.
 - **Left.** By the code, both proofs are gone if the survivor also cleaned up past that version before the override, under an earlier release or while it followed a leader from further behind than versions are kept.
+  They are also gone if the home lost the feature to an old disk, long before the override. And a deleted collection is mended only from format 5 on. `OpenLastCopies*` shows both.

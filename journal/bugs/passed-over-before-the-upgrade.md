@@ -10,4 +10,5 @@
   - A leader overwrote the copy before the node had heard of the override. That took only three nodes, and lost the commit in three of four runs. A disk from before format 5 now asks the catalogue before it first drops an entry.
     It waits three seconds at most, since the catalogue may need that very node. `test_so_can_one_that_a_leader_would_overwrite_at_once`.
   - A copy whose membership and epoch were above the cluster's lay there unnamed. One that is in question and gets no leader for five seconds is now set aside. `test_such_a_copy_can_be_rescued_while_it_outranks_the_clusters_shard`.
-- **Left.** If the catalogue gives no answer in those three seconds, only the other rules of the gate hold. And that node routes by the lost shards, and answers 503 for their keys, until the cluster's shards have split past them.
+- **Left.** If the catalogue gives no answer in those three seconds, only the other rules of the gate hold (`OpenPassedOver.*`). Waiting longer would stop shards in any upgrade during which the catalogue is down, and setting the copy aside would name losses in ordinary ones. And that node routes by the lost shards, and answers 503 for their keys, until the cluster's shards have split past them.
+  On real processes every other read got that 503. It has no test: the balancer can end it at any moment, and the simulator has no override of that release.

@@ -48,6 +48,10 @@ class Machine {
   // A machine with a claim decides when its replica is deleted: see Group::is_dismissed().
   [[nodiscard]] virtual std::optional<Claim> claim() const { return std::nullopt; }
   [[nodiscard]] virtual uint64_t end_of_claim() const { return 0; }  // The first key that it does not have.
+  // It is handing its keys to another group, which may have them already.
+  [[nodiscard]] virtual bool is_frozen() const { return false; }
+  // Known to whichever machine has the key before that group's first.
+  [[nodiscard]] virtual bool has_absorbed(GroupId /*group*/) const { return false; }
   // Whether it has applied all that it needs after this one of Group::overrides().
   [[nodiscard]] virtual bool has_settled(uint64_t /*override_name*/) const { return true; }
 };

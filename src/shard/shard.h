@@ -30,6 +30,8 @@ class Shard : public Machine {
     return Claim{ledger().keys.begin, ledger().epoch};
   }
   [[nodiscard]] uint64_t end_of_claim() const override { return ledger().keys.end; }
+  [[nodiscard]] bool is_frozen() const override { return ledger().frozen; }
+  [[nodiscard]] bool has_absorbed(GroupId group) const override { return ledger().absorbed.contains(group); }
   [[nodiscard]] bool has_settled(uint64_t override_name) const override;
   // An override may have cost it commits, and its rows have yet to be compared with the other shards'.
   [[nodiscard]] bool awaits_mending() const;

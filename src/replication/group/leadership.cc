@@ -210,6 +210,7 @@ void Replica::leave() {
   if (is<Leaving>() || !is_dismissed() || !hub_.lone_voters.divergence().empty()) return;
   // It may come of a split that was outvoted, and be outranked by the shards that went on.
   if (!dismissed_in_step_ && hub_.aside.has_outvoted() && is_displaced() && !may_go(Worth::outvoted)) return;
+  if (has_lost_to_a_rival() && !may_go(Worth::outvoted)) return;
   if (!may_leave()) return;
   fate_ = Leaving{*dismissal_};
   hub_.advance_soon(*this);

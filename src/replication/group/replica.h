@@ -77,8 +77,10 @@ class Replica final : public Group {
   bool may_take(const RaftMessage& message);
   // To a candidate whose first key is in a replica of another group here.
   bool objects_to(const RaftMessage& message);
-  [[nodiscard]] bool is_displaced() const;  // It has no leader, and a current one here has its first key.
-  void abandon_history();                   // Goes once it is set aside, and may need to be told again.
+  // It has no leader, and a current one here has its first key, unless by an ordinary merge.
+  [[nodiscard]] bool is_displaced() const;
+  [[nodiscard]] bool has_lost_to_a_rival() const;  // Before it could get a leader.
+  void abandon_history();  // Goes once it is set aside, and may need to be told again.
   void receive(HostId from, const raft::Message& message);
   void hear_of_overrides(const std::vector<uint64_t>& names);
   void peer_changed(HostId peer);
@@ -263,6 +265,8 @@ class Replica final : public Group {
   Membership members_;          // As of applied_.
   Standing standing_;
   Instant heard_at_, doubted_at_;
+  bool contested_ = false;      // A candidate of another group has claimed one of its keys.
+  Duration objected_for_{};     // While candidates kept asking, and with no proof against them.
   bool revived_ = false;        // It was in doubt in this life with no note to speak for it.
   uint64_t rival_version_ = 0;  // Of a committed membership that a node outside this one has shown.
   bool has_inquired_ = false;

@@ -42,6 +42,7 @@ Aside::Aside(Hub& hub) : hub_(hub) {
   hub.rpc.serve<AskLeader>([this](HostId /*from*/, AskLeader request) { return answer(request); });
   hub.rpc.serve<AskAside>([this](HostId /*from*/, AskAside request) { return answer(request); });
   hub.rpc.serve<YieldToRivals>([this](HostId /*from*/, YieldToRivals request) { return answer(request); });
+  hub.rpc.serve<Disown>([this](HostId /*from*/, Disown request) { return answer(request); });
 }
 
 Result<bool> Aside::read() {
@@ -118,6 +119,7 @@ Task<> Aside::write(Stored stored, std::vector<FileHandle> files) {
     spdlog::warn("a copy of shard {} is set aside as {}: it {}", label.group, AsideFile::name_of(id),
                  why(label.worth));
     copies_[id] = {label, std::move(files)};
+    outvoted_in_this_life_ |= label.worth == Worth::outvoted;
     if (reviewer_.size() == 0) reviewer_.spawn(review());
   } else {
     spdlog::error("cannot set a copy of shard {} aside: {}", label.group, written.error().detail);
@@ -159,6 +161,15 @@ Task<Result<bool>> Aside::answer(YieldToRivals request) {
   CO_TRY(co_await answer(AskLeader{request.group}));
   Replica* replica = hub_.find(request.group);
   co_return replica != nullptr && replica->machine() != nullptr&& secure(*replica, Worth::outvoted);
+}
+
+// An override that goes on from this copy has weighed both histories.
+Task<Result<Done>> Aside::answer(Disown request) {
+  Replica* replica = hub_.find(request.group);
+  if (replica != nullptr && replica->claim() && replica->leader() == kNoHost && !replica->core().is_heir() &&
+      replica->overrides().empty())
+    replica->abandon_history();
+  co_return Done{};
 }
 
 Task<> Aside::review() {

@@ -34,6 +34,7 @@ class Aside {
   // Whether it has the replica as that is now. Otherwise it sets about that, and is to be asked again.
   bool secure(Replica& replica, Worth worth);
   [[nodiscard]] bool has_outvoted() const;
+  [[nodiscard]] bool was_outvoted_in_this_life() const { return outvoted_in_this_life_; }
   Task<AskSuccessors::Reply> ask(AskSuccessors keys, Duration patience = 10s);
 
   // Each copy appears as the only one of a dissolved group.
@@ -56,6 +57,7 @@ class Aside {
   Task<Result<Membership>> answer(AskLeader request);
   Task<Result<bool>> answer(AskAside request);
   Task<Result<bool>> answer(YieldToRivals request);
+  Task<Result<Done>> answer(Disown request);
   void give_up_lost_children();
   [[nodiscard]] bool can_found(GroupId id) const;
 
@@ -63,6 +65,7 @@ class Aside {
   std::map<GroupId, Copy> copies_;  // By the id of the group that each would found.
   std::set<GroupId> writing_;
   std::set<GroupId> displaced_;  // At the last review.
+  bool outvoted_in_this_life_ = false;
   Scope tasks_, reviewer_;
 };
 

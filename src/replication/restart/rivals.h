@@ -6,11 +6,20 @@
 
 namespace varde::replica {
 
-// From a leader whose keys all have later leaders. Only ever sent to the host itself.
+// From a leader that is about to give up keys to later leaders. Only ever sent to the host itself.
 struct YieldToRivals {
   static constexpr Verb kVerb = 24;
   static constexpr Format kSince = 5;
   using Reply = bool;  // False while its copy has yet to be set aside.
+  GroupId group = 0;
+};
+
+// From a leader that has been confirmed with some of that group's keys since the receiver showed its copy.
+// The group's fork is therefore in no committed log. It may need to be told again.
+struct Disown {
+  static constexpr Verb kVerb = 31;
+  static constexpr Format kSince = 5;
+  using Reply = Done;
   GroupId group = 0;
 };
 

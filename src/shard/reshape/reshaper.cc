@@ -6,6 +6,7 @@
 
 #include "catalog/placement/grain.h"
 #include "replication/restart/override_plan.h"
+#include "replication/restart/rivals.h"
 #include "shard/reshape/lost_parts.h"
 
 namespace varde {
@@ -128,9 +129,21 @@ Task<> Reshaper::answer_successors() {
   answering_ = true;
   const ShardInfo shard = describe_shard(group_, ledger());
   // A leader that has been deposed has successors too.
-  std::optional<Command> answer;
+  const bool has_every_fork =
+      catalog_.format() >= replica::Disown::kSince && !may_have_lost_epochs_ && group_.overrides().empty();
+  AnswerToSuccessors found;
   if (co_await tenure_.await(group_.confirm()))
-    answer = co_await answer_to_successors(rpc_, router_, catalog_, shard);
+    found = co_await answer_to_successors(rpc_, router_, catalog_, shard, has_every_fork);
+  if (!found.strays.empty() && co_await tenure_.await(group_.confirm()) && is_still(shard)) {
+    for (const auto& [host, stray] : found.strays)
+      std::ignore = co_await rpc_.call(host, replica::Disown{stray}, 1s);
+  }
+  std::optional<Command>& answer = found.command;
+  // What it cuts off will never have a leader, and so passes no gate of its own.
+  if (has_every_fork && answer && std::holds_alternative<command::Split>(*answer)) {
+    const Result<bool> is_kept = co_await rpc_.call(rpc_.self(), replica::YieldToRivals{shard.id}, 1s);
+    if (!is_kept || !*is_kept) answer.reset();
+  }
   if (answer && is_still(shard)) {
     const auto* reclaim = std::get_if<command::Reclaim>(&*answer);
     if (reclaim == nullptr) {

@@ -10,6 +10,7 @@ constexpr uint64_t kEpochSpread = 1 << 20;
 struct Holdings {
   std::vector<ShardInfo> replicas;  // Other than those of the shard that asks, as it is or was.
   std::set<HostId> silent;
+  std::map<GroupId, std::set<HostId>> hosts_of;
 };
 
 Task<Holdings> ask_hosts(Rpc& rpc, std::vector<HostId> hosts, const ShardInfo& shard, KeyRange keys) {
@@ -26,8 +27,21 @@ Task<Holdings> ask_hosts(Rpc& rpc, std::vector<HostId> hosts, const ShardInfo& s
     std::ranges::copy_if(*replies[i], std::back_inserter(holdings.replicas), [&](const ShardInfo& held) {
       return held.id != shard.id || held.epoch > shard.epoch;
     });
+    for (const ShardInfo& held : *replies[i]) holdings.hosts_of[held.id].insert(hosts[i]);
   }
   co_return holdings;
+}
+
+bool has_a_leader(GroupId group, const Holdings& holdings) {
+  return std::ranges::any_of(
+      holdings.replicas, [&](const ShardInfo& held) { return held.id == group && held.leader != kNoHost; });
+}
+
+bool is_unknown_to_most(const ShardInfo& held, const Holdings& holdings) {
+  const auto lacks_it = [&](HostId host) {
+    return !holdings.silent.contains(host) && !holdings.hosts_of.at(held.id).contains(host);
+  };
+  return 2 * std::ranges::count_if(held.replicas, lacks_it) > std::ssize(held.replicas);
 }
 
 // Whether this node has a replica of the owner that has yet to get the key from the shard.
@@ -133,23 +147,29 @@ Task<Result<replica::AskSuccessors::Reply>> ask_successors(Env& env, Router& rou
   co_return replica::AskSuccessors::Reply(version);
 }
 
-Task<std::optional<Command>> answer_to_successors(Rpc& rpc, Router& router, Catalog& catalog,
-                                                  ShardInfo shard) {
+Task<AnswerToSuccessors> answer_to_successors(Rpc& rpc, Router& router, Catalog& catalog, ShardInfo shard,
+                                              bool has_every_fork) {
+  AnswerToSuccessors answer;
   // A successor may have moved since this host last heard.
-  if (!co_await catalog.refresh(rpc.env().now() + kAnswerTime)) co_return std::nullopt;
+  if (!co_await catalog.refresh(rpc.env().now() + kAnswerTime)) co_return answer;
   const std::vector<ShardInfo> successors = successors_of(shard, router.map());
-  if (successors.empty()) co_return std::nullopt;
+  if (successors.empty()) co_return answer;
   const Key claimed_end = end_of_lost_team(shard, router.map());
   const Holdings holdings = co_await ask_hosts(rpc, catalog.hosts(), shard, {shard.keys.begin, claimed_end});
 
   bool outranked = false;
   for (const ShardInfo& held : holdings.replicas) {
     if (held.epoch <= shard.epoch || !overlap(held.keys, shard.keys)) continue;
-    if (held.id == shard.id) co_return std::nullopt;  // The group itself lives on elsewhere.
+    if (held.id == shard.id) co_return AnswerToSuccessors{};  // The group itself lives on elsewhere.
     outranked = true;
+    if (has_every_fork && !has_a_leader(held.id, holdings)) {
+      if (!is_unknown_to_most(held, holdings)) continue;
+      for (const HostId host : holdings.hosts_of.at(held.id)) answer.strays.emplace(host, held.id);
+      continue;
+    }
     for (const Key edge : {held.keys.begin, held.keys.end}) {
       if (edge != shard.keys.begin && shard.keys.contains(edge))
-        co_return command::Split{.at = edge, .keeps_epoch = true};
+        co_return AnswerToSuccessors{command::Split{.at = edge, .keeps_epoch = true}};
     }
   }
   const auto is_silent = [&](HostId host) { return holdings.silent.contains(host); };
@@ -159,11 +179,11 @@ Task<std::optional<Command>> answer_to_successors(Rpc& rpc, Router& router, Cata
   const Key end = end_of_orphans({shard.keys.end, claimed_end}, holdings);
   if (outranked || std::ranges::any_of(successors, may_live) ||
       (end != shard.keys.end && !holdings.silent.empty()))
-    co_return std::nullopt;
-  if (end != claimed_end && !is_settled(end, holdings, router.map())) co_return std::nullopt;
-  if (co_await may_be_set_aside(rpc, catalog, {shard.keys.end, end})) co_return std::nullopt;
+    co_return answer;
+  if (end != claimed_end && !is_settled(end, holdings, router.map())) co_return answer;
+  if (co_await may_be_set_aside(rpc, catalog, {shard.keys.end, end})) co_return answer;
   const uint64_t highest = std::ranges::max(successors, {}, &ShardInfo::epoch).epoch;
-  co_return command::Reclaim{epoch_beyond(highest, rpc.env().random()), end};
+  co_return AnswerToSuccessors{command::Reclaim{epoch_beyond(highest, rpc.env().random()), end}};
 }
 
 Task<std::optional<command::Reclaim>> answer_to_neighbour(Rpc& rpc, Router& router, Catalog& catalog,

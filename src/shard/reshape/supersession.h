@@ -7,6 +7,10 @@
 //   A later replica has some of them                  Its leader cuts those off, as a shard of their own.
 //   No host has a later replica of any of them        Its leader reclaims them, at a higher epoch.
 //
+// Unless an override has revived it, a confirmed leader has missed no fork, and later replicas of its keys
+// are of another history. It then cuts nothing off for one without a leader, but disowns that if only a
+// minority has it. For one with a leader, it is first set aside.
+//
 // Until then it serves nothing. Keys that it absorbed in the lost part of its log, and that no disk has any
 // more, it takes on empty, but only once an operator has accepted their loss. So does the
 // shard before one of which no disk has any copy. No shard spans the map and the ids, so the last of either
@@ -61,9 +65,13 @@ Task<bool> is_replaced(Rpc& rpc, Router& router, ShardInfo shard, bool dismissed
 Task<Result<replica::AskSuccessors::Reply>> ask_successors(Env& env, Router& router,
                                                            replica::AskSuccessors request);
 
-// For a leader with successors: a Split without its child, or a Reclaim. Nothing if it must wait.
-Task<std::optional<Command>> answer_to_successors(Rpc& rpc, Router& router, Catalog& catalog,
-                                                  ShardInfo shard);
+// For a leader with successors. Empty if it must wait.
+struct AnswerToSuccessors {
+  std::optional<Command> command;         // A Split without its child, or a Reclaim.
+  std::multimap<HostId, GroupId> strays;  // To be disowned, once the leader has been confirmed again.
+};
+Task<AnswerToSuccessors> answer_to_successors(Rpc& rpc, Router& router, Catalog& catalog, ShardInfo shard,
+                                              bool has_every_fork);
 
 // Where the next shard begins. The first comes after the last.
 inline Key key_after(KeyRange keys) { return keys.end == kEndKey ? 0 : keys.end; }

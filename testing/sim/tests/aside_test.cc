@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest-spi.h>
 
+#include "replication/restart/aside_file.h"
 #include "sim/stage.h"
 
 namespace varde::sim {
@@ -24,11 +25,20 @@ struct Course {
   int later_splits = 0;
   bool deletes_files = false;   // The operator does, as soon as they appear.
   bool fills_children = false;  // The lost time and the later one each have a house east of the split.
+  bool loses_power = false;     // The other two do, and so need the third.
+  Duration pause{};             // Of the third, as it returns.
+  bool only_pauses = false;     // The third does not crash, and wakes as the leader that it was.
+  bool lost_in_last_town = false;
+  bool splits_twice = false;  // In the lost time.
+  int32_t later_split_at = town(0).east + 2;
+  Duration merging{};  // How long the other two are left to merge shards.
+  bool moves = false;  // The shard that went on leaves the hosts that know the lost child.
 };
 
 class Outvoted : public testing::TestWithParam<int> {
  protected:
   explicit Outvoted(Course course = {}) {
+    if (course.loses_power) change_members();
     build(1, 1);
     world_.run_for(2s);
     node(3).crash(Crash::process);
@@ -36,25 +46,42 @@ class Outvoted : public testing::TestWithParam<int> {
     SimNode::Image image = node(2).image();
     image.notes.emplace_back(machine(2).note().begin(), machine(2).note().end());
     if (course.splits) {
+      if (course.splits_twice) stage_.split_at(kEastEnd.east + 1, 0);
       stage_.split_at(town(0).east + 2, 0);
       world_.run_for(2s);
     }
     if (course.fills_children) EXPECT_EQ(stage_.commit(1, {house_in(kEastEnd)}).status, 200);
+    if (course.lost_in_last_town) EXPECT_EQ(stage_.commit(1, {house_in(town(kTowns - 1))}).status, 200);
     build(course.lost, 1);
     if (course.idle > 0s) world_.run_for(course.idle);
-    for (const NodeId id : {1, 2}) node(id).crash(Crash::process);
+    course.only_pauses ? node(1).pause(true) : node(1).crash(Crash::process);
+    node(2).crash(Crash::process);
     if (course.goes_back) node(2).restore(image);
     for (const NodeId id : {2, 3}) node(id).start();
     world_.run_for(10s);
     build(GetParam(), 2);
     for (int count = 0; count < course.later_splits; ++count) {
-      EXPECT_EQ(stage_.ask(2, split_request({key_at({town(0).east + 2 - count, 0})})).status, 204);
+      EXPECT_EQ(stage_.ask(2, split_request({key_at({course.later_split_at - count, 0})})).status, 204);
       world_.run_for(2s);
     }
     for (int count = 0; course.fills_children && count < 2; ++count)
       EXPECT_EQ(stage_.commit(2, {house_in(kEastEnd)}).status, 200);
     if (course.compacts_log) compact_logs();
-    node(1).start();
+    if (course.moves) move_to_new_nodes();
+    if (course.merging > 0s) world_.run_for(course.merging);
+    if (course.loses_power) {
+      for (const NodeId id : {2, 3}) node(id).crash(Crash::power);
+      for (const NodeId id : {2, 3}) node(id).start();
+    }
+    course.only_pauses ? node(1).pause(false) : node(1).start();
+    Scope client;
+    if (course.fills_children) client.spawn(keep_searching());
+    if (course.pause > 0s) {
+      world_.run_for(200ms * GetParam());
+      node(1).pause(true);
+      world_.run_for(course.pause);
+      node(1).pause(false);
+    }
     for (int step = 0; course.deletes_files && step < 50; ++step) {
       world_.run_for(100ms);
       for (const std::string& name : files_aside()) EXPECT_TRUE(machine(1).disk().remove(name));
@@ -79,15 +106,39 @@ class Outvoted : public testing::TestWithParam<int> {
     for (const NodeId id : {2, 3}) node(id).start();
     world_.run_for(10s);
   }
+  // After a restart, the other two then ask the third for later members, and are told of its forks.
+  void change_members() {
+    for (const int replicas : {1, 3}) {
+      const std::string body = fmt::format(R"({{"replicas":{}}})", replicas);
+      ASSERT_EQ(stage_.ask(1, {"PATCH", "/cluster/settings", {}, body}).status, 200);
+      world_.run_for(5s);
+    }
+  }
+  // That is how the others hear of a lost split.
+  Task<> keep_searching() {
+    const HttpRequest search = check::get(check::items_target({.area = kEastEnd}, 10));
+    for (size_t count = 0;; co_await stage_.cluster.sleep(50ms))
+      std::ignore = co_await stage_.cluster.send(count++ % 3, search, 200ms);
+  }
+  void move_to_new_nodes() {
+    for (int count = 0; count < 3; ++count) stage_.cluster.add_node();
+    world_.run_for(10s);
+    for (const NodeId id : {2, 3}) {
+      ASSERT_EQ(stage_.ask(2, {"PUT", fmt::format("/cluster/nodes/{}/drain", id)}).status, 204);
+      world_.run_for(20s);
+      ASSERT_EQ(node(id).replicas(), 0);
+    }
+  }
   std::string status() { return stage_.ask(2, check::get("/cluster")).body; }
-  std::vector<std::string> files_aside() {
-    std::vector<std::string> names = *machine(1).disk().list();
+  std::vector<std::string> files_aside(NodeId at = 1) {
+    std::vector<std::string> names = *machine(at).disk().list();
     std::erase_if(names, [](const std::string& name) { return !name.ends_with(".aside"); });
     return names;
   }
 
   Stage stage_{{.settings = {.repair_after = 24h}}, static_cast<uint64_t>(GetParam()) + 1};
   World& world_ = stage_.world;
+  const GroupId last_town_ = stage_.shard_of(kTowns - 1).id;
 };
 
 // How many commits the other two make meanwhile.
@@ -141,10 +192,17 @@ TEST_P(OutvotedSplit, IsNotRevivedByAnOverride) {
 }
 
 // The child of the lost split has nobody to contradict it.
-template <int kLaterSplits>
+template <int kLaterSplits, bool kLosesPower = false, int kPauseSeconds = 0, bool kDeletesFiles = false>
 class OutvotedChildBeside : public Outvoted {
  protected:
-  OutvotedChildBeside() : Outvoted({.splits = true, .later_splits = kLaterSplits, .fills_children = true}) {}
+  OutvotedChildBeside()
+      : Outvoted({.splits = true,
+                  .later_splits = kLaterSplits,
+                  .deletes_files = kDeletesFiles,
+                  .fills_children = true,
+                  .loses_power = kLosesPower,
+                  .pause = 1s * kPauseSeconds,
+                  .splits_twice = kLosesPower && kLaterSplits == 0}) {}
 
   void check() {
     world_.run_for(60s);
@@ -152,7 +210,7 @@ class OutvotedChildBeside : public Outvoted {
       EXPECT_THAT(stage_.search(id, kEastEnd).document.features, SizeIs(2)) << "at node " << id;
     EXPECT_EQ(stage_.commit(1, {house_in(kEastEnd)}).status, 200);
     EXPECT_THAT(stage_.search(1, town(0)).document.features, SizeIs(1 + GetParam()));
-    EXPECT_THAT(files_aside(), SizeIs(testing::Ge(2)));
+    if (!kDeletesFiles) EXPECT_THAT(files_aside(), SizeIs(testing::Ge(2)));
   }
 };
 using OutvotedChild = OutvotedChildBeside<0>;
@@ -167,10 +225,83 @@ TEST_P(OutvotedChild, IsSetAsideAndLaterCommitsStay) { check(); }
 TEST_P(OutvotedChildOfTheSameEpoch, IsSetAsideAndLaterCommitsStay) { check(); }
 TEST_P(OutvotedChildOfAnEarlierEpoch, IsSetAsideAndLaterCommitsStay) { check(); }
 
-// Its host no longer knows that it was outvoted, so the child wins in the end.
+using OutvotedChildAfterAPowerCut = OutvotedChildBeside<0, true>;
+INSTANTIATE_TEST_SUITE_P(Commits, OutvotedChildAfterAPowerCut, testing::Range(0, 20));
+TEST_P(OutvotedChildAfterAPowerCut, LeavesLaterCommits) { check(); }
+
+using OutvotedChildOfTheSameEpochAfterAPowerCut = OutvotedChildBeside<1, true>;
+INSTANTIATE_TEST_SUITE_P(Commits, OutvotedChildOfTheSameEpochAfterAPowerCut, testing::Range(0, 20));
+TEST_P(OutvotedChildOfTheSameEpochAfterAPowerCut, LeavesLaterCommits) { check(); }
+
+using OutvotedChildOfAnEarlierEpochAfterAPowerCut = OutvotedChildBeside<2, true>;
+INSTANTIATE_TEST_SUITE_P(Commits, OutvotedChildOfAnEarlierEpochAfterAPowerCut, testing::Range(0, 20));
+TEST_P(OutvotedChildOfAnEarlierEpochAfterAPowerCut, LeavesLaterCommits) { check(); }
+
+using OutvotedChildThatPauses = OutvotedChildBeside<0, false, 40>;
+INSTANTIATE_TEST_SUITE_P(Commits, OutvotedChildThatPauses, testing::Range(0, 20));
+TEST_P(OutvotedChildThatPauses, LeavesLaterCommits) { check(); }
+
+using OutvotedChildThatPausesAfterAPowerCut = OutvotedChildBeside<0, true, 40>;
+INSTANTIATE_TEST_SUITE_P(Commits, OutvotedChildThatPausesAfterAPowerCut, testing::Range(0, 20));
+TEST_P(OutvotedChildThatPausesAfterAPowerCut, LeavesLaterCommits) { check(); }
+
+using OutvotedChildWhoseFilesAreDeleted = OutvotedChildBeside<0, false, 0, true>;
+INSTANTIATE_TEST_SUITE_P(Commits, OutvotedChildWhoseFilesAreDeleted, testing::Range(0, 20));
+TEST_P(OutvotedChildWhoseFilesAreDeleted, LeavesLaterCommits) { check(); }
+
+class OutvotedChildThatWakes : public Outvoted {
+ protected:
+  OutvotedChildThatWakes() : Outvoted({.splits = true, .fills_children = true, .only_pauses = true}) {}
+};
+
+INSTANTIATE_TEST_SUITE_P(Commits, OutvotedChildThatWakes, testing::Range(0, 20));
+
+TEST_P(OutvotedChildThatWakes, LeavesLaterCommits) {
+  world_.run_for(60s);
+  EXPECT_THAT(stage_.search(2, kEastEnd).document.features, SizeIs(2));
+}
+
+// Both histories have split, and the lost one to a later epoch. After a power cut, the child that went on
+// takes itself for a leftover, and does not stand.
+class OutrankedChild : public Outvoted {
+ protected:
+  explicit OutrankedChild(int32_t split_at = town(0).east + 2)
+      : Outvoted({.splits = true,
+                  .later_splits = 1,
+                  .fills_children = true,
+                  .loses_power = true,
+                  .splits_twice = true,
+                  .later_split_at = split_at}) {
+    world_.run_for(60s);
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(Commits, OutrankedChild, testing::Range(0, 5));
+
+TEST_P(OutrankedChild, IsSetAside) {
+  EXPECT_EQ(stage_.commit(1, {house_in(kEastEnd)}).status, 200);
+  for (const NodeId id : {2, 3}) EXPECT_THAT(files_aside(id), SizeIs(1));
+}
+
+// It begins within a lost child that the parent disowns.
+class OutrankedByNothing : public OutrankedChild {
+ protected:
+  OutrankedByNothing() : OutrankedChild(town(0).east + 3) {}
+};
+
+INSTANTIATE_TEST_SUITE_P(Commits, OutrankedByNothing, testing::Range(0, 5));
+
+TEST_P(OutrankedByNothing, GoesOnAfterAnOverride) {
+  for (const NodeId id : {1, 2, 3})
+    stage_.ask(2, check::post(fmt::format("/cluster/nodes/{}/trust-disk", id), R"({"acceptLoss":true})"));
+  world_.run_for(30s);
+  EXPECT_THAT(stage_.search(2, kEastEnd).document.features, SizeIs(2));
+}
+
+// None of the child's voters has its parent any more, so it is elected.
 class VictoriousChild : public Outvoted {
  protected:
-  VictoriousChild() : Outvoted({.splits = true, .deletes_files = true, .fills_children = true}) {
+  VictoriousChild() : Outvoted({.splits = true, .fills_children = true, .moves = true}) {
     world_.run_for(60s);
   }
 };
@@ -179,6 +310,7 @@ INSTANTIATE_TEST_SUITE_P(Commits, VictoriousChild, testing::Values(0, 1, 20));
 
 TEST_P(VictoriousChild, HasTheShardThatYieldsSetAside) {
   EXPECT_THAT(status(), HasSubstr("has commits that the other replicas have lost"));
+  EXPECT_GT(files_aside(4).size() + files_aside(5).size() + files_aside(6).size(), 0);
   EXPECT_EQ(stage_.commit(1, {house_in(kEastEnd)}).status, 200);
 }
 
@@ -215,6 +347,36 @@ TEST_P(NotOutvoted, ASnapshotOfLaterTermsSetsNothingAside) {
   EXPECT_THAT(stage_.search(1, town(0)).document.features, SizeIs(4 + GetParam()));
 }
 
+using BesideAnOutvotedCopy = Outvoted;
+
+INSTANTIATE_TEST_SUITE_P(Commits, BesideAnOutvotedCopy, testing::Values(1, 2, 3));
+
+TEST_P(BesideAnOutvotedCopy, ShardsThatMergeAreNotSetAside) {
+  const size_t kept = files_aside().size(), shards = stage_.cluster.shards(2).size();
+  node(1).crash(Crash::process);
+  world_.run_for(10min);
+  ASSERT_LT(stage_.cluster.shards(2).size(), shards);
+  node(1).start();
+  world_.run_for(60s);
+  EXPECT_EQ(files_aside().size(), kept);
+}
+
+// No leader is left to contradict its log.
+class OutvotedAndMergedAway : public Outvoted {
+ protected:
+  OutvotedAndMergedAway() : Outvoted({.lost_in_last_town = true, .merging = 10min}) {}
+};
+
+INSTANTIATE_TEST_SUITE_P(Commits, OutvotedAndMergedAway, testing::Values(1, 2, 3));
+
+TEST_P(OutvotedAndMergedAway, IsKept) {
+  ASSERT_THAT(stage_.cluster.shards(2), SizeIs(2));
+  EXPECT_TRUE(std::ranges::any_of(files_aside(), [&](const std::string& name) {
+    const auto copy = replica::AsideFile::load(machine(1).disk(), replica::AsideFile::id_in(name));
+    return copy->label.group == last_town_;
+  }));
+}
+
 // Known issues.
 class OpenOutvoted : public Outvoted {
  protected:
@@ -230,18 +392,22 @@ TEST_P(OpenOutvoted, TheLastCommitBeforeACrashIsKept) {
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_kept), "is_kept");
 }
 
-using OpenBesideAnOutvotedCopy = Outvoted;
+using OpenOutrankedChild = OutrankedChild;
 
-INSTANTIATE_TEST_SUITE_P(Commits, OpenBesideAnOutvotedCopy, testing::Values(1));
+INSTANTIATE_TEST_SUITE_P(Commits, OpenOutrankedChild, testing::Values(1));
 
-TEST_P(OpenBesideAnOutvotedCopy, ShardsThatMergeAreNotSetAside) {
-  const size_t kept = files_aside().size(), shards = stage_.cluster.shards(2).size();
-  node(1).crash(Crash::process);
-  world_.run_for(10min);
-  ASSERT_LT(stage_.cluster.shards(2).size(), shards);
-  node(1).start();
-  world_.run_for(60s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(files_aside().size(), kept), "kept");
+TEST_P(OpenOutrankedChild, KeepsItsKeys) {
+  const bool are_there = stage_.search(2, kEastEnd).document.features.size() == 2;
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(are_there), "are_there");
+}
+
+using OpenOutrankedByNothing = OutrankedByNothing;
+
+INSTANTIATE_TEST_SUITE_P(Commits, OpenOutrankedByNothing, testing::Values(1));
+
+TEST_P(OpenOutrankedByNothing, GoesOnByItself) {
+  const int status = stage_.search(2, kEastEnd).status;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status, 200), "503");
 }
 
 using OpenOutvotedChild = VictoriousChild;
