@@ -36,7 +36,8 @@ void ClusterClock::set_terms(Terms terms) {
 
 ClockReading ClusterClock::reading() {
   const std::optional<Duration> agreed = lead();
-  return {last_, Duration(raw(last_) - raw(env_.wall_clock())), agreed};
+  return {last_, Duration(raw(last_) - raw(env_.wall_clock())), agreed,
+          terms_.tells_of_guesses ? guess_since_ : std::nullopt};
 }
 
 std::optional<Duration> ClusterClock::lead() {
@@ -61,8 +62,9 @@ void ClusterClock::hear(NodeId node, const ClockReading& reading) {
 }
 
 void ClusterClock::hear_majority(const ClockReading& reading) {
-  if (reading.agreed_lead && now() <= reading.clock + kLongLeap)
-    agree_on(offset_of(reading.clock, *reading.agreed_lead));
+  if (!reading.agreed_lead || now() > reading.clock + kLongLeap) return;
+  agree_on(offset_of(reading.clock, *reading.agreed_lead));
+  guess_since_ = reading.guess_since;
 }
 
 bool ClusterClock::try_to_reach(Timestamp floor) {
@@ -79,6 +81,7 @@ bool ClusterClock::try_to_reach(Timestamp floor) {
     const Timestamp earliest = date();
     agree_among(std::ranges::count_if(heard, [&](Duration offset) { return offset >= past; }));
     agree_on({slowest, fastest});
+    guess_since_ = earliest;
     is_keeping_guess_ = bool(keep_guess_);
     if (keep_guess_) keep_guess_({earliest, date(), read_at_});
   }
@@ -140,6 +143,7 @@ void ClusterClock::review() {
   std::erase_if(others_, [&](const auto& other) { return other.second.heard + kOldestReading < read_at_; });
   hears_a_majority_ =
       others_.size() >= terms_.nodes / 2 && agree_among(std::max(terms_.nodes, others_.size() + 1));
+  if (hears_a_majority_) guess_since_.reset();
   count_debt();
 }
 

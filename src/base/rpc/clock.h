@@ -14,16 +14,19 @@
 #include <vector>
 
 #include "base/env/env.h"
+#include "base/format.h"
 
 namespace varde {
 
-inline constexpr Format kMajorityTimeFormat = 4;
+inline constexpr Format kMajorityTimeFormat = 4, kToldGuessFormat = 5;
 
 // What one host tells another of its clocks.
 struct ClockReading {
   Timestamp clock{};
-  Duration own_lead{};                  // Of `clock` over the sender's wall clock,
-  std::optional<Duration> agreed_lead;  // and over a majority's, if it knows.
+  Duration own_lead{};                   // Of `clock` over the sender's wall clock,
+  std::optional<Duration> agreed_lead;   // and over a majority's, if it knows.
+  std::optional<Timestamp> guess_since;  // As in ClusterClock.
+  static constexpr std::tuple kAdded{Added{kToldGuessFormat, &ClockReading::guess_since}};
   bool operator==(const ClockReading&) const = default;
 };
 
@@ -37,8 +40,9 @@ class ClusterClock {
   // From the catalogue.
   struct Terms {
     size_t nodes = 1;
-    Duration lead{};        // It runs slow while it is further ahead of the wall clocks,
-    Duration least_lead{};  // and jumps when it is less far.
+    Duration lead{};                // It runs slow while it is further ahead of the wall clocks,
+    Duration least_lead{};          // and jumps when it is less far.
+    bool tells_of_guesses = false;  // All nodes can read that.
     bool operator==(const Terms&) const = default;
   };
   struct Leap {
@@ -92,6 +96,8 @@ class ClusterClock {
 
   // Whether lead() rests on the wall clocks of a majority, which this host has heard itself.
   [[nodiscard]] bool hears_a_majority() const { return hears_a_majority_ && agreed_; }
+  // If lead() rests on a guess instead, this host's or one that was passed on to it: the guess's `earliest`.
+  [[nodiscard]] std::optional<Timestamp> guess_since() const { return guess_since_; }
   // After a guess, try_to_reach() fails until `keep` has had guess_is_kept() called.
   void keep_guesses_by(std::function<void(Guess)> keep) { keep_guess_ = std::move(keep); }
   void guess_is_kept() { is_keeping_guess_ = false; }
@@ -130,6 +136,7 @@ class ClusterClock {
   bool was_set_ = false;                 // It has had one in this life.
   std::optional<Instant> set_alone_at_;  // Then the nodes that it has heard will have to do.
   bool hears_a_majority_ = false;
+  std::optional<Timestamp> guess_since_;
   std::function<void(Guess)> keep_guess_;
   bool is_keeping_guess_ = false;
   Leap leap_;

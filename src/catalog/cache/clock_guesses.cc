@@ -11,7 +11,7 @@ namespace {
 // Of an empty file, whose name has a guess's three numbers and the boot's, in hexadecimal.
 constexpr std::string_view kSuffix = ".guess";
 constexpr size_t kNumbers = 4;
-constexpr Timestamp kHearsay = kForever;  // In place of the earliest time.
+constexpr Timestamp kHearsay = kForever;  // In place of the earliest time, if the peer told of no guess.
 constexpr Duration kTolerance = 1s, kPoll = 250ms;
 
 bool differ(Timestamp a, Timestamp b) { return a > b + kTolerance || b > a + kTolerance; }
@@ -91,7 +91,7 @@ Task<> ClockGuesses::keep_hearsay() {
   // The peer's word may have been long on its way, or the cached era may be old. The wall clock tells which.
   const Timestamp now = clock_.now(), by_era = now - std::min(last_era_().lead, Duration(raw(now)));
   const Timestamp date = date_at(unset_at, differ(by_era, env_.wall_clock()) ? now - *lead : by_era);
-  co_await write({kHearsay, date, unset_at});
+  co_await write({clock_.guess_since().value_or(kHearsay), date, unset_at});
 }
 
 void ClockGuesses::check() {
@@ -105,7 +105,7 @@ void ClockGuesses::check() {
 Task<> ClockGuesses::settle(std::string name, Kept kept, Timestamp today) {
   const auto [earliest, guessed, at] = kept.guess;
   const Timestamp then = kept.of_this_boot ? date_at(at, today) : earliest;
-  // A peer's word is mostly a majority's, and a peer that has guessed keeps that itself.
+  // A peer that told of no guess had its time from a majority.
   if (kept.of_this_boot ? differ(guessed, then) : earliest != kHearsay)
     co_await report_(std::min({guessed, then, today}), today + kTolerance);
   auto remove = [&disk = env_.disk(), name]() -> Status {

@@ -2,7 +2,8 @@
 // guesses stay on its disk until they have been checked against a majority's clocks, and the catalogue has
 // the dates that they spoilt.
 //
-// Invariant: a host's own guess counts as right only if the monotonic clock of the same boot bears it out.
+// Invariant: a guess, a host's own or one that a peer passed on, counts as right only if the monotonic clock
+// of the same boot bears it out.
 #pragma once
 
 #include "base/env/async.h"

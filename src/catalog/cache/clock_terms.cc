@@ -12,7 +12,8 @@ void set_clock_by(const CatalogState& state, ClusterClock& clock, bool at_start)
   const bool keeps_lead = (by_majority || at_start) && era.lead < view.lead_of_restore() + kLongestKeptLead;
   clock.set_terms({.nodes = by_majority ? state.nodes.size() : 1,
                    .lead = era.lead,
-                   .least_lead = keeps_lead ? era.lead : view.lead_of_restore()});
+                   .least_lead = keeps_lead ? era.lead : view.lead_of_restore(),
+                   .tells_of_guesses = view.format >= kToldGuessFormat});
   // The horizon will pass through these times, which after a restart of every node no clock may have reached.
   clock.observe(std::max({view.horizon, state.recent.newest(), era.after}));
   if (view.restore) clock.observe(view.restore->resumed);

@@ -322,6 +322,20 @@ TEST(Dates, AreTrueOrRefusedWhicheverNodeThatStartedApartStaysDown) {
   }
 }
 
+TEST(Dates, AreRefusedWhicheverNodeThatStartedApartLosesItsDiskWhileTheOthersReboot) {
+  for (const Duration error : {3600s, -10s}) {
+    for (int lost = 0; lost < 3; ++lost) {
+      SCOPED_TRACE(fmt::format("{} s, {}", error / 1s, lost));
+      StartApart apart(error, /*with_the_catalogue=*/false);
+      SimNode& node = apart.stage.cluster.node(*std::next(apart.team.begin(), lost));
+      node.crash(Crash::power);
+      node.replace_disks();
+      apart.meet(Crash::power);
+      apart.expect_dates(/*are_known=*/false);
+    }
+  }
+}
+
 TEST(Dates, AreLeftOutOfAHistoryWhileNoMajorityOfTheClocksAgrees) {
   Stage stage({.nodes = 4});
   const std::string house = stage.commit(1, {house_in(town(0))}).document.ids.at(0);
