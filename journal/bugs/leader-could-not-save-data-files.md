@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Tried.** Failures at first counted as a run only if they came within three seconds. A tester of the fix (a model) let each sync take that long to fail. They now count for a minute, or until one succeeds. A checkpoint that hangs is still not noticed.
+**Tried.** Failures at first counted as a run only if they came within three seconds. A tester of the fix (a model) let each sync take that long to fail. They now count for a minute, until one succeeds, or until no checkpoint is wanted any more (`BadDisk.ALeaderWhoseCheckpointsFailSlowlyHandsOverAndSaysSo`). Without that last rule, a node that had healed by a snapshot was named for a minute. One that [hangs](hanging-data-sync-kept-the-lead.md) is another bug.

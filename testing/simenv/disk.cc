@@ -81,6 +81,7 @@ class SimDisk::Inode final : public File {
 
   // As on Linux, a failure marks the pages clean, so a second sync succeeds without saving them.
   Status sync() override {
+    if (is_data && disk_.within_data_sync) std::exchange(disk_.within_data_sync, nullptr)();
     TRY(disk_.spend_change());
     const bool fails =
         disk_.random_.chance(disk_.faults.sync_failure) || (is_data && disk_.faults.data_unsyncable);

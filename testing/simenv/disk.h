@@ -2,6 +2,7 @@
 #pragma once
 
 #include <array>
+#include <functional>
 #include <map>
 
 #include "base/env/env.h"
@@ -44,6 +45,8 @@ class SimDisk final : public Disk {
   uint64_t free_bytes() override;
 
   DiskFaults faults;
+  // Called within the next sync of a data file, so that a test can let time pass meanwhile.
+  std::function<void()> within_data_sync;
   [[nodiscard]] uint64_t used_bytes() const;
   // Read or written, ever. Those of features count `thinning` times.
   [[nodiscard]] uint64_t bytes_moved(uint64_t thinning) const {

@@ -3,6 +3,8 @@
 #include <charconv>
 #include <mutex>
 
+#include "base/env/disk_watch.h"
+
 namespace varde {
 namespace {
 
@@ -13,8 +15,8 @@ std::string name_of(uint64_t id) { return fmt::format("{:016x}{}", id, kSuffix);
 // Made on disk by the thread that first uses it. Making a file waits for the folder's syncs and removals.
 class NewFile final : public File {
  public:
-  NewFile(Disk& disk, std::string name, uint64_t to_leave)
-      : disk_(disk), name_(std::move(name)), to_leave_(to_leave) {}
+  NewFile(Disk& disk, std::shared_ptr<DiskWatch> watch, std::string name, uint64_t to_leave)
+      : disk_(disk), watch_(std::move(watch)), name_(std::move(name)), to_leave_(to_leave) {}
 
   [[nodiscard]] uint64_t size() const override { return made() ? (*made())->size() : 0; }
   Status read(uint64_t offset, char* into, size_t size) const override {
@@ -26,11 +28,13 @@ class NewFile final : public File {
   Status write(uint64_t offset, BytesView bytes) override {
     if (to_leave_ > 0 && disk_.free_bytes() < to_leave_ + bytes.size())
       return Error{Errc::disk_full, "the rest of the disk is kept for the log"};
-    return TRY(made())->write(offset, bytes);
+    return watch_->during(bytes.size(), [&]() -> Status { return TRY(made())->write(offset, bytes); });
   }
   Status truncate(uint64_t size) override { return TRY(made())->truncate(size); }
   [[nodiscard]] bool has_a_name() const override { return made() && (*made())->has_a_name(); }
-  Status sync() override { return TRY(made())->sync(); }
+  Status sync() override {
+    return watch_->during(size(), [&]() -> Status { return TRY(made())->sync(); });
+  }
 
  private:
   const Result<std::shared_ptr<File>>& made() const {
@@ -39,6 +43,7 @@ class NewFile final : public File {
   }
 
   Disk& disk_;
+  std::shared_ptr<DiskWatch> watch_;
   std::string name_;
   uint64_t to_leave_;
   mutable std::once_flag once_;
@@ -54,11 +59,15 @@ void empty_in_steps(File& file) {
 
 }  // namespace
 
+FilePool::FilePool(Env& env) : env_(env), watch_(std::make_shared<DiskWatch>()) {}
+
+bool FilePool::hangs_after(Duration tick) { return watch_->hangs_after(tick); }
+
 bool FilePool::is_data_file(const std::string& name) { return name.ends_with(kSuffix); }
 
 Result<FileHandle> FilePool::create(std::optional<uint64_t> to_leave) {
   const uint64_t id = env_.random().next();
-  return adopt(id, std::make_shared<NewFile>(env_.disk(), name_of(id), to_leave.value_or(to_leave_)));
+  return adopt(id, std::make_shared<NewFile>(env_.disk(), watch_, name_of(id), to_leave.value_or(to_leave_)));
 }
 
 Result<FileHandle> FilePool::open(uint64_t id) {

@@ -10,6 +10,8 @@
 
 namespace varde {
 
+class DiskWatch;
+
 struct DataFile {
   uint64_t id = 0;  // Unique on this host only.
   std::shared_ptr<File> file;
@@ -32,7 +34,7 @@ enum class CheckpointPurpose : uint8_t {
 
 class FilePool {
  public:
-  explicit FilePool(Env& env) : env_(env) {}
+  explicit FilePool(Env& env);
 
   static bool is_data_file(const std::string& name);
 
@@ -50,6 +52,9 @@ class FilePool {
   // Before the host shuts down: from now on, dropping a handle keeps the file.
   void keep_all() { *keep_ = true; }
 
+  // For each tick. True while a write or a sync of one of its files hangs.
+  bool hangs_after(Duration tick);
+
   // That new files may have, since they can be sent to any node.
   std::function<Format()> format = [] { return kFirstFormat; };
 
@@ -57,6 +62,7 @@ class FilePool {
   FileHandle adopt(uint64_t id, std::shared_ptr<File> file);
 
   Env& env_;
+  std::shared_ptr<DiskWatch> watch_;
   uint64_t to_leave_ = 0;
   std::map<uint64_t, std::weak_ptr<const DataFile>> open_;
   std::shared_ptr<bool> keep_ = std::make_shared<bool>(false);

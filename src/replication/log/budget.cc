@@ -23,6 +23,12 @@ std::vector<std::pair<uint64_t, GroupId>> longest_applied_logs(const Hub& hub) {
   return logs;
 }
 
+bool wants_a_checkpoint(const Hub& hub) {
+  return std::ranges::any_of(hub.replicas(), [](const auto& each) {
+    return each.second->checkpointing() || each.second->checkpoint_requested();
+  });
+}
+
 }  // namespace
 
 // Of the reserve, data files leave an eighth to the log, and large entries a sixteenth to other records.
@@ -53,6 +59,9 @@ void Budget::tick() {
   free_bytes_ = hub_.env.disk().free_bytes();
   const bool idle = std::exchange(durable_at_tick_, hub_.wal.durable()) == hub_.wal.durable();
   stuck_ticks_ = idle && hub_.wal.writing() ? stuck_ticks_ + 1 : 0;
+  data_file_hangs_ = hub_.files.hangs_after(Peers::kTick);
+  // A snapshot, or the shard's departure, may have left nothing to try again.
+  if (failed_checkpoints_ && !wants_a_checkpoint(hub_)) failed_checkpoints_.reset();
   hub_.wal.hurry();
   idle ? hub_.wal.cap() : hub_.wal.submit();
   if (unfinished_) review_soon();
@@ -73,7 +82,8 @@ bool Budget::checkpoints_fail() const {
 
 // The log alone keeps commits safe, but the memory that they take is freed only by checkpoints.
 bool Budget::disk_unfit() const {
-  return hub_.wal.failure() || stuck_ticks_ >= kStuckTicks || (checkpoints_fail() && pressed());
+  return hub_.wal.failure() || stuck_ticks_ >= kStuckTicks ||
+         ((checkpoints_fail() || data_file_hangs_) && pressed());
 }
 
 std::optional<Error> Budget::disk_trouble() const {

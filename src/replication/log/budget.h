@@ -52,7 +52,8 @@ class Budget {
     Instant first, last;
     std::string why;
   };
-  std::optional<Failures> failed_checkpoints_;  // Since the last that was saved.
+  std::optional<Failures> failed_checkpoints_;  // Since the last that was saved, while one is still wanted.
+  bool data_file_hangs_ = false;
   bool scheduled_ = false, unfinished_ = false;
   Timer timer_;
 };

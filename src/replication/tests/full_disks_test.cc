@@ -119,23 +119,89 @@ TEST(FullDisk, OfAFollowerIsNotSentTheSameEntriesWithoutEnd) {
   EXPECT_TRUE(cluster.catches_up(3));
 }
 
+void write_more_than_fits_in_memory(Cluster& cluster) {
+  for (size_t bytes = 0; bytes < (40 << 20); bytes += kBulky) {
+    std::ignore = cluster.write(kGroup, kBulky);
+    cluster.world.run_for(100ms);
+  }
+}
+
+// All that `meanwhile` does happens within one sync of a data file of node 1.
+void hang_a_sync(Cluster& cluster, std::function<void()> meanwhile) {
+  cluster.disk(1).within_data_sync = std::move(meanwhile);
+  ASSERT_TRUE((*cluster.files(1).create())->file->sync());
+  ASSERT_FALSE(cluster.disk(1).within_data_sync);
+}
+
 TEST(BadDisk, ALeaderThatCannotSaveDataFilesHandsOverAndSaysSo) {
   Cluster cluster(3, 3, 1, {.memory_bytes = 16 << 20, .reserve_bytes = 64 << 20});
   ASSERT_TRUE(cluster.write());
   ASSERT_EQ(cluster.leader(), 1);
   cluster.disk(1).faults.data_unsyncable = true;
-  for (size_t bytes = 0; bytes < (40 << 20); bytes += kBulky) {
-    std::ignore = cluster.write(kGroup, kBulky);
-    cluster.world.run_for(100ms);
-  }
+  write_more_than_fits_in_memory(cluster);
   cluster.world.run_for(5s);
   EXPECT_NE(cluster.leader(), 1);
   EXPECT_TRUE(cluster.write(kGroup, kBulky));
   EXPECT_THAT(cluster.replicas(1).trouble(), testing::HasSubstr("cannot write its data files"));
   cluster.disk(1).faults = {};
   EXPECT_TRUE(cluster.catches_up(1));
-  cluster.world.run_for(1min);  // It has nothing left to save, so the failures must be forgotten.
+  cluster.world.run_for(5s);
   EXPECT_EQ(cluster.replicas(1).trouble(), "");
+}
+
+TEST(BadDisk, ALeaderWhoseCheckpointsFailSlowlyHandsOverAndSaysSo) {
+  Cluster cluster(3, 3, 1, {.memory_bytes = 16 << 20, .reserve_bytes = 64 << 20});
+  ASSERT_TRUE(cluster.write());
+  ASSERT_EQ(cluster.leader(), 1);
+  cluster.disk(1).faults.data_unsyncable = true;
+  cluster.oracle.delays_of_checkpoints[host(1)] = 20s;
+  write_more_than_fits_in_memory(cluster);
+  cluster.world.run_for(30s);
+  for (int second = 0; second < 60; ++second, cluster.world.run_for(1s)) {
+    ASSERT_THAT(cluster.replicas(1).trouble(), testing::HasSubstr("cannot write its data files"));
+    ASSERT_NE(cluster.leader(), 1);
+  }
+  EXPECT_TRUE(cluster.write(kGroup, kBulky));
+}
+
+TEST(BadDisk, ALeaderWhoseSyncOfADataFileHangsHandsOverAndSaysSo) {
+  Cluster cluster(3, 3, 1, {.memory_bytes = 16 << 20, .reserve_bytes = 64 << 20});
+  ASSERT_TRUE(cluster.write());
+  cluster.oracle.delays_of_checkpoints[host(1)] = 5min;
+  write_more_than_fits_in_memory(cluster);
+  const auto expect_to_be_only_slow = [&] {
+    EXPECT_EQ(cluster.leader(), 1);
+    EXPECT_TRUE(cluster.write(kGroup, kBulky).is(Errc::overloaded));
+    EXPECT_EQ(cluster.replicas(1).trouble(), "");
+  };
+  for (int syncs = 0; syncs < 5; ++syncs) {
+    hang_a_sync(cluster, [&] {
+      cluster.world.run_for(10s);
+      expect_to_be_only_slow();
+    });
+  }
+  hang_a_sync(cluster, [&] {
+    cluster.world.run_for(20s);
+    EXPECT_NE(cluster.leader(), 1);
+    EXPECT_TRUE(cluster.write(kGroup, kBulky));
+    EXPECT_THAT(cluster.replicas(1).trouble(), testing::HasSubstr("does not respond"));
+  });
+  cluster.world.run_for(1s);
+  EXPECT_EQ(cluster.replicas(1).trouble(), "");
+}
+
+TEST(BadDisk, ASoleReplicaGoesOnWhileASyncOfADataFileHangs) {
+  Cluster cluster(1, 1, 1, {.memory_bytes = 16 << 20, .reserve_bytes = 64 << 20});
+  ASSERT_TRUE(cluster.write());
+  cluster.oracle.delays_of_checkpoints[host(1)] = 2min;
+  write_more_than_fits_in_memory(cluster);
+  hang_a_sync(cluster, [&] {
+    cluster.world.run_for(30s);
+    EXPECT_THAT(cluster.replicas(1).trouble(), testing::HasSubstr("does not respond"));
+    EXPECT_TRUE(cluster.write());
+  });
+  cluster.world.run_for(2min);
+  EXPECT_TRUE(cluster.write(kGroup, kBulky));
 }
 
 TEST(BadDisk, OfOneFollowerStopsNoLargeCommand) {

@@ -23,6 +23,7 @@ struct Oracle {
   std::map<std::pair<GroupId, uint64_t>, HostId> leaders;
   std::vector<std::string> violations;
   Duration longest_checkpoint{};  // Each takes a random time up to this, beside its writing.
+  std::map<HostId, Duration> delays_of_checkpoints;  // Those of these hosts take so much more.
 };
 
 // A list of values. Its checkpoint is one checksummed file.
@@ -101,6 +102,8 @@ class ListMachine : public Machine {
     const uint64_t saved = unflushed_;
     if (oracle_.longest_checkpoint > 0ns)
       co_await sleep(rpc_.env(), rpc_.env().random().between(0ns, oracle_.longest_checkpoint));
+    if (oracle_.delays_of_checkpoints.contains(rpc_.self()))
+      co_await sleep(rpc_.env(), oracle_.delays_of_checkpoints.at(rpc_.self()));
     const FileHandle handle = CO_TRY(files_.create());
     CO_TRY(co_await offload(rpc_.env(), Work::background,
                             [&disk = rpc_.env().disk(), file = handle->file, list]() -> Status {
@@ -153,6 +156,7 @@ class Cluster {
   sim::SimEnv& env(NodeId node) { return world.host(host(node)); }
   sim::SimDisk& disk(NodeId node) { return env(node).disk(); }
   Replicas& replicas(NodeId node) { return programs_.at(node)->replicas; }
+  FilePool& files(NodeId node) { return programs_.at(node)->files; }
   Rpc& rpc(NodeId node) { return programs_.at(node)->rpc; }
   [[nodiscard]] bool up(NodeId node) const { return programs_.contains(node); }
 

@@ -1,0 +1,42 @@
+// Tells a call to the disk that hangs from one that is merely slow or waits for a thread. Only the time
+// within one call counts, and it is counted by the host's ticks, so a pause of the process adds nothing.
+#pragma once
+
+#include <list>
+#include <mutex>
+
+#include "base/env/env.h"
+
+namespace varde {
+
+class DiskWatch {
+ public:
+  // On any thread. The call may have to move so many bytes.
+  template <class Call>
+  Status during(uint64_t bytes, Call call) {
+    std::unique_lock lock(mutex_);
+    const auto left = patience_.insert(patience_.end(), kPatience + 1s * (bytes / kLeastBytesPerSecond));
+    lock.unlock();
+    Status status = call();
+    lock.lock();
+    patience_.erase(left);
+    return status;
+  }
+
+  // For each tick. True while some call has lasted too long.
+  bool hangs_after(Duration tick) {
+    const std::scoped_lock lock(mutex_);
+    bool hangs = false;
+    for (Duration& left : patience_) hangs |= (left -= tick) < 0s;
+    return hangs;
+  }
+
+ private:
+  static constexpr Duration kPatience = 15s;
+  static constexpr uint64_t kLeastBytesPerSecond = 4 << 20;
+
+  std::mutex mutex_;
+  std::list<Duration> patience_;  // What is left of it, for each call that has not returned.
+};
+
+}  // namespace varde
