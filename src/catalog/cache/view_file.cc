@@ -1,5 +1,7 @@
 #include "catalog/cache/view_file.h"
 
+#include <spdlog/spdlog.h>
+
 #include "base/codec.h"
 #include "base/hash.h"
 #include "base/numbers.h"
@@ -13,7 +15,7 @@ constexpr const char* kName = "catalog.view";
 constexpr const char* kDraftName = "catalog.draft";
 constexpr std::string_view kDescriptionsSuffix = ".descriptions";
 constexpr std::string_view kMarkSuffix = ".edition";  // Of an empty file, whose name is an edition.
-constexpr Duration kLeastRest = 500ms;
+constexpr Duration kLeastRest = 500ms, kFirstRetry = 20ms;
 // Descriptions cost the disk alone, and the rest the loop too.
 constexpr Duration kRestPerByte = 20us, kRestPerDescriptionByte = 200ns;
 
@@ -114,13 +116,23 @@ Task<> ViewFile::mark_edition(Instant deadline) {
   }
 }
 
+// It tries until it succeeds, or a save or a later mark stands in for it.
 Task<> ViewFile::write_mark(uint64_t edition) {
-  auto write = [&disk = env_.disk(), edition]() -> Status {
+  const auto write = [&disk = env_.disk(), edition]() -> Status {
     TRY(disk.create(fmt::format("{}{}", edition, kMarkSuffix)));
     return disk.sync();
   };
-  if (co_await offload(env_, Work::read, std::move(write))) marked_ = std::max(marked_, edition);
-  written_.notify();
+  for (Duration pause = kFirstRetry; marking_ == edition && durable_edition_ < edition;
+       pause = std::min(2 * pause, kLeastRest)) {
+    const Status written = co_await offload(env_, Work::read, write);
+    if (written) {
+      marked_ = std::max(marked_, edition);
+      co_return written_.notify();
+    }
+    if (pause == kFirstRetry)
+      spdlog::warn("cannot record that the catalogue has changed: {}", written.error().detail);
+    co_await sleep(env_, pause);
+  }
 }
 
 // A restart holds the saved descriptions beside their successors.

@@ -181,7 +181,9 @@ Result<std::unique_ptr<Disk>> open_disk(const fs::path& folder) {
   if (access(folder.c_str(), F_OK) != 0 && errno == ENOENT) {
     const auto parent = TRY(open_disk(fs::absolute(folder).parent_path()));
     if (mkdir(folder.c_str(), 0700) != 0 && errno != EEXIST) return system_failure("create", folder.native());
-    TRY(parent->sync());
+    const Status synced = parent->sync();
+    if (!synced) rmdir(folder.c_str());  // Or the next attempt would take it for a durable one.
+    TRY(synced);
   }
   Fd fd(::open(folder.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
   if (!fd) return system_failure("open", folder.native());

@@ -23,7 +23,18 @@ Status make_folder(const fs::path& path, mode_t mode) {
   if (::access(path.c_str(), F_OK) == 0) return Done{};
   TRY(make_folder(path.parent_path(), mode));
   if (::mkdir(path.c_str(), mode) != 0 && errno != EEXIST) return system_failure("create", path.native());
-  return sync_folder(path.parent_path());
+  Status synced = sync_folder(path.parent_path());
+  if (!synced) ::rmdir(path.c_str());  // Or the next attempt would take it for a durable one.
+  return synced;
+}
+
+// Another writer may have made the folders on the way, and have failed to sync them, or not have done so yet.
+Status sync_way_to(const fs::path& root, fs::path name) {
+  while (name.has_relative_path()) {
+    name = name.parent_path();
+    TRY(sync_folder(root / name));
+  }
+  return Done{};
 }
 
 Status write_all(const Fd& file, BytesView content, const fs::path& path) {
@@ -55,7 +66,7 @@ class Folder final : public ObjectStore {
     Status written = write_all(file, content, path);
     if (written && ::rename(draft.c_str(), path.c_str()) != 0)
       written = system_failure("name", path.native());
-    if (written) return sync_folder(path.parent_path());
+    if (written) return sync_way_to(root_, name);
     ::unlink(draft.c_str());
     return written;
   }

@@ -176,6 +176,25 @@ TEST_F(WithoutTheCatalogue, NoListLacksACollectionThatAllForgotInAPowerCut) {
   expect_pumps_at(kBystander);
 }
 
+// A save that has failed is not tried again for some seconds.
+TEST_F(WithoutTheCatalogue, NoListLacksACollectionThatWasMadeWhileDisksFailedForAMoment) {
+  const auto allow_changes = [&](std::optional<uint64_t> count) {
+    for (NodeId id = 1; id <= kBystander; ++id) {
+      if (catalogue_.contains(id)) continue;
+      stage_.cluster.node(id).for_each_env([&](SimEnv& env) { env.disk().die_after(count); });
+    }
+  };
+  allow_changes(0);
+  make_pumps_and_lose_it();
+  stage_.world.run_for(1s);
+  allow_changes(std::nullopt);
+  stage_.world.run_for(2s);
+  cut_the_power_of_the_rest();
+  const Answered listed = stage_.ask(kBystander, check::get("/gdal/collections"));
+  EXPECT_EQ(listed.status, 503) << listed.body;
+  EXPECT_THAT(listed.body, testing::HasSubstr("before they had saved"));
+}
+
 TEST_F(WithoutTheCatalogue, AListOutlastsAPowerCutOnceItIsSaved) {
   make_pumps_and_lose_it();
   stage_.world.run_for(2s);
