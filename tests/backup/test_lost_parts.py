@@ -78,3 +78,20 @@ def test_moments_are_listed_again_once_their_part_is_put_back(own_map, tmp_path)
     wait_until(lambda: not is_listed(own_map, moment))
     (tmp_path / "away").rename(base)
     wait_until(lambda: is_listed(own_map, moment) and not trouble(own_map))
+
+
+def test_a_lost_index_is_trouble_until_it_is_put_back(own_map, tmp_path):
+    folder = tmp_path / "archive"
+    start(own_map, folder)
+    moment = archived(own_map, add_road(own_map))
+    [index] = folder.glob(f"index/{0:016x}-{'?' * 16}")
+    kept = {part: part.read_bytes() for part in [index, *(folder / "parts" / index.name).iterdir()]}
+    index.unlink()
+    wait_until(lambda: spans(own_map) and not is_listed(own_map, moment))  # From a new base.
+    wait_until(lambda: trouble(own_map))
+    status = varde("archive", "status", "--url", own_map.url, check=False)
+    assert status.returncode == 2 and "an index is missing" in status.stdout
+    for part, content in kept.items():  # The index first, since upkeep removes the parts of no index.
+        part.parent.mkdir(exist_ok=True)
+        part.write_bytes(content)
+    wait_until(lambda: is_listed(own_map, moment) and not trouble(own_map))

@@ -47,6 +47,7 @@ class Archiver {
  public:
   Archiver(const Context& context, Scribe& scribe, Outside& outside)
       : context_(context), scribe_(scribe), outside_(outside), state_(*view().archive) {
+    owed_.insert(progress().restorable.begin(), progress().restorable.end());
     tasks_.spawn(keep_linking());
   }
 
@@ -212,6 +213,7 @@ class Archiver {
                                        [sound = std::move(sound)] { return restorable_in(sound); });
     next.trouble = base_trouble_.empty() ? upkeep_trouble_ : base_trouble_;
     if (next.trouble.empty() && !lost_.empty()) next.trouble = lost_.rbegin()->second;
+    if (next.trouble.empty()) next.trouble = index_trouble_;
     CO_TRY(co_await note(std::move(next), link.whole));
     if (link.precedes_a_base) tasks_.spawn(write_base(link.span.until));
     sketch_.reset();
@@ -391,7 +393,18 @@ class Archiver {
         return link.until > orders.head || link == TimeSpan{kNever, orders.base};
       });
       links_ = std::move(links);
+      co_await look_for_lost_indexes(orders.dated);
     }
+  }
+
+  // A link without its index is in no listing, so only the moments that have gone with it tell.
+  Task<> look_for_lost_indexes(Timestamp kept_from) {
+    owed_.insert(progress().restorable.begin(), progress().restorable.end());
+    auto find_spans = [links = *links_] { return restorable_in(links); };
+    const std::vector<TimeSpan> spans = co_await offload(context_.env, Work::costly, std::move(find_spans));
+    const std::optional<Timestamp> lost = keep_vanished(owed_, spans, kept_from);
+    index_trouble_ =
+        lost ? fmt::format("an index is missing, which leaves a gap from {:016x}", raw(*lost)) : "";
   }
 
   const Context& context_;
@@ -403,7 +416,8 @@ class Archiver {
   std::optional<std::set<TimeSpan>> links_;  // Those at the destination.
   std::optional<Sketch> sketch_;
   uint64_t digest_ = 0, edition_ = 0;  // Of the last copy of the catalogue in the chain.
-  std::string base_trouble_, upkeep_trouble_;
+  std::string base_trouble_, upkeep_trouble_, index_trouble_;
+  std::set<TimeSpan> owed_;       // Moments that were listed, until upkeep has found their indexes.
   std::set<TimeSpan> damaged_;    // Links that upkeep cannot read.
   Losses lost_;                   // As the patrol found them.
   std::set<TimeSpan> inherited_;  // They stay unlisted until both have looked for themselves.

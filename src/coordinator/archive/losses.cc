@@ -47,4 +47,18 @@ std::set<TimeSpan> unlisted_in(const ArchiveState& archive, const std::set<TimeS
   return unlisted;
 }
 
+std::optional<Timestamp> keep_vanished(std::set<TimeSpan>& listed, std::span<const TimeSpan> restorable,
+                                       Timestamp kept_from) {
+  std::optional<Timestamp> first;
+  for (auto [since, until] : std::exchange(listed, {})) {
+    since = std::max(since, kept_from);
+    const auto start = std::ranges::find_if(
+        restorable, [&](TimeSpan span) { return span.since <= since && since <= span.until; });
+    if (until < since || (start != restorable.end() && until <= start->until)) continue;
+    listed.insert({since, until});
+    first = std::min(first.value_or(kForever), start == restorable.end() ? since : start->until);
+  }
+  return first;
+}
+
 }  // namespace varde::archive
