@@ -35,6 +35,7 @@ class SimDisk::Inode final : public File {
 
   Status read(uint64_t offset, char* into, size_t size) const override {
     if (offset > cached_.size || size > cached_.size - offset) return Error{Errc::io, "read past the end"};
+    if (is_data && disk_.within_data_read) std::exchange(disk_.within_data_read, nullptr)();
     TRY(disk_.spend_read());
     if (is_data && disk_.faults.data_unreadable) return Error{Errc::io, "read failed"};
     count(size);

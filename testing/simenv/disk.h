@@ -45,8 +45,8 @@ class SimDisk final : public Disk {
   uint64_t free_bytes() override;
 
   DiskFaults faults;
-  // Called within the next sync of a data file, so that a test can let time pass meanwhile.
-  std::function<void()> within_data_sync;
+  // Called within the next sync or read of a data file, so that a test can let time pass meanwhile.
+  std::function<void()> within_data_sync, within_data_read;
   [[nodiscard]] uint64_t used_bytes() const;
   // Read or written, ever. Those of features count `thinning` times.
   [[nodiscard]] uint64_t bytes_moved(uint64_t thinning) const {

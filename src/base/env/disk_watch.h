@@ -23,12 +23,13 @@ class DiskWatch {
     return status;
   }
 
-  // For each tick. True while some call has lasted too long.
+  // For each tick. True while some call has lasted too long. It never waits for a thread of lower priority.
   bool hangs_after(Duration tick) {
-    const std::scoped_lock lock(mutex_);
-    bool hangs = false;
-    for (Duration& left : patience_) hangs |= (left -= tick) < 0s;
-    return hangs;
+    if (const std::unique_lock lock(mutex_, std::try_to_lock); lock) {
+      hangs_ = false;
+      for (Duration& left : patience_) hangs_ |= (left -= tick) < 0s;
+    }
+    return hangs_;
   }
 
  private:
@@ -37,6 +38,7 @@ class DiskWatch {
 
   std::mutex mutex_;
   std::list<Duration> patience_;  // What is left of it, for each call that has not returned.
+  bool hangs_ = false;
 };
 
 }  // namespace varde

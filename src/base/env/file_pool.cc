@@ -59,15 +59,23 @@ void empty_in_steps(File& file) {
 
 }  // namespace
 
-FilePool::FilePool(Env& env) : env_(env), watch_(std::make_shared<DiskWatch>()) {}
+Status DataFile::read_awaited(uint64_t offset, char* into, size_t size) const {
+  return reads->during(size, [&] { return file->read(offset, into, size); });
+}
 
-bool FilePool::hangs_after(Duration tick) { return watch_->hangs_after(tick); }
+FilePool::FilePool(Env& env)
+    : env_(env), reads_(std::make_shared<DiskWatch>()), writes_(std::make_shared<DiskWatch>()) {}
+
+FilePool::Hangs FilePool::hangs_after(Duration tick) {
+  return {reads_->hangs_after(tick), writes_->hangs_after(tick)};
+}
 
 bool FilePool::is_data_file(const std::string& name) { return name.ends_with(kSuffix); }
 
 Result<FileHandle> FilePool::create(std::optional<uint64_t> to_leave) {
   const uint64_t id = env_.random().next();
-  return adopt(id, std::make_shared<NewFile>(env_.disk(), watch_, name_of(id), to_leave.value_or(to_leave_)));
+  return adopt(id,
+               std::make_shared<NewFile>(env_.disk(), writes_, name_of(id), to_leave.value_or(to_leave_)));
 }
 
 Result<FileHandle> FilePool::open(uint64_t id) {
@@ -85,7 +93,7 @@ Status FilePool::sweep() {
 }
 
 FileHandle FilePool::adopt(uint64_t id, std::shared_ptr<File> file) {
-  FileHandle handle(new DataFile{id, std::move(file)}, [this, keep = keep_](const DataFile* raw) {
+  FileHandle handle(new DataFile{id, std::move(file), reads_}, [this, keep = keep_](const DataFile* raw) {
     DataFile last{raw->id, raw->file};
     delete raw;
     if (*keep) return;

@@ -15,7 +15,11 @@ class DiskWatch;
 struct DataFile {
   uint64_t id = 0;  // Unique on this host only.
   std::shared_ptr<File> file;
+  std::shared_ptr<DiskWatch> reads;
   mutable std::atomic<bool> read_has_failed = false;  // On another thread, and nobody has been told yet.
+
+  // For a worker's read that a request or a command waits for. The pool notices if it hangs.
+  Status read_awaited(uint64_t offset, char* into, size_t size) const;
 };
 // Drop the last handle on the host's thread.
 using FileHandle = std::shared_ptr<const DataFile>;
@@ -52,8 +56,11 @@ class FilePool {
   // Before the host shuts down: from now on, dropping a handle keeps the file.
   void keep_all() { *keep_ = true; }
 
-  // For each tick. True while a write or a sync of one of its files hangs.
-  bool hangs_after(Duration tick);
+  struct Hangs {
+    bool read = false;   // One that is awaited.
+    bool write = false;  // Or a sync.
+  };
+  Hangs hangs_after(Duration tick);  // For each tick.
 
   // That new files may have, since they can be sent to any node.
   std::function<Format()> format = [] { return kFirstFormat; };
@@ -62,7 +69,7 @@ class FilePool {
   FileHandle adopt(uint64_t id, std::shared_ptr<File> file);
 
   Env& env_;
-  std::shared_ptr<DiskWatch> watch_;
+  std::shared_ptr<DiskWatch> reads_, writes_;
   uint64_t to_leave_ = 0;
   std::map<uint64_t, std::weak_ptr<const DataFile>> open_;
   std::shared_ptr<bool> keep_ = std::make_shared<bool>(false);

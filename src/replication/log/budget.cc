@@ -59,7 +59,7 @@ void Budget::tick() {
   free_bytes_ = hub_.env.disk().free_bytes();
   const bool idle = std::exchange(durable_at_tick_, hub_.wal.durable()) == hub_.wal.durable();
   stuck_ticks_ = idle && hub_.wal.writing() ? stuck_ticks_ + 1 : 0;
-  data_file_hangs_ = hub_.files.hangs_after(Peers::kTick);
+  hangs_ = hub_.files.hangs_after(Peers::kTick);
   // A snapshot, or the shard's departure, may have left nothing to try again.
   if (failed_checkpoints_ && !wants_a_checkpoint(hub_)) failed_checkpoints_.reset();
   hub_.wal.hurry();
@@ -82,8 +82,8 @@ bool Budget::checkpoints_fail() const {
 
 // The log alone keeps commits safe, but the memory that they take is freed only by checkpoints.
 bool Budget::disk_unfit() const {
-  return hub_.wal.failure() || stuck_ticks_ >= kStuckTicks ||
-         ((checkpoints_fail() || data_file_hangs_) && pressed());
+  return hub_.wal.failure() || stuck_ticks_ >= kStuckTicks || hangs_.read ||
+         ((checkpoints_fail() || hangs_.write) && pressed());
 }
 
 std::optional<Error> Budget::disk_trouble() const {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/env/async.h"
+#include "base/env/file_pool.h"
 #include "replication/log/segment.h"
 #include "replication/raft/types.h"
 
@@ -53,7 +54,7 @@ class Budget {
     std::string why;
   };
   std::optional<Failures> failed_checkpoints_;  // Since the last that was saved, while one is still wanted.
-  bool data_file_hangs_ = false;
+  FilePool::Hangs hangs_;
   bool scheduled_ = false, unfinished_ = false;
   Timer timer_;
 };

@@ -204,6 +204,29 @@ TEST(BadDisk, ASoleReplicaGoesOnWhileASyncOfADataFileHangs) {
   EXPECT_TRUE(cluster.write(kGroup, kBulky));
 }
 
+TEST(BadDisk, ALeaderWhoseReadHangsSaysSoAndHandsOverIfItCan) {
+  for (const NodeId nodes : {3, 1}) {
+    Cluster cluster(nodes, nodes);
+    ASSERT_TRUE(cluster.write());
+    const FileHandle data = *cluster.files(1).create();
+    ASSERT_TRUE(data->file->write(0, "x"));
+    cluster.disk(1).within_data_read = [&] {
+      cluster.world.run_for(10s);
+      EXPECT_EQ(cluster.leader(), 1);
+      EXPECT_EQ(cluster.replicas(1).trouble(), "");
+      cluster.world.run_for(10s);
+      EXPECT_EQ(cluster.leader() == 1, nodes == 1);
+      EXPECT_THAT(cluster.replicas(1).trouble(), testing::HasSubstr("does not respond"));
+      EXPECT_TRUE(cluster.write());
+    };
+    char byte = 0;
+    ASSERT_TRUE(data->read_awaited(0, &byte, 1));
+    ASSERT_FALSE(cluster.disk(1).within_data_read);
+    cluster.world.run_for(1s);
+    EXPECT_EQ(cluster.replicas(1).trouble(), "");
+  }
+}
+
 TEST(BadDisk, OfOneFollowerStopsNoLargeCommand) {
   for (const sim::DiskFaults faults : {sim::DiskFaults{.sync_failure = 1}, {.capacity = 1 << 20}}) {
     Cluster cluster(3, 3, 1, {.memory_bytes = 16 << 20, .reserve_bytes = 64 << 20});

@@ -41,7 +41,7 @@ Task<Status> PatientRead::fetch() {
     Bytes buffer;
     for (const auto& [data, first_byte, last_byte] : misses) {
       buffer.resize(last_byte - first_byte + 1);
-      if (data->file->read(first_byte, buffer.data(), buffer.size())) continue;
+      if (data->read_awaited(first_byte, buffer.data(), buffer.size())) continue;
       data->read_has_failed = true;
       break;
     }
