@@ -4,7 +4,7 @@ Each of these errs on the safe side: a needless clash, a vaguer list, or a wait.
 
 | Case | Why it stays |
 | --- | --- |
-| A feature that moved in from where no history is kept is listed as `inserted` | A version does not say whether it had a predecessor, and the predecessor is gone. Nothing that is left tells the two cases apart |
+| A feature that moved in from where no history is kept is listed as `inserted` | A version does not say whether it had a predecessor, and the predecessor is gone. Nothing that is left tells the two cases apart. On a running node, one feature was made before a receipt and one after, at one place, and both were moved in. They were `updated` and `inserted` within the window. After it, their histories differed only in the ids' random tags. So "it has left its birthplace" would only move the error to the other |
 | An old receipt of over 32 features names only suspects | The receipt is a sum of hashes, and the answer's history is gone. A feature that has left is in neither |
 | Many fields are cleared and set back, under an old receipt | The sum is over stored bytes, whose hashes the data files hold. [Trying earlier orders](bugs/old-receipt-clashes-over-the-order-of-fields.md) covers one or two |
 | A workspace from 0.2.0 gets one 410 for any older deleted collection | It has no list of its collections, and shards drop a deleted one's edits. The list would have to be made before each deletion |

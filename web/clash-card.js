@@ -18,9 +18,10 @@ function shapeName(feature, { base, theirs }) {
   return same(feature.geometry, theirs?.geometry) ? "their shape" : "my shape";
 }
 
-function partRow({ feature, side, ...patches }) {
+function partRow({ feature, side, coEditors = [], ...patches }) {
   const text = (patch) => (patch ? `stays${Object.keys(patch).length ? `, and gets ${JSON.stringify(patch)}` : ""}` : "goes");
-  const title = element("i", {}, `${side === "mine" ? "my" : "their"} other part, ${idText(feature.id)}`);
+  const whose = coEditors.length ? `other part by ${coEditors.join(", ")}` : `${side === "mine" ? "my" : "their"} other part`;
+  const title = element("i", {}, `${whose}, ${idText(feature.id)}`);
   return { title, values: ["—", text(patches.merged), text(patches.theirs)] };
 }
 

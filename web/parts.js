@@ -1,6 +1,7 @@
 // The parts that were split off a line that clashes. The server knows them only as new features, so they are
 // recognised by where they lie, whichever tab or program made them, and by what this browser or the history recalls.
 
+import { account } from "./account.js";
 import { idText, itemPath, itemsPath, get, hasMore, pages, same, searchFor, unlessAbsent } from "./api.js";
 import { coincide, edges, isLine, positions } from "./geometry.js";
 import { difference } from "./patch.js";
@@ -110,6 +111,7 @@ function patchFor(part, line, merged) {
 
 // Gives each clash its `parts`. Each is {feature, side, merged, theirs}: the last two say what that answer does to
 // it, as a patch of its properties, or null if it goes. The parts that stay are those of the shape that is kept.
+// One in the workspace also has the `coEditors` who have written it. What they have given it is never deleted.
 export async function addParts(root, clashes) {
   const added = [];
   if (clashes.some(({ base, mine }) => isReshaped(base, mine))) {
@@ -119,9 +121,12 @@ export async function addParts(root, clashes) {
   const add = async (clash) => {
     const { collection, base, mine, theirs, merged } = clash;
     const isMyShape = isReshaped(base, mine);
-    const lines = added.filter((one) => one.collection === collection).map((one) => one.mine);
-    clash.parts = (isMyShape ? await myParts(root, lines, clash) : []).map((feature) => {
-      return { feature, side: "mine", merged: mine && merged ? patchFor(feature, mine, merged) : {}, theirs: null };
+    const authorsOf = new Map(added.filter((one) => one.collection === collection).map((one) => [one.mine, one.authors]));
+    clash.parts = (isMyShape ? await myParts(root, [...authorsOf.keys()], clash) : []).map((feature) => {
+      const coEditors = (authorsOf.get(feature) ?? []).filter((author) => author !== account.name);
+      const isSpare = coEditors.length === 0 || isCopy(feature, base, mine);
+      const patch = mine && merged ? patchFor(feature, mine, merged) : {};
+      return { feature, side: "mine", coEditors, merged: patch, theirs: isSpare ? null : {} };
     });
     for (const { feature, isSpare } of await theirParts(root, clash)) {
       const beside = isSpare ? null : {};

@@ -4,12 +4,13 @@ import base64
 
 import pytest
 from cluster import wait_until
-from service import point, update
+from service import delete, line, point, update
 
+from map_page.test_map_grounds import ABOVE, split
 from map_page.test_map_review import office  # noqa: F401
 
 pytest.importorskip("selenium.webdriver")
-from browser import HERE, THERE, id_of, properties_in  # noqa: E402
+from browser import HERE, THERE, YONDER, id_of, properties_in  # noqa: E402
 
 
 @pytest.fixture
@@ -158,3 +159,35 @@ def test_a_repeated_approval_that_has_ended_is_not_called_one(reviewed, page):
     reviewed.add("paths", point(*THERE))
     page.click("#approve", then="Not approved")
     assert "approvedBy" not in reviewed.get("")
+
+
+@pytest.mark.parametrize("work", ["renamed", "moved", "drawn", "copied"])
+def test_keep_theirs_leaves_what_a_co_editor_has_made_of_a_part(client, sign_in, page, work):
+    client("root").collection(id="roads")
+    [road] = client("root").add("roads", line(HERE, YONDER, name="Main"))
+    workspace = id_of(client("kari").workspace(editors=["ola"]))
+    sign_in("kari", workspace)
+    page.wait_for("#shown", "1 feature")
+    page.select(HERE)
+    split(page)
+    ola = client("ola", workspace)
+    [part] = set(ola.ids("roads", track="false")) - {road}
+    etag = ola.call("GET", f"/collections/roads/items/{part}?track=false", 200).headers["ETag"]
+    path = ola.item("roads", part, track="false")["geometry"]["coordinates"]
+    made = line(
+        *path, *[ABOVE] * (work in ("moved", "drawn")), name="Main" if work in ("moved", "copied") else "Path"
+    )
+    content = {key: made[key] for key in ("geometry", "properties")}
+    if work in ("renamed", "moved"):
+        ola.commit(update("roads", part) | {"patch": content, "ifMatch": etag})
+    else:
+        ola.commit(delete("roads", part) | {"ifMatch": etag})
+        ola.add("roads", made)
+    client("root").commit(update("roads", road, lanes=2))
+    page.click("#check", then="Clashes: 1")
+    [card] = page.texts("#clashes")
+    page.click("#all-theirs")
+    page.click("#rebase", then="No clashes")
+    others = [one for one in ola.features("roads", track="false") if one["id"] != road]
+    assert [{key: one[key] for key in content} for one in others] == ([] if work == "copied" else [content])
+    assert "other part by" in card and "ola" in card

@@ -1,0 +1,8 @@
+# Keep theirs deleted a co-editor's line as a part of a split
+
+- **Found by** an independent tester (a model) of the clients.
+- **It showed** in a shared workspace, where a co-editor had reworked a split road's second part, or drawn a path over its stretch. The card called that "my other part", and Keep theirs deleted it.
+- **Cause.** Every added line that followed the cut counted as the user's. The page then fetched its ETag, which passes the server's guard for co-editors.
+- **Fix.** A part that a co-editor has written goes only if it is a mere copy of the lost stretch, as with a colleague's on the live map. The card names its co-editors.
+- **Test.** `test_keep_theirs_leaves_what_a_co_editor_has_made_of_a_part`.
+- **Cost.** A part that stays lies over the whole road until someone joins or deletes it.
