@@ -300,13 +300,15 @@ Task<Result<FeedPage>> read_feed(const Context& context, Session& session, Feed 
   advance(session, cursor.until);
   const std::set<size_t> passers = CO_TRY(co_await find_passers_by(reader, reads, feed, areas, page.changes));
   const bool was_cut = !feed.cursor.empty() && !cursor.between_commits;
+  const Timestamp first_commit = cursor.from.at;
   const auto without_passers = [&] {
     std::vector<FeedEntry> all = std::exchange(page.changes, {});
     for (size_t i = 0; i < all.size(); ++i) {
       if (!passers.contains(i)) page.changes.push_back(std::move(all[i]));
     }
-    if (was_cut && passers.contains(0) && (page.changes.empty() || page.changes[0].commit != all[0].commit))
-      page.continued = all[0].commit;
+    // What was left of a cut commit may be passers-by, whose marks depend on how the shards lie by now.
+    if (was_cut && (page.changes.empty() || page.changes[0].commit != first_commit))
+      page.continued = first_commit;
     return std::move(page);
   };
   if (page.changes.size() == marks.size()) co_return without_passers();
