@@ -171,6 +171,15 @@ def test_a_stale_update_from_owslib_is_refused(live, roads, in_workspace):
     assert place.item(roads, road)["properties"] == {"lanes": 2}
 
 
+def test_a_star_for_other_writes_does_not_excuse_a_stale_update_from_owslib(live, roads):
+    [road] = live.add(roads, point(1, 1))
+    owslib, path = client(live.url, {"User-Agent": "OWSLib 0.35.0"}), f"/collections/{roads}/items/{road}"
+    stale = owslib.item(roads, road)
+    live.call("PUT", path, 204, json=point(1, 1, lanes=2))
+    owslib.call("PUT", path, 412, json=stale, headers={"If-Match": "*"})
+    owslib.call("PUT", path, 204, json=owslib.item(roads, road), headers={"If-Match": "*"})
+
+
 def test_owslib_must_choose_a_blind_write(live, roads):
     [road] = live.add(roads, point(1, 1))
     owslib = client(f"{live.url}/collections/{roads}", {"User-Agent": "OWSLib 0.35.0"})

@@ -42,7 +42,8 @@ class OwslibSave final : public Save {
         if (call_.header("if-match") == *etag) stated.if_match.reset();
         etag = etag->substr(2, etag->size() - 2 - ending.size()) + '"';
       }
-      if (etag && !stated.if_match) stated.if_match = parse_if_match(*etag);
+      // All of a program's services share their headers, so a * may be meant for another's deletions.
+      if (etag && (!stated.if_match || stated.if_match->empty())) stated.if_match = parse_if_match(*etag);
     }
     if (call_.workspace == kLiveMap && stated.op != Write::Op::insert && !stated.if_match) {
       co_return Error{
