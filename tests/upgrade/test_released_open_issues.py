@@ -1,4 +1,4 @@
-"""Known issues of work that spans an upgrade from 0.3.0."""
+"""Known issues of work that spans an upgrade."""
 
 from access.test_credits import credited
 from api.test_fixed_conversions import add_mark, install, shown  # noqa: F401
@@ -38,6 +38,21 @@ def test_a_workspace_that_is_handed_over_before_the_upgrade_credits_its_writer(m
     wait_until(lambda: edit.call("PATCH", "", None, json={"owner": "kari"}).ok)
     upgrade(staff.cluster, staff.root)
     staff.kari.visit(edit).post("/commit")
+    names = credited(staff, roads, road)
+    fails_from_here(request, "its first owner was not recorded")
+    assert names == ["ola"]
+
+
+def test_so_does_a_revert(make_cluster, request):
+    with V040.installed():
+        staff = Staff(make_cluster(nodes=1, tls=True))
+    roads = staff.root.collection(historySeconds=3600)
+    [road] = staff.root.add(roads, point(10, 60, width=1))
+    commit = staff.root.commit(update(roads, road, width=2))["commit"]
+    path = "/workspaces/" + staff.ola.post(f"/commits/{commit}/revert", {}, 201)["id"]
+    staff.ola.call("PATCH", path, 200, json={"owner": "kari"})
+    upgrade(staff.cluster, staff.root)
+    staff.kari.post(path + "/commit")
     names = credited(staff, roads, road)
     fails_from_here(request, "its first owner was not recorded")
     assert names == ["ola"]
