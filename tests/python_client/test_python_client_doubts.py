@@ -49,6 +49,27 @@ def test_a_commit_stays_in_doubt_until_the_cluster_has_answered(relay, hasty, db
     assert tx.commit().ids == [found.id for found in db.search(roads)]
 
 
+def test_a_token_function_that_fails_leaves_a_commit_in_doubt(relay, db, roads):
+    is_reachable = False
+
+    def token():
+        if relay.sent and not is_reachable:
+            raise ConnectionError("no provider")
+        return ""
+
+    relay.script = [LOSE]
+    with pytest.raises(varde.OutcomeUnknown, match="no provider") as raised:
+        varde.Client(relay.url, route=False, token=token).transact(lambda tx: tx.insert(roads, PLACE))
+    is_reachable = True
+    assert raised.value.retry().ids == [found.id for found in db.search(roads)]
+
+
+def test_following_from_now_begins_at_the_call(db, roads):
+    feed = db.follow(roads, "now")
+    added = db.transact(lambda tx: tx.insert(roads, PLACE)).ids
+    assert [change.id for change in next(feed)] == added
+
+
 def test_a_proxys_503_does_not_say_that_nothing_was_written(relay, hasty, roads):
     tx = hasty.begin()
     tx.insert(roads, PLACE)

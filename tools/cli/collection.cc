@@ -199,18 +199,17 @@ std::string rules_in(simdjson::simdjson_result<simdjson::dom::element> proposed)
   return text;
 }
 
-// Fails if it sees them refused.
+// Until those rules are no longer being checked.
 Status await_check(const Options& options, const std::string& asked) {
   for (;;) {
     std::this_thread::sleep_for(500ms);
     const Json collection = TRY(options.remote.call("GET", options.path()));
     const auto proposed = collection["proposedRules"];
-    if (rules_in(proposed) != asked) return Done{};
-    if (proposed["violations"].is_array()) return print_violations(proposed["violations"]);
+    if (rules_in(proposed) != asked || proposed["violations"].is_array()) return Done{};
   }
 }
 
-// Only a repeat of the request can tell that the rules stand: a description may be old, or another's.
+// Only a repeat of the request can tell the verdict: a description may be old, or another's.
 Result<Json> change_rules(const Options& options, Bytes body) {
   HttpRequest request = json_request("PATCH", options.path(), std::move(body));
   for (bool first = true;; first = false) {

@@ -144,7 +144,8 @@ class Client(Definitions, History, Map):
         named = {(collection, str(id)): answer for (collection, id), answer in (answers or {}).items()}
         shared = None if reviewers is None else list(reviewers)
         crs = None if file_coordinates else self._crs or "OGC:CRS84"
-        return synchronise(self._transport, os.fspath(path), keep, named, shared, crs)
+        with self._transport.following_restores():
+            return synchronise(self._transport, os.fspath(path), keep, named, shared, crs)
 
     def changes(
         self,
@@ -187,12 +188,17 @@ class Client(Definitions, History, Map):
         every: float = 1,
     ) -> Iterator[Changes]:
         """Polls changes() for ever, and yields each answer. After an empty one it waits `every` seconds."""
-        while True:
-            changes = self.changes(collections, since, bbox, filter=filter)
-            since, idle = changes.resume, not changes
-            yield changes
-            if idle:
-                time.sleep(every)
+
+        def poll(resume: str) -> Iterator[Changes]:
+            while True:
+                changes = self.changes(collections, resume, bbox, filter=filter)
+                resume, idle = changes.resume, not changes
+                yield changes
+                if idle:
+                    time.sleep(every)
+
+        # "now" is the time of this call, and not that of the loop's first round.
+        return poll(self.changes(collections, since, bbox, filter=filter).resume if since == "now" else since)
 
     def open_workspace(
         self, name: str, bbox: BBox | None = None, *, track: Mapping[str, Any] | None = None

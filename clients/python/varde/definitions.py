@@ -6,7 +6,7 @@ import time
 from collections.abc import Sequence
 from urllib.parse import quote
 
-from .errors import error_of
+from .errors import OutcomeUnknown, VardeError
 from .transport import Transport, Tries
 from .values import Json
 
@@ -74,14 +74,19 @@ class Definitions:
 
     def _propose(self, collection: str, body: Json) -> None:
         path, tries = _path_of(collection), Tries()
-        # Only a repeat of the request can tell that the rules stand: a description may be old, or another's.
+        # Only a repeat of the request can tell the verdict: a description may be old, or another's.
         while (reply := self._transport.send("PATCH", path, body, tries=tries)).status == 202:
-            asked = proposed = reply.json["proposedRules"]
-            while proposed == asked:
-                time.sleep(0.5)
-                proposed = self._transport.send("GET", path).checked().get("proposedRules", {})
-            violations = proposed.pop("violations", None)
-            if proposed == asked | {"state": "refused"}:
-                problem = {"code": "unprocessable", "detail": violations[0]["detail"]}
-                raise error_of(422, problem | {"violations": violations})
+            tries.in_doubt = True
+            try:
+                with self._transport.following_restores():
+                    self._await_check(path, reply.json["proposedRules"])
+            except VardeError as error:
+                detail = f"the check goes on, and the rules may come to stand: {error.detail}"
+                raise OutcomeUnknown("outcome-unknown", detail) from error
         reply.checked()
+
+    def _await_check(self, path: str, asked: Json) -> None:
+        proposed = asked
+        while proposed == asked:
+            time.sleep(0.5)
+            proposed = self._transport.send("GET", path).checked().get("proposedRules", {})

@@ -57,6 +57,10 @@ class Mirror:
 
     def sync(self) -> None:
         """Brings the copy up to date, however long ago that was last done."""
+        with self._db._transport.following_restores():
+            self._sync()
+
+    def _sync(self) -> None:
         if self._pin is None or time.time() < self._pinned_at + _PIN_AGE:
             with suppress(HistoryGone):
                 self._apply(self._changes(self._resume))

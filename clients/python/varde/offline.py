@@ -102,13 +102,9 @@ class _Download:
         return self._headers | {"Varde-Identities": ",".join(self.holdings[name].identity for name in names)}
 
     def ask(self, query: Json) -> Reply:
-        for _ in range(2):  # A session is told once of a restore.
-            reply = self._transport.send(
-                "GET", "/sync", query=query, headers=self.headers(query), lists_nodes=False
-            )
-            if reply.status != 410:
-                break
-        return reply
+        return self._transport.send(
+            "GET", "/sync", query=query, headers=self.headers(query), lists_nodes=False
+        )
 
     def take(self, answer: Json, edits: Sequence[Edit] = ()) -> None:
         exact, self._headers = 0, _HEADERS

@@ -12,8 +12,9 @@ import threading
 import time
 import uuid
 import zlib
-from collections.abc import Callable, Mapping, Sequence
-from contextlib import closing, suppress
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from contextlib import closing, contextmanager, suppress
+from contextvars import ContextVar
 from dataclasses import dataclass, field
 from email.message import Message
 from functools import partial
@@ -37,6 +38,8 @@ _SLOWEST_BYTES_PER_SECOND = 16 << 10  # As a node allows. What has been sent may
 _NODES_SECONDS = 300.0
 _FEW_NODES_SECONDS = 1.0  # A cluster that is forming or growing soon has more to fail over to.
 
+_follows_restores = ContextVar("follows_restores", default=False)
+
 
 @dataclass(frozen=True)
 class Reply:
@@ -55,6 +58,11 @@ class Reply:
     def settles(self) -> bool:
         """Whether it holds for every try with its key. A 410 may stand in for a result that has landed."""
         return self.was_let_in and (self.status != 410 or bool(self.json.get("final")))
+
+    @property
+    def tells_of_restore(self) -> bool:
+        """That the session may have lost commits. The cluster says so only once."""
+        return self.status == 410 and "Varde-Session" in self.json.get("detail", "")
 
     def checked(self) -> Json:
         if self.status >= 300:
@@ -154,6 +162,16 @@ class Transport:
         self._idle: dict[str, list[http.client.HTTPConnection]] = {}
         self._connecting: threading.Thread | None = None
         self._process = os.getpid()
+        self._untold: list[Reply] = []
+
+    @contextmanager
+    def following_restores(self) -> Iterator[None]:
+        """For work that copes with a restore by itself. The news is kept for the program's next read."""
+        outer = _follows_restores.set(True)
+        try:
+            yield
+        finally:
+            _follows_restores.reset(outer)
 
     def close(self) -> None:
         if self._process != os.getpid():
@@ -182,6 +200,10 @@ class Transport:
         """The first reply that settles the request. Pass the same `tries` to repeat an earlier call."""
         if self._process != os.getpid():
             self.close()  # After a fork the connections are the parent's, and so are the replies on them.
+        may_pass_news = _follows_restores.get()
+        if method == "GET" and not may_pass_news:
+            with suppress(IndexError):
+                return self._untold.pop()
         given = {name: value for name, value in (query or {}).items() if value is not None}
         target = f"{path}?{urlencode(given)}" if given else path
         text = encoded(body) if isinstance(body, dict) else body or b""
@@ -225,12 +247,18 @@ class Transport:
                     if not passes:
                         raise
                     raise Unavailable("unavailable", error.detail) from error
+            except Exception as error:  # As from the program's function for tokens.
+                if tries and was_in_doubt:
+                    raise OutcomeUnknown("outcome-unknown", f"it could not be repeated: {error!r}") from error
+                raise
             else:
                 if was_in_doubt and not settles(reply):
                     raise OutcomeUnknown("outcome-unknown", error_of(reply.status, reply.json).detail)
                 if tries:
                     tries.in_doubt = False
-                return reply
+                if not (reply.tells_of_restore and may_pass_news):
+                    return reply
+                self._untold[:], may_pass_news = [reply], False
             if time.monotonic() - sent >= wide:
                 wide *= _GROWTH
             back_off(attempt)
