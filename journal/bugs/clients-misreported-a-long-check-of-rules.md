@@ -8,6 +8,6 @@
 
 **Fix.** After a 202 the request is in doubt until a repeat of it has been answered. Polls only tell when to repeat.
 
-**Test.** Both tests of `test_rules_verdicts.py`, which fail without the fix.
+**Test.** The tests of `test_rules_verdicts.py`, which fail without the fix.
 
 **Cost.** One more request after a refusal.

@@ -4,7 +4,7 @@
 
 **Seen.** A client whose confirmed commit a restore had lost was never told, if its next call was a `sync()`.
 
-**Cause.** The cluster says it once. Both syncs took that 410 for their own, and went on.
+**Cause.** The cluster says it once. Both syncs took that 410 for their own, and went on. A second tester found the same in `discard()`.
 
 **Fix.** The transport passes over it for them, and keeps it for the program's next read. Raising from `sync()` would have ended loops that follow a restore rightly.
 

@@ -28,6 +28,14 @@ def test_rules_that_may_come_to_stand_are_not_called_unwritten(site, monkeypatch
     assert site.described(name)["noOverlap"]
 
 
+def test_nor_if_the_token_function_fails(site, monkeypatch):  # noqa: F811
+    name, tokens = parcels(site, overlapping=False), {"now": ""}
+    monkeypatch.setattr("varde.definitions.time", SimpleNamespace(sleep=lambda _: tokens.clear()))
+    with site.stalled(), pytest.raises(library.OutcomeUnknown, match="the check goes on"):
+        library.Client(site.url, route=False, token=lambda: tokens["now"]).set_rules(name, no_overlap=True)
+    site.await_state(name, None)
+
+
 def test_a_colleagues_refusal_is_not_taken_for_ones_own(site, monkeypatch):  # noqa: F811
     names = [parcels(site, overlapping=False) for _ in range(2)]
     is_waiting, may_look = threading.Event(), threading.Event()

@@ -171,12 +171,15 @@ def test_a_stale_update_from_owslib_is_refused(live, roads, in_workspace):
     assert place.item(roads, road)["properties"] == {"lanes": 2}
 
 
-def test_a_star_for_other_writes_does_not_excuse_a_stale_update_from_owslib(live, roads):
+def test_a_condition_for_other_writes_does_not_excuse_a_stale_update_from_owslib(live, roads):
     [road] = live.add(roads, point(1, 1))
     owslib, path = client(live.url, {"User-Agent": "OWSLib 0.35.0"}), f"/collections/{roads}/items/{road}"
     stale = owslib.item(roads, road)
     live.call("PUT", path, 204, json=point(1, 1, lanes=2))
-    owslib.call("PUT", path, 412, json=stale, headers={"If-Match": "*"})
+    fresh = owslib.item(roads, road)
+    for body, condition in (stale, "*"), (stale, fresh["etag"]), (fresh, stale["etag"]):
+        owslib.call("PUT", path, 412, json=body, headers={"If-Match": condition})
+    owslib.call("PUT", path, 204, json=fresh, headers={"If-Match": fresh["etag"]})
     owslib.call("PUT", path, 204, json=owslib.item(roads, road), headers={"If-Match": "*"})
 
 

@@ -9,7 +9,7 @@ from service import Service
 from python_client.test_python_client_doubts import PLACE, varde
 
 
-@pytest.mark.parametrize("first", ["mirror", "sync"])
+@pytest.mark.parametrize("first", ["mirror", "sync", "discard"])
 def test_what_follows_a_restore_leaves_the_news_to_the_next_read(make_cluster, tmp_path, first):
     old = Service(make_cluster(nodes=1).url)
     wells, file = old.collection(), tmp_path / "wells.gpkg"
@@ -20,13 +20,16 @@ def test_what_follows_a_restore_leaves_the_news_to_the_next_read(make_cluster, t
         backup = backed_up(old, tmp_path / "backup")
         db.transact(lambda tx: tx.insert(wells, PLACE))
         mirror.sync()
+        edit = db.open_workspace("lost")
         relay.node = restore(make_cluster, backup).url
         for _ in range(2):
             if first == "mirror":
                 mirror.sync()
                 assert mirror.features(wells) == []
-            else:
+            elif first == "sync":
                 db.sync(file)
+            else:
+                edit.discard()
         with pytest.raises(varde.HistoryGone, match="restored"):
             db.search(wells)
         assert len(db.search(wells)) == 0

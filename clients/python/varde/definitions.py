@@ -6,7 +6,7 @@ import time
 from collections.abc import Sequence
 from urllib.parse import quote
 
-from .errors import OutcomeUnknown, VardeError
+from .errors import OutcomeUnknown
 from .transport import Transport, Tries
 from .values import Json
 
@@ -80,8 +80,8 @@ class Definitions:
             try:
                 with self._transport.following_restores():
                     self._await_check(path, reply.json["proposedRules"])
-            except VardeError as error:
-                detail = f"the check goes on, and the rules may come to stand: {error.detail}"
+            except Exception as error:  # Also that of the program's function for tokens.
+                detail = f"the check goes on, and the rules may come to stand: {error}"
                 raise OutcomeUnknown("outcome-unknown", detail) from error
         reply.checked()
 

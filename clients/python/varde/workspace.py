@@ -173,8 +173,12 @@ class Workspace(Map):
         try:
             self._transport.send("DELETE", self._root).checked()
         except NotFound:
-            if not self._landed and self._transport.send("GET", self._root).json.get("state") == "committed":
-                raise
+            with self._transport.following_restores():
+                if (
+                    not self._landed
+                    and self._transport.send("GET", self._root).json.get("state") == "committed"
+                ):
+                    raise
 
     def _listing(self, name: str, parse: Callable[[Json], _Item]) -> tuple[list[_Item], Json]:
         items: list[_Item] = []

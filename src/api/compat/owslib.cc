@@ -19,6 +19,14 @@ std::optional<std::string> etag_in_feature(std::string_view text) {
   return with_json_parser(text.size(), read);
 }
 
+using Versions = std::vector<Timestamp>;  // None stands for any.
+
+Versions both(Versions some, Versions others) {
+  if (some.empty() || others.empty()) return some.empty() ? others : some;
+  std::erase_if(some, [&](Timestamp one) { return std::ranges::count(others, one) == 0; });
+  return some.empty() ? Versions{kForever} : some;
+}
+
 class OwslibSave final : public Save {
  public:
   explicit OwslibSave(Call& call) : call_(call) {}
@@ -42,8 +50,8 @@ class OwslibSave final : public Save {
         if (call_.header("if-match") == *etag) stated.if_match.reset();
         etag = etag->substr(2, etag->size() - 2 - ending.size()) + '"';
       }
-      // All of a program's services share their headers, so a * may be meant for another's deletions.
-      if (etag && (!stated.if_match || stated.if_match->empty())) stated.if_match = parse_if_match(*etag);
+      // All of a program's services share their headers, so If-Match may be meant for another's deletion.
+      if (etag) stated.if_match = both(stated.if_match.value_or(Versions()), parse_if_match(*etag));
     }
     if (call_.workspace == kLiveMap && stated.op != Write::Op::insert && !stated.if_match) {
       co_return Error{
