@@ -14,7 +14,6 @@ The README lists every open bug that users can meet. This page has what is known
 
 ## Traced, and left
 
-- `varde-sim --seed 26007777` and `26018146` at 0924bfea: a node is stopped in order while another replica of a shard awaits a snapshot, so that shard stands still for a second or two. Recording a keyed refusal has only 1.5 s (`coordinator/commit/retries.h`), so the client gets 504 and must repeat. Seeds 29003534 and `--rules` 29005290 have the same message.
 - A revert of 2,500 features under a brownout took over 10 s in one seed. It was making progress, which the manual allows and the checker does not.
 - A single replica used 46 MB of disk after 8,000 small commits. By reading, each lone commit is followed by a 4 KB block of the log, which has a fixed size.
 - The limit on long lists of grants admits 9,900 groups of 16 KB. A node then took 1 GB, and fixes stalled for about a second.
@@ -24,18 +23,16 @@ The README lists every open bug that users can meet. This page has what is known
 - One run gave a single 503, "no majority without it", as splits began beside one full disk.
 - A feed over one feature with 60,000 versions took 20 s, before look-ups by time were mended.
 - By reading: a GDAL layer whose types could not be recorded has its later values checked only at the node that opened it. GDAL within QGIS is refused a page with a text id if its ids are FIDs, which leaves a part of the layer.
-- After a lost merge, a returned node still had three replicas to catch up after 40 s. A lost archive index leaves a gap, yet `archive status` exits with 0.
+- After a lost merge, a returned node still had three replicas to catch up after 40 s.
 - A count with a filter of 15,000 terms over 3,000 features at one place took 13 s, against 4.5 s before piles were counted in parts.
 - With 10 ms of latency, a staged transaction got 429 at six tries in a row while four clients patched its features without a pause.
 - Writes stalled for 18 s after a cut healed, with one corrupt node, 8 MB of memory and shared cores.
-- By reading: `ViewFile::mark_edition` gives up silently on a failing disk, and a backup does not repeat a failed sync of a new folder's parent.
-- A checkpoint that hangs is not noticed. A sole replica stayed on a failing disk for about 30 s beside two sound nodes.
-- Text that is set through QGIS's API in a mixed field of GeoJSON is stored with its quotes.
+- A sole replica stayed on a failing disk for about 30 s beside two sound nodes.
 - One transaction got 504 after 17.5 s, on 460 shards with read errors at all nodes.
 
 ## Checks that are weaker than they should be
 
 - `TornInAnUpgrade.*` and two cases of `RecoveryInAnUpgrade` mostly ask a simulated old node that runs the new override, which no release does.
 - The gate before a copy is destroyed is not in the model.
-- The marking of large figures off the loop has a test that also passes without it. So can the tests of two races, and one that needs a processor with FMA.
+- The marking of large figures off the loop has a test that also passes without it.
 - Ordinary seeds fail no single read of a data file. Only `BadFold.*` does.
