@@ -1,5 +1,6 @@
 """A proxy in front of one node, which loses replies or answers by itself when a test says so."""
 
+import json
 import ssl
 import threading
 import time
@@ -10,6 +11,10 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 import requests
 
 LOSE = 0
+
+
+class Gateway(int):
+    """A status with a body like a node's, as API gateways send. For 5xx the request is passed on first."""
 
 
 class Relay(ThreadingHTTPServer):
@@ -41,15 +46,17 @@ class _Handler(BaseHTTPRequestHandler):
         step = None
         if self.command != "GET":
             step = server.script.pop(0) if server.script else server.otherwise
-        if step:
-            self.send_error(step)
+        if step and not (isinstance(step, Gateway) and step >= 500):
+            self.refuse(step)
             return
         reply = requests.request(
             self.command, server.node + self.path, data=body, headers=dict(self.headers), timeout=60
         )
         if self.command != "GET":
             server.sent.append(reply.request)
-        if step == LOSE:
+        if step:
+            self.refuse(step)
+        if step is not None:
             return
         self.send_response(reply.status_code)
         for name, value in reply.headers.items():
@@ -58,6 +65,12 @@ class _Handler(BaseHTTPRequestHandler):
         self.send_header("Content-Length", str(len(reply.content)))
         self.end_headers()
         self.wfile.write(reply.content)
+
+    def refuse(self, status: int) -> None:
+        if isinstance(status, Gateway):
+            self.error_content_type = "application/problem+json"
+            self.error_message_format = json.dumps({"status": status, "code": "unavailable", "detail": "no"})
+        self.send_error(status)
 
     do_GET = do_POST = do_PUT = do_PATCH = do_DELETE = relay
 

@@ -100,7 +100,7 @@ async function exchange(method, path, { body, headers, signal, patience = PATIEN
   }
   const header = (name) => response.headers.get(name);
   if (json && response.ok) return { json, etag: header("ETag"), receipt: header("Varde-Receipt") };
-  if (json?.code && json.detail) {
+  if (json?.code && json.detail && header("Varde-Session")) {
     // Such a refusal is given without a look at the retry key.
     const isAtTheDoor = Boolean(header("WWW-Authenticate")) || [401, 410, 421].includes(response.status);
     throw Object.assign(new Error(json.detail), { status: response.status, problem: json, isAtTheDoor });

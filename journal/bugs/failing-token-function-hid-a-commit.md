@@ -11,3 +11,5 @@
 **Test.** `test_a_token_function_that_fails_leaves_a_commit_in_doubt`, which fails without the fix.
 
 **Cost.** None.
+
+**Again.** A tester of the fix (a model) found that a client with routing, the default, also calls the function to list the nodes. Any failure of that listing is now ignored, and the request meets it itself. The test's routed case fails without that.

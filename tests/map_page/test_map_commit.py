@@ -13,8 +13,9 @@ from browser import HERE, THERE, YONDER, Fault, id_of  # noqa: E402
 
 REFUSE_TRANSACTIONS = """
 const [original, problem] = [window.fetch, JSON.stringify({ code: "unprocessable", detail: "a rule" })];
+const refusal = { status: 422, headers: { "Varde-Session": "0" } };
 window.fetch = async (url, options) =>
-  url.endsWith("/transactions") ? new Response(problem, { status: 422 }) : original(url, options);
+  url.endsWith("/transactions") ? new Response(problem, refusal) : original(url, options);
 """
 
 

@@ -329,8 +329,9 @@ def test_an_offer_whose_collection_has_been_deleted_since_says_so(own_map, page)
     page.wait_for("#versions", "added")
     answer_reverts_with = """
         const real = fetch, reply = JSON.stringify(arguments[0]);
+        const refusal = {status: 409, headers: {"Varde-Session": "0"}};
         fetch = async (url, how) =>
-          url.includes("/revert") ? new Response(reply, {status: 409}) : real(url, how);
+          url.includes("/revert") ? new Response(reply, refusal) : real(url, how);
     """
     commit = {"id": "1", "changes": 1, "example": {"id": "a"}}
     page.browser.execute_script(

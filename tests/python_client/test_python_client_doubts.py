@@ -49,7 +49,11 @@ def test_a_commit_stays_in_doubt_until_the_cluster_has_answered(relay, hasty, db
     assert tx.commit().ids == [found.id for found in db.search(roads)]
 
 
-def test_a_token_function_that_fails_leaves_a_commit_in_doubt(relay, db, roads):
+@pytest.mark.parametrize("route", [False, True])
+def test_a_token_function_that_fails_leaves_a_commit_in_doubt(relay, db, roads, monkeypatch, route):
+    # The list of nodes is always due, and shows no way round the relay.
+    monkeypatch.setattr("varde.transport._FEW_NODES_SECONDS", 0)
+    monkeypatch.setattr("varde.routing.Routes.learn_nodes", lambda *_: 1)
     is_reachable = False
 
     def token():
@@ -59,7 +63,7 @@ def test_a_token_function_that_fails_leaves_a_commit_in_doubt(relay, db, roads):
 
     relay.script = [LOSE]
     with pytest.raises(varde.OutcomeUnknown, match="no provider") as raised:
-        varde.Client(relay.url, route=False, token=token).transact(lambda tx: tx.insert(roads, PLACE))
+        varde.Client(relay.url, route=route, token=token).transact(lambda tx: tx.insert(roads, PLACE))
     is_reachable = True
     assert raised.value.retry().ids == [found.id for found in db.search(roads)]
 

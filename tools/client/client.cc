@@ -36,8 +36,7 @@ bool calls_for_retry(const HttpResponse& reply) {
 
 // It may have passed the request on before it lost its node.
 bool is_a_proxys_failure(const HttpResponse& reply) {
-  return reply.status >= 500 && find_header(reply.headers, kSessionHeader).empty() &&
-         find_header(reply.headers, "content-type") != "application/problem+json";
+  return reply.status >= 500 && find_header(reply.headers, kSessionHeader).empty();
 }
 
 // Tokens start with their timestamp, so the larger is the newer. But one that a restore has voided may be the

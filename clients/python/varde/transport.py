@@ -50,9 +50,9 @@ class Reply:
 
     @property
     def was_let_in(self) -> bool:
-        """Otherwise it says nothing of an earlier try. A refusal without a code is a proxy's."""
+        """Otherwise it says nothing of an earlier try. A refusal without a session is a proxy's."""
         is_barred = self.status == 401 or "WWW-Authenticate" in self.headers
-        return self.status < 300 or (not is_barred and "code" in self.json)
+        return self.status < 300 or (not is_barred and "Varde-Session" in self.headers)
 
     @property
     def settles(self) -> bool:
@@ -267,7 +267,7 @@ class Transport:
     def _refresh_nodes(self) -> None:
         if not self._route or time.monotonic() < self._nodes_due:
             return
-        with suppress(VardeError):
+        with suppress(Exception):  # Also the token function's, which the request itself then meets.
             reply = self._try(self.routes.choose(None), "GET", "/cluster/nodes", b"", {}, _REPLY_SECONDS)
             self._nodes_due = time.monotonic() + _NODES_SECONDS
             if self.routes.learn_nodes(reply.checked()) < 3:
