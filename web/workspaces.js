@@ -9,6 +9,15 @@ import { OwnEdits } from "./own-edits.js";
 import { persistent } from "./persistent.js";
 import { acceptsPartsLeft } from "./rebase.js";
 
+// What became of a workspace that is not listed as open.
+async function fateOf(id, signal) {
+  const described = await get(`/workspaces/${id}`, { signal }).catch((error) => {
+    if (isPassing(error)) throw error;
+  });
+  if (described?.state === "committed") return "That workspace has been committed.";
+  return `That workspace is no longer open${account.name ? ", or is not shared with you" : ""}.`;
+}
+
 export class Workspaces {
   onEnter = () => {};
   // Called when the page has gone to another map.
@@ -70,13 +79,11 @@ export class Workspaces {
 
   list = persistent("The workspaces are not listed", async (signal) => {
     const { workspaces } = await get("/workspaces", { signal });
+    const isGone = this.#id && !workspaces.some((one) => one.id === this.#id);
+    const news = isGone && (await fateOf(this.#id, signal));
     signal.throwIfAborted();
     this.#known = new Map(workspaces.map((one) => [one.id, one]));
-    if (this.#id && !this.#known.has(this.#id))
-      this.#ended(
-        this.#id,
-        `That workspace is no longer open${account.name ? ", or is not shared with you" : ""}.`,
-      );
+    if (news) this.#ended(this.#id, news);
     this.#show();
   });
 
