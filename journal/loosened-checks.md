@@ -135,3 +135,10 @@ Seed 29011440 blamed a right 409. A workspace had moved a feature into a receipt
 
 `test_a_restored_collection_refuses_the_past_that_an_override_tore` failed in 4 of 64 runs, at its demand that the original refuses some history. In eight such clusters that were looked at, the override had not
 left a feature whose id's shard kept the commit while an area's lost it, so there was nothing to refuse. No command places a shard, so the test now takes another cluster in that case, and compares the copy in each. It passed 64 of 64.
+
+A reviewer (a model) who wrote neither read two expected failures that became plain tests, and left both as they are:
+
+| Check | Verdict |
+| --- | --- |
+| `test_a_command_leaves_a_node_that_freezes_during_its_repeat_behind_a_balancer` allows 100 s, where it had 15 | Looser, with cause. The 15 s only cut short a wait of an hour, and the repeat's own limit is 20 s. The next step is two minutes: with that as the repeat's limit, the test failed. It now also demands exactly one pin |
+| `ManyLines.ALineWhoseHeadIsYoungerNamesTheStoppedShard`, once `OpenContention` | As strict, by reading. It has the same workload and 20 seeds, and demands of each no 429 and some 503. It would miss that some fixes got another wrong status, as it did before |

@@ -8,7 +8,7 @@
 
 **Fix.** Checkpoints that fail for three seconds are the disk's trouble. The host counts as unfit, and so hands over, once its memory is pressed too.
 
-**Test.** `BadDisk.ALeaderThatCannotSaveDataFilesHandsOverAndSaysSo`.
+**Test.** `BadDisk.ALeaderThatCannotSaveDataFilesHandsOverAndSaysSo`. It fails if failed checkpoints are not noted, and also if they leave the host fit. So does the test below, which alone fails if they count for only three seconds.
 
 **Cost.** None.
 

@@ -8,7 +8,7 @@
 
 **Fix.** The worker reads the whole stretch. If the disk refuses, it marks the file. The next search that misses something there meets the damage, which has the replica repaired.
 
-**Test.** `StoreTest.APatientReadMeetsABlockThatCannotBeRead`.
+**Tests.** `StoreTest.APatientReadMeetsABlockThatCannotBeRead` fails if the file is not marked. It passes if only the last byte is read, since its whole disk fails. `APatientReadFetchesAllThatItMissed` fails then.
 
 **Cost.** A worker copies what a cold read missed. That was not timed.
 

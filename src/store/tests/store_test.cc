@@ -139,6 +139,18 @@ TEST_F(StoreTest, APatientReadMeetsABlockThatCannotBeRead) {
   EXPECT_THROW(search(), Damaged);
 }
 
+// Any sector of a block may be the bad one.
+TEST_F(StoreTest, APatientReadFetchesAllThatItMissed) {
+  write_and_flush(1);
+  const FileHandle data = checkpoint(store)->files.front();
+  PatientRead patient(env, kRows);
+  patient.note_miss(data, 100, 4099, 1);
+  const uint64_t before = env.disk().bytes_moved(1);
+  Scope scope;
+  ASSERT_TRUE(world.run(start(env, scope, patient.fetch())).value());
+  EXPECT_EQ(env.disk().bytes_moved(1) - before, 4000);
+}
+
 TEST_F(StoreTest, SearchesAloneBringEditsIntoOneFile) {
   write_and_flush(1);
   const auto edit = [&](uint32_t first) {
