@@ -9,12 +9,18 @@ import { OwnEdits } from "./own-edits.js";
 import { persistent } from "./persistent.js";
 import { acceptsPartsLeft } from "./rebase.js";
 
-// What became of a workspace that is not listed as open.
-async function fateOf(id, signal) {
+const LANDED = "That workspace has been committed.";
+
+async function hasLanded(id, signal) {
   const described = await get(`/workspaces/${id}`, { signal }).catch((error) => {
     if (isPassing(error)) throw error;
   });
-  if (described?.state === "committed") return "That workspace has been committed.";
+  return described?.state === "committed";
+}
+
+// What became of a workspace that is not listed as open.
+async function fateOf(id, signal) {
+  if (await hasLanded(id, signal)) return LANDED;
   return `That workspace is no longer open${account.name ? ", or is not shared with you" : ""}.`;
 }
 
@@ -180,6 +186,8 @@ export class Workspaces {
       ownEdits.note(edits);
     } catch (error) {
       this.list(); // An approval may have ended.
+      // The page may have seen the landing while it waited in vain for the reply.
+      if (id !== this.#id && isPassing(error) && (await hasLanded(id).catch(() => false))) return say(LANDED);
       if (error.status === 412) await this.#refuseUnlisted(id);
       const needsRebase = error.status === 409 || error.problem?.code === "collection-deleted";
       if (needsRebase && id === this.#id) return this.clashes.offerRebase(error.message);

@@ -1,6 +1,7 @@
 """The map page says truly what became of a workspace, and of a save that a gateway has answered."""
 
 import pytest
+from cluster import wait_until
 from service import point
 
 from map_page.test_map_slips import proxy  # noqa: F401
@@ -30,8 +31,19 @@ def edit(own_map, proxy, page):  # noqa: F811
 
 def test_a_commit_whose_reply_is_lost_is_said_to_have_landed(own_map, edit, proxy, page):  # noqa: F811
     proxy.fault = Fault("POST", "/commit", "garble")
-    page.click("#commit", then="has been committed. This is the live map")
+    page.click("#commit", then="has been committed")
     assert len(own_map.ids("paths")) == 1
+
+
+def test_a_late_failure_does_not_hide_that_the_workspace_has_landed(edit, proxy, page):  # noqa: F811
+    proxy.fault = Fault("POST", "/commit", "stall")
+    page.click("#commit")
+    wait_until(lambda: proxy.hits)
+    edit.post("/commit")
+    page.wait_for("#message", "This is the live map")
+    proxy.release.set()
+    wait_until(page.find("#commit").is_enabled)
+    page.wait_for("#message", "has been committed")
 
 
 def test_a_discard_that_comes_after_a_commit_says_so(own_map, edit, proxy, page):  # noqa: F811
