@@ -2,10 +2,10 @@
 
 from access.test_credits import credited
 from cluster import varde, wait_until
-from service import delete, insert, point, update
+from service import delete, insert, next_link, point, update
 from staff import Staff
 
-from upgrade.releases import V030, from_each_release
+from upgrade.releases import V030, V040, from_each_release
 from upgrade.test_upgrade import PATIENCE
 from upgrade.test_versions import FORMAT
 
@@ -67,3 +67,20 @@ def test_old_approvals_stand_only_for_whole_changes_and_old_refusals_stay(make_c
         edit.post("/commit", {}, 410, headers=keyed)
         edit.post("/commit")
     assert staff.root.ids(roads) == []
+
+
+def test_a_listing_that_leaves_out_changes_goes_on_at_an_old_node(make_cluster):
+    with V040.installed():
+        staff = Staff(make_cluster(nodes=3, tls=True))
+    new, old = staff.cluster.nodes[:2]
+    hidden, roads = staff.root.collection(), staff.root.collection()
+    eva = staff.hire("eva", 0, role="editor", collections=[roads])
+    edit = staff.kari.workspace(reviewers=["eva"])
+    edit.commit(*(insert(name, point(10 + n, 60)) for n in range(5) for name in (hidden, roads)))
+    new.stop()
+    new.start()
+    review = eva.visit(edit)
+    wait_until(lambda: review.call("GET", "/changes", None).ok, PATIENCE)
+    first = review.get("/changes", limit=3)
+    rest = review.get(next_link(first).replace(new.url, old.url))
+    assert len(first["changes"] + rest["changes"]) == 5

@@ -13,6 +13,7 @@ constexpr size_t kFirstWave = 2, kWidestWave = 64, kMarksPerWave = 32'768;
 // Writes that changed nothing are passed over. So many of them end a page, so that it comes in time.
 constexpr size_t kMostUnchanged = 20'000, kMostUnchangedBytes = 64 << 20;
 constexpr uint32_t kMarksAfterUnchanged = 2048;
+constexpr Format kPartialListingsFormat = 5;
 
 struct ChangesCursor {
   static constexpr char kTag = 'o';
@@ -135,6 +136,8 @@ class Lister {
       }
       if (full) break;
     }
+    // The next page may be asked of an older node, which could not read the mark.
+    if (context_.catalog.format() < kPartialListingsFormat) cursor_.shown.partial = false;
     page.next = sign(context_, cursor_);
     co_return page;
   }

@@ -1,0 +1,9 @@
+# A limited reviewer's listing got 400 during an upgrade
+
+- **Found by** an independent tester (a model) of the upgrade from 0.4.0. No release had it.
+- **Showed as** 400 "malformed encoding" when an old node was asked for the second page of a workspace's changes, some of which the reviewer could not read.
+- **Cause.** The cursor marked the listing as partial, in a field of format 5, whatever the cluster's format.
+- **Fix.** Until the upgrade has ended, cursors go without the mark. The last page's `shown` keeps it, since that value must be refused anyway.
+- **Elsewhere.** Of the signed tokens, only the feed's cursor has gained a field too, and it waits for the format.
+- **Test.** `test_a_listing_that_leaves_out_changes_goes_on_at_an_old_node`.
+- **Cost.** During an upgrade, `shown` tells only of what the last page left out. A reviewer whose rights are then widened can approve without listing again, as at any node of 0.4.0.
