@@ -344,3 +344,15 @@ def test_a_history_names_each_commit_for_a_revert(own_map):
     for version in versions:
         live.post(f"/commits/{version['commit']}/revert?pick={version['pick']}", status=201)
     live.post(f"/commits/{versions[1]['commit']}/revert?pick={versions[2]['pick']}", status=404)
+
+
+@pytest.mark.parametrize("born", [point(1, 1), feature(None)], ids=["with a geometry", "without"])
+def test_a_feature_that_a_revert_revives_and_deletes_again_leaves_nothing_to_clash(live, born):
+    roads = live.collection(historySeconds=3600)
+    [road] = live.add(roads, born)
+    deletion = fix(live, delete(roads, road))
+    mine, theirs = revert(live, deletion), revert(live, deletion)
+    mine.commit(delete(roads, road))
+    theirs.post("/commit")
+    mine.post("/commit")
+    assert live.ids(roads) == [road]

@@ -193,8 +193,10 @@ void Draft::put(const FeatureKey& key, const Lookup& was, const std::optional<Ro
                 std::optional<Bytes> image, Edit edit, bool new_id) {
   ++record.edition;
   written_.insert(key.collection);
-  // Anyone may take a name, and the workspace has then deleted what they made.
-  const bool is_a_name = key.id.home >= kOffMap && !new_id;
+  // Anyone may take a name, and the workspace has then deleted what they made. A feature that was born
+  // without a geometry has its home among the names, but need not have one.
+  const bool is_a_name =
+      key.id.home >= kOffMap && !new_id && (!was.image || !was.image->feature().client_id().empty());
   edit.is_void = !base && !image;
   if (edit.is_void && !is_a_name) return unwrite(key, was);
   if (base) keep_history_of(key.id, base);
