@@ -167,8 +167,12 @@ size_t count_nodes(const std::vector<uint64_t>& replicas) {
 }
 
 void diagnose_nodes(const Json& cluster, std::set<uint64_t>& up, std::vector<std::string>& problems) {
-  const bool can_spare_one = catalogue_trouble(cluster).empty() &&
-                             Array(cluster["nodes"]).size() > Array(cluster["catalogue"]["replicas"]).size();
+  size_t staying = 0;
+  for (const Element node : cluster["nodes"]) staying += bool(node["draining"]) ? 0 : 1;
+  const auto can_spare = [&](Element node) {
+    return catalogue_trouble(cluster).empty() &&
+           (bool(node["draining"]) || staying > Array(cluster["catalogue"]["replicas"]).size());
+  };
   for (const Element node : cluster["nodes"]) {
     const uint64_t id = node["id"], free = node["freeBytes"];
     if (const std::string_view why = text_or_empty(node["trouble"]); !bool(node["up"]) && !why.empty()) {
@@ -179,7 +183,7 @@ void diagnose_nodes(const Json& cluster, std::set<uint64_t>& up, std::vector<std
       problems.push_back(
           fmt::format("Node {0} is down. Start it again. If its disk is gone, start an empty one with --join "
                       "and --replace {0}{1}.",
-                      id, can_spare_one ? fmt::format(", or run `varde admin remove {}`", id) : ""));
+                      id, can_spare(node) ? fmt::format(", or run `varde admin remove {}`", id) : ""));
       continue;
     }
     up.insert(id);
