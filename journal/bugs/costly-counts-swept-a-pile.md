@@ -10,4 +10,5 @@
 - **Test.** `CountsOfAPile.WithACostlyFilterEarnTheirTimeAndLetOthersThrough`, in simulated time. It replaces the expected failure.
 - **Cost.** In single runs, one such count took 3.0 s instead of 1.4 s, and the 32 all got their answer after 78 s on one core. Counts of 60,000 long lines under such filters took 0.06 to 0.4 s, against 0.07 to 0.35 s.
 - **Not done.** Giving up a sweep that is late would also cover cheap filters. But among wide features each request would then waste seconds and get hardly further.
-  So a sweep, whose tests are under 1 s alone, still fails on a thread that is too crowded to end it in 8 s.
+  So a sweep, whose tests are under 1 s alone, still fails on a thread that is too crowded to end it in 8 s:
+  `OpenCountsOfAPile.WithACheapFilterEarnTheirTimeOnACrowdedThread`. In simulation that took turns of 40 ms, and at 20 ms all of 32 counts were answered.

@@ -7,4 +7,4 @@
 - **Tried before.** Reporting every word after a reboot [voided right dates](reboot-apart-voided-right-dates.md).
 - **Tests.** `Dates.AreRefusedWhicheverNodeThatStartedApartLosesItsDiskWhileTheOthersReboot`, beside `Dates.OutlastTheAbsenceOfANodeThatHadOnlyAPeersWord`.
 - **Cost.** A field of format 5, sent only while a guess is unconfirmed. A reboot of a hearer before the meeting now has right dates refused, as one of the guesser does.
-- **Left.** Nobody sends the mark until an upgrade has ended. A hearer writes it down within a second, so it is lost if the guesser's disk and all hearers' power go in that time.
+- **Left.** Nobody sends the mark until an upgrade has ended: `OpenDates.AreTrueOrRefusedIfTheNodeThatGuessedIsLostDuringAnUpgrade`. A hearer writes it down within a second, so it is lost if the guesser's disk and all hearers' power go in that time.

@@ -7,4 +7,4 @@
 - **Rejected.** Exiting with 2 for any gap, since a `stop` leaves one on purpose. Looking for parts without an index, since an idle link has no parts.
 - **Test.** `test_a_lost_index_is_trouble_until_it_is_put_back`.
 - **Cost.** One more pass over the links' names every 16 steps.
-- **Left.** The next archiver lists the gap, and no longer calls it trouble: the record does not say why there is one.
+- **Left.** The next archiver lists the gap, and no longer calls it trouble: the record does not say why there is one. See `test_a_lost_index_is_still_trouble_for_the_next_archiver`.

@@ -8,8 +8,8 @@ from failures.test_lost_disks import Machines, replicas
 from known import ever, fails_from_here
 from service import Service
 
-from backup.test_archive import start
-from backup.test_kept_moments import add_road, roads_in
+from backup.test_archive import archived, spans, start
+from backup.test_kept_moments import add_road, roads_in, trouble
 from backup.test_lost_parts import is_listed
 
 
@@ -41,3 +41,21 @@ def test_a_founder_from_its_days_alone_archives_no_false_moments(tmp_path, state
     varde("backup", "verify", folder)
     fails_from_here(request, "neither its disk nor the archive knows that the cluster grew")
     assert not listed or roads_in(folder, "--at", commit) == 1
+
+
+def test_a_lost_index_is_still_trouble_for_the_next_archiver(make_cluster, tmp_path, request):
+    cluster, folder = make_cluster(nodes=1), tmp_path / "archive"
+    live = Service(cluster.url)
+    live.collection(id="roads")
+    start(live, folder)
+    moment = archived(live, add_road(live))
+    [index] = folder.glob(f"index/{0:016x}-{'?' * 16}")
+    index.unlink()
+    wait_until(lambda: spans(live) and not is_listed(live, moment))
+    wait_until(lambda: "an index is missing" in trouble(live))
+    cluster.nodes[0].kill()
+    cluster.up()
+    live = Service(cluster.url)
+    archived(live, add_road(live))
+    fails_from_here(request, "the record does not say why there is a gap")
+    assert ever(lambda: "an index is missing" in trouble(live), 5)

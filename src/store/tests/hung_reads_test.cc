@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "store/cache/patient_read.h"
 #include "store/files/segment_format.h"
 #include "store/run.h"
@@ -30,6 +32,25 @@ TEST(HungRead, OfASearchIsNoticedUntilItReturns) {
   ASSERT_TRUE(host.world.run(start(host.env, scope, patient.fetch())).value());
   EXPECT_TRUE(has_hung);
   EXPECT_FALSE(host.files.hangs_after(1min).read);
+}
+
+TEST(OpenHungRead, OfAMergeIsNoticed) {
+  TestHost host;
+  Store store(host.context());
+  std::optional<FilePool::Hangs> noticed;
+  for (uint32_t file = 0; file < 16 && !noticed; ++file) {
+    for (uint32_t row = 0; row < 1000; ++row) {
+      const FeatureId id{key_of({row, file}), row};
+      store.put({.collection = 1}, Feature(make_note(id, box_of(id.home), Bytes(100, 'x'))),
+                Timestamp{file + 1});
+    }
+    ASSERT_TRUE(host.checkpoint(store));
+    host.env.disk().within_data_read = [&] { noticed = host.files.hangs_after(1h); };
+    host.settle(store);
+    host.env.disk().within_data_read = nullptr;
+  }
+  ASSERT_TRUE(noticed) << "nothing has read a file";
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(noticed->read || noticed->write), "");
 }
 
 }  // namespace

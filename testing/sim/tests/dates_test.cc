@@ -199,7 +199,11 @@ uint64_t seed_with_a_town_on_each_side() {
 // Some nodes start with wrong clocks while they reach no others, and build a house.
 struct StartApart : MissedLeap {
   StartApart(Duration error, bool with_the_catalogue)
-      : MissedLeap(ClusterOptions().release, seed_with_a_town_on_each_side()) {
+      : StartApart(error, with_the_catalogue, ClusterOptions().release, seed_with_a_town_on_each_side()) {}
+
+  // Those nodes start with the newest program, whatever the others have.
+  StartApart(Duration error, bool with_the_catalogue, const Release& release, uint64_t seed)
+      : MissedLeap(release, seed) {
     const auto is_beside = [&](const ShardState& shard) {
       return std::ranges::is_permutation(shard.replicas, survey.catalogue);
     };
@@ -211,6 +215,7 @@ struct StartApart : MissedLeap {
     stage.world.run_for(2s);
     for (const NodeId id : team) {
       stage.cluster.node(id).crash(Crash::process);
+      stage.cluster.node(id).install(ClusterOptions().release);
       set_wall_clock(stage.cluster.node(id), error);
       for (NodeId other = 1; other <= stage.cluster.nodes(); ++other) {
         if (team.contains(other)) continue;
@@ -354,6 +359,23 @@ TEST(OpenDates, AreTrueOrRefusedWhileNodesWithWrongClocksAreStillApart) {
   const Answered found = apart.search(apart.without_the_house);
   ASSERT_EQ(found.status, 200) << found.body;
   EXPECT_NONFATAL_FAILURE(EXPECT_THAT(found.document.features, SizeIs(0)), "");
+}
+
+TEST(OpenDates, AreTrueOrRefusedIfTheNodeThatGuessedIsLostDuringAnUpgrade) {
+  uint64_t seed = 1;
+  while (MissedLeap(kLastRelease, seed).place_apart() == kTowns) ASSERT_LT(++seed, 100);
+  bool is_misdated = false;
+  for (int lost = 0; lost < 3 && !is_misdated; ++lost) {
+    StartApart apart(-10s, /*with_the_catalogue=*/false, kLastRelease, seed);
+    SimNode& node = apart.stage.cluster.node(*std::next(apart.team.begin(), lost));
+    node.crash(Crash::power);
+    node.replace_disks();
+    apart.meet(Crash::power);
+    const Answered found = apart.search(apart.without_the_house);
+    ASSERT_THAT(found.status, testing::AnyOf(200, 400)) << found.body;
+    is_misdated = !found.document.features.empty();
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_misdated), "");
 }
 
 TEST(Dates, AreRefusedAfterALeapThatTheCatalogueWasDownForDuringAnUpgrade) {

@@ -1,0 +1,57 @@
+"""Known issues of single sign-on."""
+
+import subprocess
+from concurrent.futures import ThreadPoolExecutor
+from secrets import token_hex
+
+from cluster import ROOT, wait_until
+from known import ever, fails_from_here
+from provider import running_provider
+from service import point
+from staff import Staff
+
+from access.test_sign_on import set_issuer
+
+READING_THREADS = 16
+
+
+def test_a_withdrawn_key_ends_while_a_lone_nodes_reads_hang(make_cluster, tmp_path, monkeypatch, request):
+    library, hang = tmp_path / "hanging_reads.so", tmp_path / "hang"
+    subprocess.run(
+        ["clang-19", "-shared", "-fPIC", "-o", library, ROOT / "tests/hanging_reads.c"], check=True
+    )
+    staff = Staff(make_cluster(nodes=1, threads=1, memory="64MB", tls=True))
+    [node] = staff.cluster.nodes
+    roads = staff.root.collection()
+    while not any(file.stat().st_size > 1 << 20 for file in node.data.rglob("*.data")):
+        staff.root.add(roads, *(point(n / 10, 60, note=token_hex(2000)) for n in range(300)))
+    with running_provider(tmp_path) as provider, ThreadPoolExecutor(READING_THREADS) as pool:
+        staff.root.call("PUT", "/groups/editors", 204, json={"role": "editor"})
+        set_issuer(staff, provider)
+        node.stop()
+        with monkeypatch.context() as patch:
+            patch.setenv("LD_PRELOAD", str(library))
+            patch.setenv("HANG", str(hang))
+            staff.cluster.up()
+        old, search = provider.token("kari", "editors"), f"/collections/{roads}/items"
+
+        def status(token, path="/workspaces"):
+            return staff.bearer(token).call("GET", path, None).status_code
+
+        def all_threads_hang():
+            list(pool.map(status, [old] * READING_THREADS, [search] * READING_THREADS))
+            return node.log.read_text().count("a read hangs") >= READING_THREADS
+
+        wait_until(lambda: status(old) == 200)
+        hang.touch()
+        try:
+            wait_until(all_threads_hang, 60)
+            provider.add_key("second")
+            del provider.published["first"]
+            new = provider.token("kari", "editors", key="second")
+            has_ended = ever(lambda: status(new) and status(old) == 401, 8)
+        finally:
+            hang.unlink()
+        wait_until(lambda: status(new) and status(old) == 401, 60)
+    fails_from_here(request, "the keys are fetched on the threads that read the disk")
+    assert has_ended
