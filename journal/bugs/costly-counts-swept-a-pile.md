@@ -12,3 +12,6 @@
 - **Not done.** Giving up a sweep that is late would also cover cheap filters. But among wide features each request would then waste seconds and get hardly further.
   So a sweep, whose tests are under 1 s alone, still fails on a thread that is too crowded to end it in 8 s:
   `OpenCountsOfAPile.WithACheapFilterEarnTheirTimeOnACrowdedThread`. In simulation that took turns of 40 ms, and at 20 ms all of 32 counts were answered.
+
+**What a tester of the fix (a model) found.** If only every tenth text was long, the counts still got 503, since the walk judged its tests by the last row alone. It now judges by their mean
+(`CountsOfAPile.WithAFewLongTextsEarnTheirTime`). Ten such counts at once, which had all failed, ended after 19 s. One alone took 4.5 s instead of 3.3 s, in single runs on a crowded machine.

@@ -82,7 +82,7 @@ bool Tally::walk(const Store& store, Stack& stack, Evaluator& evaluator, SearchR
     }
     from_ = *key;
     visited_ = position;
-    has_costly_tests_ = read_.filter() != nullptr && read_.cost(row.feature) > kCostlyTest;
+    if (read_.filter() != nullptr) excess_of_tests_ += read_.cost(row.feature) - kCostlyTest;
     stride_.passed_over -= stride_.passed_over > 0 ? 1 : 0;
     if (level != Walk::kShows && !std::exchange(knows_hidden, true)) stack.find_hidden(walk_->keys_at_hand());
     if (!stack.hides(row.feature.id(), level)) consider(evaluator, row, reply);
@@ -121,7 +121,7 @@ bool Tally::step(const ShardState& state, Evaluator& evaluator, SearchReply& rep
   if (const auto layer = store.layers().find(stack->bottom());
       stack->flat() && layer != store.layers().end() &&
       stride_.passed_over > layer->second.rows + layer->second.old_versions && !starts_within_a_key() &&
-      !(request_.ordered && has_costly_tests_) && read_.cost() * layer->second.rows < kLongestSweep) {
+      !(request_.ordered && excess_of_tests_ > 0ns) && read_.cost() * layer->second.rows < kLongestSweep) {
     sweep_.emplace(store, layer->first, request_.overlay ? request_.overlay->base : reply.at, read_.area());
     reply.count = reply.digest = 0;  // It begins again.
     reply.roster.clear();

@@ -48,8 +48,9 @@ class Tally {
   Duration spent_{};
   std::optional<Instant> began_;
   bool is_late_ = false;  // It should answer soon, which earns its request more time.
-  // Its tests cost a walk more than the rows that it passes over. So a sweep would save little.
-  bool has_costly_tests_ = false;
+  // What a walk's tests have cost beyond the rows that it passes over. If positive, a sweep would save
+  // little.
+  Duration excess_of_tests_{};
   std::optional<Instant>
       missed_at_;  // When the last step ended, if it has to wait for the disk or another thread.
 };

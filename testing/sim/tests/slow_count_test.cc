@@ -68,11 +68,15 @@ TEST_F(SlowCount, HasThatTimeAlsoInACommit) {
 
 constexpr size_t kCommits = 4, kEach = 5000, kCounts = 32;
 
-void add_a_pile(Stage& stage) {
+void add_a_pile(Stage& stage, const std::string& every_tenth_text = "abab") {
   ASSERT_EQ(stage.ask(1, check::post("/collections", R"({"id":"marks"})")).status, 201);
-  const std::vector<std::string> writes(
-      kEach, R"({"op":"insert","collection":"marks","feature":{"type":"Feature","properties":{"t":"abab"},)"
-             R"("geometry":{"type":"Point","coordinates":[10,60]}}})");
+  std::vector<std::string> writes(kEach);
+  for (size_t i = 0; i < kEach; ++i) {
+    writes[i] =
+        fmt::format(R"({{"op":"insert","collection":"marks","feature":{{"type":"Feature",)"
+                    R"("properties":{{"t":"{}"}},"geometry":{{"type":"Point","coordinates":[10,60]}}}}}})",
+                    i % 10 == 0 ? every_tenth_text : "abab");
+  }
   const Bytes body = fmt::format(R"({{"writes":[{}]}})", fmt::join(writes, ","));
   for (size_t i = 0; i < kCommits; ++i)
     ASSERT_EQ(stage.cluster.call(1, check::post("/transactions", body))->status, 200);
@@ -104,6 +108,19 @@ TEST(CountsOfAPile, WithACostlyFilterEarnTheirTimeAndLetOthersThrough) {
     ASSERT_TRUE(reply) << reply.error().detail;
     ASSERT_THAT(reply->body, testing::HasSubstr(fmt::format(R"("count":{},)", kCommits * kEach)));
   }
+}
+
+TEST(CountsOfAPile, WithAFewLongTextsEarnTheirTime) {
+  Stage stage({.nodes = 1});
+  ASSERT_NO_FATAL_FAILURE(add_a_pile(stage, std::string(4000, 'a')));
+  const HttpRequest count =
+      check::get("/collections/marks/count?filter=ACCENTI(CASEI(t))%20NOT%20LIKE%20'%25a_b%25x%25'");
+  stage.world.costs = CpuCosts{.turn = 8ms};
+  const Duration began = stage.world.now();
+  const Result<HttpResponse> reply = *stage.cluster.run(stage.cluster.send(0, count, 10min));
+  ASSERT_TRUE(reply) << reply.error().detail;
+  EXPECT_THAT(reply->body, testing::HasSubstr(fmt::format(R"("count":{},)", kCommits * kEach)));
+  EXPECT_GT(stage.world.now() - began, 8s);  // The time that it has without earning any.
 }
 
 // It changes to a sweep, which cannot end early and so earns no time.
