@@ -84,3 +84,21 @@ def test_a_listing_that_leaves_out_changes_goes_on_at_an_old_node(make_cluster):
     first = review.get("/changes", limit=3)
     rest = review.get(next_link(first).replace(new.url, old.url))
     assert len(first["changes"] + rest["changes"]) == 5
+
+
+def test_a_save_that_changed_nothing_earns_no_share_in_a_change_at_an_old_node(make_cluster):
+    with V040.installed():
+        staff = Staff(make_cluster(nodes=3, tls=True))
+    new = next(node for node in staff.cluster.nodes if node.url == staff.kari.url)
+    roads = staff.root.collection(historySeconds=3600)
+    [road] = staff.root.add(roads, point(10, 60, width=1))
+    edit = staff.kari.workspace(editors=["ola"])
+    new.stop()
+    new.start()
+    wait_until(lambda: edit.call("GET", "/changes", None).ok, PATIENCE)
+    edit.commit(update(roads, road, width=1))
+    at_old = staff.ola.visit(edit)
+    wait_until(lambda: at_old.call("GET", "/changes", None).ok, PATIENCE)
+    at_old.commit(update(roads, road, width=2))
+    edit.post("/commit")
+    assert credited(staff, roads, road) == ["ola"]

@@ -30,8 +30,9 @@ Authorship::Authorship(const Context& context, const WorkspaceRecord& workspace,
 
   const FieldSet changed = difference(was.visible(), image);
   // A save that changes nothing still lands as a version. It is the saver's, until someone makes a change.
+  // A node of 0.4.0 would keep the saver beside that writer.
   if (changed.empty()) {
-    if (writers_.empty()) writers_.push_back({account});
+    if (writers_.empty() && context.catalog.format() >= kCreditsFormat) writers_.push_back({account});
     return;
   }
   if (writers_.size() == 1 && writers_.front().fields.empty()) writers_.clear();
