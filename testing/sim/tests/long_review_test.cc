@@ -1,8 +1,10 @@
 // A workspace whose review or whose rules take longer than a request has. A slow processor, or slow messages,
 // stand in for millions of features.
 #include <fmt/ranges.h>
+#include <gmock/gmock.h>
 #include <gtest/gtest-spi.h>
-#include <gtest/gtest.h>
+
+#include <boost/algorithm/string/replace.hpp>
 
 #include "base/env/planned_stop.h"
 #include "sim/stage.h"
@@ -22,8 +24,8 @@ std::string inserts(int count, FunctionRef<std::string(int)> feature) {
 }
 
 // They lie aslant, so their boxes all meet.
-std::string strips() {
-  return inserts(800, [](int i) {
+std::string strips(int count = 800) {
+  return inserts(count, [](int i) {
     return fmt::format(
         R"({{"type":"Feature","properties":{{}},"geometry":{{"type":"Polygon","coordinates":)"
         "[[[10.{0:04}0,60],[10.{0:04}5,60],[11.{0:04}5,61],[11.{0:04}0,61],[10.{0:04}0,60]]]}}}}",
@@ -155,6 +157,39 @@ TEST(LongCheck, OfAKeyedTransactionsPolygonsEnds) {
 TEST(OpenLongCheck, OfATransactionsPolygonsEnds) {
   const int status = status_of_slow(check::post("/transactions", strips()));
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status, 200), "429");
+}
+
+// Waiting behind the others' batches earns no time.
+TEST(OpenLongCheck, OfManyLandingsAtOnceEnds) {
+  constexpr size_t kLandings = 40;
+  Stage stage({.nodes = 1});
+  std::vector<HttpRequest> commits;
+  while (commits.size() <= kLandings) {
+    const std::string name = fmt::format("plots{}", commits.size()), root = stage.open_workspace();
+    const auto post = [&](const std::string& target, const std::string& body) {
+      return stage.ask(1, check::post(target, boost::replace_all_copy(body, "plots", name))).status;
+    };
+    ASSERT_EQ(post("/collections", kPlots), 201);
+    ASSERT_EQ(post(root + "/transactions", strips(100)), 200);
+    commits.push_back(check::post(root + "/commit"));
+  }
+  stage.for_each_env([](SimEnv& env) { env.job_time = 300ms; });
+  ASSERT_EQ((*stage.cluster.run(stage.cluster.send(0, commits.back(), 10min)))->status, 200);
+  commits.pop_back();
+
+  Scope scope;
+  std::vector<Future<Result<HttpResponse>>> landings;
+  for (const HttpRequest& commit : commits)
+    landings.push_back(start(stage.cluster.clients(), scope, stage.cluster.send(0, commit, 10min)));
+  size_t refused = 0;
+  for (const auto& landing : landings) {
+    const Result<HttpResponse> reply = *stage.world.run(landing);
+    ASSERT_TRUE(reply) << reply.error().detail;
+    if (reply->status == 200) continue;
+    ASSERT_THAT(reply->body, testing::HasSubstr("its rules take too long to check"));
+    ++refused;
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(refused, 0), "");
 }
 
 enum class Upset { nothing, split, failover };
