@@ -170,28 +170,27 @@ def test_a_unit_is_never_listed_with_an_element_of_its_name(cluster, tmp_path, i
 
 
 @pytest.mark.parametrize("prefix", ["x", "xlink"])
-def test_a_link_is_never_listed_with_an_element_of_its_name(read, tmp_path, prefix):
+def test_a_link_is_never_listed_with_an_element_of_its_name(cluster, tmp_path, prefix):
     link = f'<a:k xmlns:{prefix}="http://www.w3.org/1999/xlink" {prefix}:href="u">1</a:k>'
-    (found,) = read(gml(tmp_path, f"{spot()}{link}<a:k_href>v</a:k_href>"))
-    assert found["properties"] == {"k": "1", "k_href": "v"}
+    done = load(cluster, tmp_path.name, gml(tmp_path, f"{spot()}{link}<a:k_href>v</a:k_href>"), check=False)
+    assert done.returncode == 1 and '"k_href" and the href of "k" would share one field' in done.stderr
 
 
-@pytest.mark.parametrize("is_first", [True, False])
+@pytest.mark.parametrize("second_shape", ["", spot().replace("a:g>", "a:h>")], ids=["one shape", "two"])
 @pytest.mark.parametrize(
     ("nested", "own", "meant"),
     [
-        ("<gml:name>in</gml:name>", "<gml:name>own</gml:name>", {"b|name": "in", "name": "own"}),
-        ("<a:n>in</a:n>", "<a:n>own</a:n><a:n_>too</a:n_>", {"b|n": "in", "n": "own", "n_": "too"}),
-        ("<a:n>in</a:n>", "<a:n_>too</a:n_><a:n>own</a:n>", {"b|n": "in", "n": "own", "n_": "too"}),
-        (WIDTH, FEET, {"width": "4", "b|width_uom": "m", "width_uom": "feet"}),
+        ('uom="cm"', "", {"n_uom": "cm"}),
+        ('lang="en"', "", {"n_lang": "en"}),
+        ('x:href="u"', 'x:href="v"', {"n_href": "u", "n_href_": "v"}),
     ],
+    ids=["unit", "language", "link"],
 )
-def test_a_features_own_element_keeps_its_name_beside_a_nested_one(
-    read, tmp_path, is_first, nested, own, meant
-):
-    insides = [f"<a:b>{nested}</a:b>", own][:: 1 if is_first else -1]
-    found = read(gml(tmp_path, *(inside + spot() for inside in insides)))
-    assert {key: value for one in found for key, value in one["properties"].items() if value} == meant
+def test_namesakes_keep_their_own_attributes(read, tmp_path, nested, own, meant, second_shape):
+    twins = f"<a:b><a:n {nested}>in</a:n></a:b><a:n {own}>own</a:n>"
+    (found,) = read(gml(tmp_path, spot() + second_shape + twins))
+    assert bool(found["properties"].pop("h", None)) == bool(second_shape)
+    assert found["properties"] == {"n": "in", "n_": "own"} | meant
 
 
 @pytest.mark.parametrize("tag", ["name", "description", "identifier"])

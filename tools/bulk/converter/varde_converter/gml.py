@@ -76,28 +76,9 @@ def _keep_dimensions(dataset: gdal.Dataset, found: gdal.Dataset) -> gdal.Dataset
     return dataset
 
 
-def _describe(alone: str, folder: str) -> ElementTree.Element:
-    """GDAL's own description of the file, which is then file.gml in that folder."""
-    os.symlink(alone, link := f"{folder}/file.gml")
-    gdal.OpenEx(link, gdal.OF_VECTOR, open_options=["WRITE_GFS=YES", "DOWNLOAD_SCHEMA=NO"])
-    return ElementTree.parse(f"{folder}/file.gfs").getroot()
-
-
-def _better_names(path: str, layer: ogr.Layer) -> dict[str, str]:
-    """A nested element that comes first gets its bare name, and the feature's own of that name gets a _.
-    These are the names that GDAL gives them in the other order."""
-    names = {field.GetName() for field in fields_of(layer)}
-    if not any(name + "_" in names for name in names):
-        return {}
-    with tempfile.TemporaryDirectory() as folder:
-        paths = {
-            field.findtext("Name", ""): field.findtext("ElementPath", "")
-            for kind in _describe(_alone(path), folder).iter("GMLFeatureClass")
-            if kind.findtext("Name") == layer.GetName()
-            for field in kind.iter("PropertyDefn")
-        }
-    moved = [(name, own) for name, own in paths.items() if name != own and own in paths]
-    return {name: paths[name] for pair in moved for name in pair}
+def _ask_for_attributes(are_wanted: bool) -> None:
+    """This holds for every dataset that is opened afterwards."""
+    gdal.SetConfigOption("GML_ATTRIBUTES_TO_OGR_FIELDS", "YES" if are_wanted else None)
 
 
 def _with_all_geometries(alone: str, found: gdal.Dataset, survey: Survey) -> gdal.Dataset:
@@ -111,7 +92,9 @@ def _with_all_geometries(alone: str, found: gdal.Dataset, survey: Survey) -> gda
     if not several:
         return found
     with tempfile.TemporaryDirectory() as folder:
-        description = ElementTree.ElementTree(_describe(alone, folder))
+        os.symlink(alone, link := f"{folder}/file.gml")
+        gdal.OpenEx(link, gdal.OF_VECTOR, open_options=["WRITE_GFS=YES", "DOWNLOAD_SCHEMA=NO"])
+        description = ElementTree.parse(f"{folder}/file.gfs")
         for kind in description.iter("GMLFeatureClass"):
             if not (holders := several.get(kind.findtext("Name", ""))):
                 continue
@@ -122,7 +105,7 @@ def _with_all_geometries(alone: str, found: gdal.Dataset, survey: Survey) -> gda
                 for tag in ("Name", "ElementPath"):
                     ElementTree.SubElement(added, tag).text = holder
         description.write(f"{folder}/file.gfs", "utf-8")
-        return open_dataset(f"{folder}/file.gml", "FORCE_SRS_DETECTION=YES")
+        return open_dataset(link, "FORCE_SRS_DETECTION=YES")
 
 
 def open_gml(path: str, axes_as_written: bool = False) -> tuple[gdal.Dataset, gdal.Dataset]:
@@ -136,16 +119,12 @@ def open_gml(path: str, axes_as_written: bool = False) -> tuple[gdal.Dataset, gd
     alone = _alone(path)
 
     def read(*options: str, with_attributes: bool) -> gdal.Dataset:
-        gdal.SetConfigOption("GML_ATTRIBUTES_TO_OGR_FIELDS", "YES" if with_attributes else None)
+        _ask_for_attributes(with_attributes)
         return open_dataset(alone, "FORCE_SRS_DETECTION=YES", *options)
 
     has_more = survey.has_links or survey.has_attributes
     found = read(with_attributes=has_more)
-    taken = _taken_names(found, partial(read, with_attributes=False)) if has_more else set()
-    taken |= {
-        name for one in survey.by_name.values() for name in one.like_attributes if name.endswith("_href")
-    }
-    if taken:
+    if taken := _taken_names(found, partial(read, with_attributes=False)) if has_more else None:
         note(f"XML attributes are left out, since one would take the name of the field {excerpt(min(taken))}")
         has_more = False
         found = read(with_attributes=False)
@@ -156,6 +135,7 @@ def open_gml(path: str, axes_as_written: bool = False) -> tuple[gdal.Dataset, gd
         if _fields(needed) <= _fields(typed):
             return _keep_dimensions(typed, found), found
         note(f"{os.path.basename(schema)} lacks fields that the file has, so all are read as text")
+    _ask_for_attributes(has_more)
     whole = _keep_dimensions(_with_all_geometries(alone, found, survey), found)
     return whole, whole
 
@@ -191,9 +171,10 @@ def _check_shapes(layer: ogr.Layer, contents: Contents, survey: Survey) -> None:
 def open_layer(path: str, name: str) -> Opened:
     survey = survey_of(path)
     contents = survey.by_name[survey.lone_shape or name]
-    if units := [one for one in contents.like_attributes if one.endswith("_uom")]:
+    if contents.like_attributes:
+        element, _, attribute = (shared := min(contents.like_attributes)).rpartition("_")
         raise Refusal(
-            f"the element {excerpt(min(units))} and the uom of {excerpt(min(units).removesuffix('_uom'))} "
+            f"the element {excerpt(shared)} and the {attribute} of {excerpt(element)} "
             "would share one field; rename one of the two elements"
         )
     swaps = must_swap(survey, contents)
@@ -211,7 +192,7 @@ def open_layer(path: str, name: str) -> Opened:
     written = texts.GetLayerByName(name)
     check_types = TextReading(layer, texts) if written and texts is not dataset else None
     groups = uneven_groups(path, name, written.GetFeatureCount()) if written and contents.has_repeats else {}
-    places, better = count(), _better_names(path, layer)
+    places = count()
 
     def amend(feature: ogr.Feature, properties: Json) -> None:
         for index in range(feature.GetGeomFieldCount() if swaps else 0):
@@ -223,7 +204,6 @@ def open_layer(path: str, name: str) -> Opened:
         for key, value in properties.items() if contents.has_repeats else ():
             if isinstance(value, list):
                 properties[key] = [None if one == _NIL else one for one in value]
-        properties.update({new: properties.pop(old) for old, new in better.items() if old in properties})
         if taken := more.keys() & properties.keys():
             raise Refusal(f"its repeated elements need the name {excerpt(min(taken))}, which a field has")
         properties.update(more)
