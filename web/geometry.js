@@ -39,14 +39,19 @@ export const withMoved = (geometry, vertex, to) =>
     for (const position of path) if (coincide(position, vertex)) position.splice(0, 2, ...to);
   });
 
+// NaN if the edge has no heights.
+export function heightOn([from, onto], place) {
+  const [behind, ahead] = [getDistance(from, place), getDistance(place, onto)];
+  return from[2] + ((onto[2] - from[2]) * behind) / (behind + ahead || 1);
+}
+
 // It takes the height of its edge.
 export const withVertex = (geometry, [a, b], to) =>
   reshaped(geometry, (path) => {
     for (let i = path.length - 1; i > 0; i--) {
       const [from, onto] = [path[i - 1], path[i]];
       if (!(coincide(from, a) && coincide(onto, b)) && !(coincide(from, b) && coincide(onto, a))) continue;
-      const [behind, ahead] = [getDistance(from, to), getDistance(to, onto)];
-      const height = from[2] + ((onto[2] - from[2]) * behind) / (behind + ahead || 1);
+      const height = heightOn([from, onto], to);
       path.splice(i, 0, Number.isNaN(height) ? [...to] : [...to, height]);
     }
   });

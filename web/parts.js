@@ -3,12 +3,13 @@
 
 import { account } from "./account.js";
 import { idText, itemPath, itemsPath, get, hasMore, pages, same, searchFor, unlessAbsent } from "./api.js";
-import { coincide, edges, isLine, positions } from "./geometry.js";
+import { coincide, edges, heightOn, isLine, positions } from "./geometry.js";
 import { difference } from "./patch.js";
 import { rememberedParts } from "./splits.js";
 import * as ol from "./ol.js";
 
 const REACH_DEGREES = 5e-7; // A cut is rounded to seven decimals.
+const REACH_OF_HEIGHTS = 0.01;
 const [MOST_AT_A_JUNCTION, MOST_VERSIONS] = [100, 100];
 
 const RADIANS = Math.PI / 180;
@@ -32,6 +33,19 @@ const isReshaped = (base, version) => isLine(base?.geometry) && !same(base.geome
 const isCopy = (feature, whole, kept) =>
   [whole, kept].some((line) => line && same(feature.properties, line.properties)) &&
   edges(feature.geometry).every((edge) => isLost(edge, whole, kept));
+
+// A copy that can go without loss: its heights are the line's too. A cut has that of the edge that it was made in.
+function isMereCopy(feature, whole, kept) {
+  const vertices = [whole, kept].flatMap((line) => positions(line?.geometry));
+  const hasLinesHeight = (position) =>
+    vertices.some((vertex) => coincide(vertex, position) && vertex[2] === position[2]) ||
+    edges(whole.geometry).some(
+      (edge) => liesOn(position, edge) && Math.abs(heightOn(edge, position) - position[2]) <= REACH_OF_HEIGHTS,
+    );
+  const isFlat = (position) => position.length < 3;
+  const own = positions(feature.geometry);
+  return isCopy(feature, whole, kept) && ([...vertices, ...own].every(isFlat) || own.every(hasLinesHeight));
+}
 
 // Whether it has a stretch of `whole` that `kept` has lost, or else spans just the gap that is left.
 function takesOver(feature, whole, kept) {
@@ -98,7 +112,7 @@ async function theirParts(root, { collection, id, base, theirs }) {
       family.push(part.feature.id);
     }
   }
-  return parts;
+  return parts.map(({ feature, isSpare }) => ({ feature, isSpare: isSpare && isMereCopy(feature, base, theirs) }));
 }
 
 // The merge patch that gives a part what the merge gives its line, but for the fields in which they differ already.
@@ -111,20 +125,26 @@ function patchFor(part, line, merged) {
 
 // Gives each clash its `parts`. Each is {feature, side, merged, theirs}: the last two say what that answer does to
 // it, as a patch of its properties, or null if it goes. The parts that stay are those of the shape that is kept.
-// One in the workspace also has the `coEditors` who have written it. What they have given it is never deleted.
+// One in the workspace also has the `coEditors` who have written it. A piece that is cut off their work does not name
+// them, so where others can write or have written, only a mere copy goes.
 export async function addParts(root, clashes) {
-  const added = [];
+  const [added, writers] = [[], new Set()];
   if (clashes.some(({ base, mine }) => isReshaped(base, mine))) {
-    for await (const { changes } of pages(`${root}/changes`))
+    const { owner, editors } = await get(root);
+    for (const name of [owner, ...(editors ?? [])]) writers.add(name);
+    for await (const { changes } of pages(`${root}/changes`)) {
       added.push(...changes.filter(({ base, mine }) => !base && isLine(mine?.geometry)));
+      for (const name of changes.flatMap(({ authors }) => authors ?? [])) writers.add(name);
+    }
   }
+  const isAllMine = [...writers].every((name) => !name || name === account.name);
   const add = async (clash) => {
     const { collection, base, mine, theirs, merged } = clash;
     const isMyShape = isReshaped(base, mine);
     const authorsOf = new Map(added.filter((one) => one.collection === collection).map((one) => [one.mine, one.authors]));
     clash.parts = (isMyShape ? await myParts(root, [...authorsOf.keys()], clash) : []).map((feature) => {
       const coEditors = (authorsOf.get(feature) ?? []).filter((author) => author !== account.name);
-      const isSpare = coEditors.length === 0 || isCopy(feature, base, mine);
+      const isSpare = isAllMine || isMereCopy(feature, base, mine);
       const patch = mine && merged ? patchFor(feature, mine, merged) : {};
       return { feature, side: "mine", coEditors, merged: patch, theirs: isSpare ? null : {} };
     });

@@ -4,7 +4,7 @@ import base64
 
 import pytest
 from cluster import wait_until
-from service import delete, line, point, update
+from service import delete, insert, line, point, update
 
 from map_page.test_map_grounds import ABOVE, split
 from map_page.test_map_review import office  # noqa: F401
@@ -191,3 +191,56 @@ def test_keep_theirs_leaves_what_a_co_editor_has_made_of_a_part(client, sign_in,
     others = [one for one in ola.features("roads", track="false") if one["id"] != road]
     assert [{key: one[key] for key in content} for one in others] == ([] if work == "copied" else [content])
     assert "other part by" in card and "ola" in card
+
+
+@pytest.fixture
+def shared_road(client):
+    """Kari's workspace, in which Ola may edit, and a road there that clashes once it is changed."""
+
+    def make(*vertices):
+        client("root").collection(id="roads")
+        [road] = client("root").add("roads", line(*vertices, name="Main"))
+        workspace = id_of(client("kari").workspace(editors=["ola"]))
+        client("root").commit(update("roads", road, lanes=2))
+        return workspace, road
+
+    return make
+
+
+def reshaping(editor, id, *vertices):
+    etag = editor.call("GET", f"/collections/roads/items/{id}?track=false", 200).headers["ETag"]
+    return update("roads", id) | {"patch": {"geometry": line(*vertices)["geometry"]}, "ifMatch": etag}
+
+
+def paths_after_keeping_theirs(page, editor, road):
+    page.click("#check", then="Clashes: 1")
+    page.click("#all-theirs")
+    page.click("#rebase", then="No clashes")
+    others = [one for one in editor.features("roads", track="false") if one["id"] != road]
+    return [[tuple(vertex) for vertex in one["geometry"]["coordinates"]] for one in others]
+
+
+def test_keep_theirs_leaves_a_piece_of_a_co_editors_line(client, sign_in, page, shared_road):
+    workspace, road = shared_road(HERE, YONDER)
+    kari, ola = client("kari", workspace), client("ola", workspace)
+    first, second = (9.518, HERE[1]), (9.522, HERE[1])
+    kari.commit(reshaping(kari, road, HERE, first))
+    [part] = ola.add("roads", line(first, YONDER, THERE, name="Main"))
+    kari.commit(
+        reshaping(kari, part, first, second), insert("roads", line(second, YONDER, THERE, name="Main"))
+    )
+    sign_in("kari", workspace)
+    page.wait_for("#shown", "3 features")
+    assert paths_after_keeping_theirs(page, ola, road) == [[second, YONDER, THERE]]
+
+
+@pytest.mark.parametrize("last_height", [20, 25])
+def test_keep_theirs_leaves_a_part_with_heights_of_its_own(client, sign_in, page, shared_road, last_height):
+    workspace, road = shared_road((*HERE, 10), (*YONDER, 20))
+    kari, ola = client("kari", workspace), client("ola", workspace)
+    first, second, last = (9.518, HERE[1], 13), (9.522, HERE[1], 17), (*YONDER, last_height)
+    kari.commit(reshaping(kari, road, (*HERE, 10), first))
+    ola.add("roads", line(first, second, name="Main"), line(second, last, name="Main"))
+    sign_in("kari", workspace)
+    page.wait_for("#shown", "3 features")
+    assert paths_after_keeping_theirs(page, ola, road) == ([] if last_height == 20 else [[second, last]])
