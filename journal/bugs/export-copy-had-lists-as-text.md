@@ -11,3 +11,4 @@
 - **Second regression.** An independent tester (a model) typed `7.10` and `1E5` into a mixed column, and got 7.1 and 100000.0. A cell now counts as a number only if an export would write that number so (`test_text_that_no_export_writes_for_a_number_stays_text`). A column that is declared as JSON, as in a CSV file or a checkout, is read as before, and such text needs quotes there.
 - **Narrowed.** Text such as `7.10` or `3E501` is never read as a number, yet it still made copies of the column's numbers text. Now only text that would be misread does (`test_a_copied_number_stays_one_beside_text_that_no_export_writes_for_one`).
   For the rest, the base could list each number that no text of the column spells. That list has no bound, and cannot part `12` from `"12"`, so it was not built. A refusal would also stop the copies of such text, which are right.
+- **Third regression.** An independent tester (a model) copied the text `"12 "` in a Shapefile, and got the number 12. The narrowing judged the map's text, but the file holds it without spaces. Text is now judged so too (`test_a_copy_of_padded_text_in_a_shapefile_stays_text`).

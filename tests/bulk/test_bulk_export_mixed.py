@@ -142,6 +142,40 @@ def test_a_copied_number_stays_one_beside_text_that_no_export_writes_for_one(hou
     assert stored == {0: "7.10", 1: "3E501", 2: 3, 10: "7.10", 11: "3E501", 12: 3}
 
 
+@pytest.mark.parametrize("padded", ["12 ", " 12"])
+def test_a_copy_of_padded_text_in_a_shapefile_stays_text(houses_in, padded):
+    houses = houses_in("shp", [padded, 3])
+    source = ogr.Open(str(houses.path), 1)
+    layer = source.GetLayer(0)
+    [copy] = [one for one in layer if one["row"] == 0]
+    copy["varde_id"] = copy["varde_etag"] = None
+    copy["row"] = 10
+    copy.SetFID(-1)
+    assert layer.CreateFeature(copy) == 0
+    del layer, source
+    assert houses.send().returncode == 0
+    stored = {one["properties"]["row"]: one["properties"]["v"] for one in houses.live.features(houses.name)}
+    assert stored == {0: padded, 1: 3, 10: "12"}
+
+
+@pytest.mark.parametrize(
+    "values",
+    [["2020-01-02", "08:00:00", "unknown"], [{"a": 1}, {"b": 2}], [[2], [1, "a"]], [[{"a": 1}], [{"b": 2}]]],
+)
+def test_quotes_are_refused_in_every_field_that_is_json_to_gdal(houses_in, values):
+    houses = houses_in("geojson", values)
+    houses.edit(1, v="marked")
+    houses.path.write_text(houses.path.read_text().replace("marked", r"\"new\""))  # As QGIS saves it.
+    assert '"v" has text in quotes' in refusal(houses.send())
+    assert houses.stored() == json.dumps(values)
+
+
+def test_a_field_of_objects_can_be_cleared(houses_in):
+    houses = houses_in("geojson", [{"a": 1}, {"b": 2}])
+    houses.edit(1, v=None)
+    assert houses.send().returncode == 0 and houses.stored() == json.dumps([{"a": 1}, None])
+
+
 def test_quotes_in_a_field_of_only_text_are_not_refused(houses_in):
     houses = houses_in("geojson", ['"a"', "b"])
     houses.edit(1, v='"c"')

@@ -368,8 +368,8 @@ Status FileEdits::check_not_quoted(Feature mine, BytesView given_properties, Sav
   if (key.empty()) return Done{};
   return fail(
       Errc::unprocessable,
-      "{} has text in quotes, which QGIS adds where a field has several types. Take them off in a text "
-      "editor, or edit an export to GeoPackage. If you meant them, pass --overwrite",
+      "{} has text in quotes, which QGIS adds where a field has several types, lists or objects. Take them "
+      "off in a text editor, or edit an export to GeoPackage. If you meant them, pass --overwrite",
       key);
 }
 

@@ -326,7 +326,8 @@ BytesView MixedFields::first_cut(Feature saved, Feature given) const {
 
 BytesView MixedFields::first_cleared(Feature saved, Feature given) const {
   return first_where(saved, given, [&](BytesView key, BytesView is, BytesView was) {
-    return is == "null" && was != "null" && is_json_to_gdal(key);
+    const auto found = types_.find(key);
+    return is == "null" && was != "null" && found != types_.end() && found->second.outer.size() > 1;
   });
 }
 
@@ -341,7 +342,9 @@ BytesView MixedFields::first_quoted(Feature saved, BytesView given_properties) c
 
 bool MixedFields::is_json_to_gdal(BytesView key) const {
   const auto found = types_.find(key);
-  return found != types_.end() && found->second.outer.size() > 1;
+  if (found == types_.end()) return false;
+  // A field of plain lists is not JSON, but GDAL saves no text in one.
+  return has(key) || found->second.outer.contains('{') || found->second.outer.contains('[');
 }
 
 // GDAL puts a space inside each brace, which JSON libraries do not.

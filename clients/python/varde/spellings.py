@@ -37,7 +37,8 @@ class Found:
 
     def add(self, value: Any) -> None:
         if isinstance(value, str):
-            if (meant := value_of(value, MIXED)) is not value:
+            cell = value.strip()  # A Shapefile loses the spaces round it.
+            if (meant := value_of(cell, MIXED)) is not cell:
                 self._mimicked.add(_NAMES.get(type(meant), "quoted"))
         elif value is not None:
             self._spelt.add(_NAMES[type(value)])
