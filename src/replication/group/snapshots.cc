@@ -4,6 +4,7 @@
 
 #include <cmath>
 
+#include "base/env/disk_watch.h"
 #include "base/hash.h"
 #include "replication/group/hub.h"
 
@@ -138,14 +139,15 @@ Task<Result<ReadSnapshot::Reply>> Snapshots::read(ReadSnapshot request) {
   const Instant turn = std::max(next_read_, now);
   next_read_ = turn + Duration(1s) * size / bytes_per_second(group);
   if (turn > now) co_await sleep(hub_.env, turn - now);
-  auto reply =
-      co_await offload(hub_.env, Work::background,
-                       [file = handle->file, offset = request.offset, size]() -> Result<ReadSnapshot::Reply> {
-                         ReadSnapshot::Reply chunk{Bytes(size, '\0')};
-                         TRY(file->read(offset, chunk.bytes.data(), size));
-                         chunk.crc = crc32c(chunk.bytes);
-                         return chunk;
-                       });
+  auto reply = co_await offload(
+      hub_.env, Work::background,
+      [file = handle->file, reads = handle->reads, offset = request.offset,
+       size]() -> Result<ReadSnapshot::Reply> {
+        ReadSnapshot::Reply chunk{Bytes(size, '\0')};
+        TRY(reads->during(size, [&] { return file->read(offset, chunk.bytes.data(), size); }));
+        chunk.crc = crc32c(chunk.bytes);
+        return chunk;
+      });
   if (Replica* replica = hub_.find(group); !reply && replica != nullptr)
     replica->report_damage(reply.error().detail);
   co_return reply;

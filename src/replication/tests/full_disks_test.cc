@@ -1,5 +1,6 @@
 // A third replica that is short of disk stops neither its group nor its own recovery.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "replication/tests/test_cluster.h"
 
@@ -225,6 +226,38 @@ TEST(BadDisk, ALeaderWhoseReadHangsSaysSoAndHandsOverIfItCan) {
     cluster.world.run_for(1s);
     EXPECT_EQ(cluster.replicas(1).trouble(), "");
   }
+}
+
+TEST(BadDisk, AReadForASnapshotThatHangsIsNoticed) {
+  Cluster cluster;
+  ASSERT_TRUE(cluster.write());
+  cluster.crash(3);
+  for (int i = 0; i < 1000; ++i) ASSERT_TRUE(cluster.write(kGroup, 2000));
+  cluster.world.run_for(1s);
+  bool has_hung = false;
+  for (const NodeId node : {1, 2})
+    cluster.disk(node).within_data_read = [&, node] {
+      has_hung |= cluster.files(node).hangs_after(1min).read;
+    };
+  cluster.start(3);
+  ASSERT_TRUE(cluster.catches_up(3));
+  ASSERT_GT(cluster.replicas(3).stats().snapshots_installed, 0);
+  EXPECT_TRUE(has_hung);
+}
+
+TEST(OpenBadDisk, ALeaderWhoseEveryReadTakesTwelveSecondsHandsOver) {
+  Cluster cluster;
+  ASSERT_TRUE(cluster.write());
+  ASSERT_EQ(cluster.leader(), 1);
+  const FileHandle data = *cluster.files(1).create();
+  ASSERT_TRUE(data->file->write(0, "x"));
+  for (int reads = 0; reads < 10; ++reads) {
+    cluster.disk(1).within_data_read = [&] { cluster.world.run_for(12s); };
+    char byte = 0;
+    ASSERT_TRUE(data->read_awaited(0, &byte, 1));
+    ASSERT_FALSE(cluster.disk(1).within_data_read);
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(cluster.leader(), 1), "");
 }
 
 TEST(BadDisk, OfOneFollowerStopsNoLargeCommand) {
