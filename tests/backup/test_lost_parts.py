@@ -3,6 +3,7 @@
 import shutil
 
 from cluster import varde, wait_until
+from history_helpers import start_with_a_wrong_clock
 from known import ever
 from service import Service
 
@@ -85,13 +86,60 @@ def test_a_lost_index_is_trouble_until_it_is_put_back(own_map, tmp_path):
     start(own_map, folder)
     moment = archived(own_map, add_road(own_map))
     [index] = folder.glob(f"index/{0:016x}-{'?' * 16}")
-    kept = {part: part.read_bytes() for part in [index, *(folder / "parts" / index.name).iterdir()]}
-    index.unlink()
+    index.rename(tmp_path / "away")
     wait_until(lambda: spans(own_map) and not is_listed(own_map, moment))  # From a new base.
     wait_until(lambda: trouble(own_map))
     status = varde("archive", "status", "--url", own_map.url, check=False)
     assert status.returncode == 2 and "an index is missing" in status.stdout
-    for part, content in kept.items():  # The index first, since upkeep removes the parts of no index.
-        part.parent.mkdir(exist_ok=True)
-        part.write_bytes(content)
+    (tmp_path / "away").rename(index)
     wait_until(lambda: is_listed(own_map, moment) and not trouble(own_map))
+    assert roads_in(folder, "--at", moment) == 1
+
+
+def start_with_two_bases(live, folder, **terms):
+    """Returns the first one's index. A gap lies between them."""
+    start(live, folder, **terms)
+    archived(live, add_road(live))
+    varde("archive", "stop", "--url", live.url)
+    start(live, folder, **terms)
+    archived(live, add_road(live))
+    return min(folder.glob(f"index/{0:016x}-{'?' * 16}"))
+
+
+def await_upkeep(live, folder):
+    """Until a whole round of it has ended, and its trouble is recorded."""
+    for _ in range(2):  # It removes what the chain bypasses.
+        since = int(archived(live, add_road(live)), 16)
+        stray = folder / f"parts/{since - 1:016x}-{since:016x}/{1:016x}"
+        draft = folder.parent / "draft"  # Upkeep looks only once into a folder that it finds empty.
+        draft.mkdir()
+        (draft / stray.name).touch()
+        draft.rename(stray.parent)
+        wait_until(lambda stray=stray: not stray.exists(), 60)
+    archived(live, add_road(live))
+
+
+def test_moments_that_expired_under_the_last_archiver_are_no_trouble(make_cluster, tmp_path):
+    cluster, folder = make_cluster(nodes=1), tmp_path / "archive"
+    live = Service(cluster.url)
+    live.collection(id="roads")
+    index = start_with_two_bases(live, folder)
+    cluster.nodes[0].kill()
+    index.unlink()  # As upkeep does under a shorter retention, before the next link records it.
+    shutil.rmtree(folder / "parts" / index.name)
+    cluster.up()
+    live = Service(cluster.url)
+    await_upkeep(live, folder)
+    assert "missing" not in trouble(live)
+
+
+def test_a_lost_index_is_trouble_though_a_fast_clock_calls_it_old(make_cluster, monkeypatch, tmp_path):
+    start_with_a_wrong_clock(monkeypatch, tmp_path, 0)
+    live, folder = Service(make_cluster(nodes=1).url), tmp_path / "archive"
+    live.collection(id="roads")
+    index = start_with_two_bases(live, folder, retentionSeconds=3600)
+    (tmp_path / "next").symlink_to(str(2 * 3_600_000))
+    (tmp_path / "next").rename(tmp_path / "error")
+    wait_until(lambda: len(list(folder.glob(f"index/{0:016x}-{'?' * 16}"))) > 2, 60)  # The second is old too.
+    index.unlink()
+    wait_until(lambda: "an index is missing" in trouble(live))

@@ -10,7 +10,7 @@ from service import Service
 
 from backup.test_archive import archived, spans, start
 from backup.test_kept_moments import add_road, roads_in, trouble
-from backup.test_lost_parts import is_listed
+from backup.test_lost_parts import await_upkeep, is_listed
 
 
 def test_a_founder_from_its_days_alone_archives_no_false_moments(tmp_path, state_home, request):
@@ -59,3 +59,17 @@ def test_a_lost_index_is_still_trouble_for_the_next_archiver(make_cluster, tmp_p
     archived(live, add_road(live))
     fails_from_here(request, "the record does not say why there is a gap")
     assert ever(lambda: "an index is missing" in trouble(live), 5)
+
+
+def test_an_index_that_is_lost_while_the_archive_is_stopped_is_trouble(own_map, tmp_path, request):
+    folder = tmp_path / "archive"
+    start(own_map, folder)
+    moment = archived(own_map, add_road(own_map))
+    varde("archive", "stop", "--url", own_map.url)
+    [index] = folder.glob(f"index/{0:016x}-{'?' * 16}")
+    index.unlink()
+    start(own_map, folder)
+    await_upkeep(own_map, folder)
+    assert not is_listed(own_map, moment)
+    fails_from_here(request, "a new start does not know what was listed before")
+    assert "an index is missing" in trouble(own_map)

@@ -47,7 +47,6 @@ class Archiver {
  public:
   Archiver(const Context& context, Scribe& scribe, Outside& outside)
       : context_(context), scribe_(scribe), outside_(outside), state_(*view().archive) {
-    owed_.insert(progress().restorable.begin(), progress().restorable.end());
     tasks_.spawn(keep_linking());
   }
 
@@ -215,6 +214,7 @@ class Archiver {
     if (next.trouble.empty() && !lost_.empty()) next.trouble = lost_.rbegin()->second;
     if (next.trouble.empty()) next.trouble = index_trouble_;
     CO_TRY(co_await note(std::move(next), link.whole));
+    has_listed_ = true;
     if (link.precedes_a_base) tasks_.spawn(write_base(link.span.until));
     sketch_.reset();
     co_return co_await write_down_standing();
@@ -359,6 +359,7 @@ class Archiver {
 
   Task<> keep_up() {
     Upkeep::Damage damage;
+    Timestamp kept_from = kNever;  // It never goes back, even if the retention is raised.
     for (auto upkeep = std::make_shared<Upkeep>();;) {
       for (int steps = 0; steps < kStepsBetweenUpkeep; ++steps) co_await sleep(context_.env, terms().step);
       if (has_ended() || progress().until == kNever) continue;
@@ -375,6 +376,7 @@ class Archiver {
       while (busy && *busy)
         busy = co_await outside(
             [upkeep, orders](ObjectStore& objects) { return upkeep->step(objects, orders); }, kUpkeepTime);
+      kept_from = std::max(kept_from, busy ? upkeep->kept_from() : orders.dated);
       if (!busy) {
         upkeep_trouble_ = busy.error().detail;
         upkeep = std::make_shared<Upkeep>();  // Its job may still be running.
@@ -393,13 +395,14 @@ class Archiver {
         return link.until > orders.head || link == TimeSpan{kNever, orders.base};
       });
       links_ = std::move(links);
-      co_await look_for_lost_indexes(orders.dated);
+      co_await look_for_lost_indexes(kept_from);
     }
   }
 
   // A link without its index is in no listing, so only the moments that have gone with it tell.
   Task<> look_for_lost_indexes(Timestamp kept_from) {
-    owed_.insert(progress().restorable.begin(), progress().restorable.end());
+    // What the last archiver listed may have expired since, under another retention.
+    if (has_listed_) owed_.insert(progress().restorable.begin(), progress().restorable.end());
     auto find_spans = [links = *links_] { return restorable_in(links); };
     const std::vector<TimeSpan> spans = co_await offload(context_.env, Work::costly, std::move(find_spans));
     const std::optional<Timestamp> lost = keep_vanished(owed_, spans, kept_from);
@@ -421,7 +424,7 @@ class Archiver {
   std::set<TimeSpan> damaged_;    // Links that upkeep cannot read.
   Losses lost_;                   // As the patrol found them.
   std::set<TimeSpan> inherited_;  // They stay unlisted until both have looked for themselves.
-  bool has_patrolled_ = false, has_news_of_losses_ = false;
+  bool has_patrolled_ = false, has_news_of_losses_ = false, has_listed_ = false;
   Scope tasks_;
 };
 

@@ -142,6 +142,7 @@ Result<bool> Upkeep::step(ObjectStore& objects, const Orders& orders) {
   std::set<TimeSpan> found = TRY(list_folders(objects));
   links_ = TRY(list_links(objects));
   const Timestamp oldest = TRY(oldest_to_keep(objects, orders));
+  kept_from_ = std::max(kept_from_, oldest);
   std::erase_if(emptied_, [&](TimeSpan span) { return found.erase(span) == 0; });
   std::erase_if(settled_, [&](TimeSpan span) { return span.until < oldest; });
   found.insert(links_.begin(), links_.end());
@@ -151,7 +152,8 @@ Result<bool> Upkeep::step(ObjectStore& objects, const Orders& orders) {
   for (const TimeSpan link : path) joints.insert(link.since);
   const auto is_needless = [&](TimeSpan span) {
     if (span.until > orders.head) return false;
-    if (is_base(span)) return links_.contains(span) ? span.until < oldest : span.until != orders.base;
+    // One without an index may never have been finished, but its index may also be put back.
+    if (is_base(span)) return span.until < oldest && span.until != orders.base;
     // One from joint to joint is on the path, or is being merged.
     const bool is_bypassed =
         span.since >= *joints.begin() && !(joints.contains(span.since) && joints.contains(span.until));

@@ -20,6 +20,7 @@ class Upkeep {
   // Does a few seconds of work, and says whether it found any.
   Result<bool> step(ObjectStore& objects, const Orders& orders);
   [[nodiscard]] const std::set<TimeSpan>& links() const { return links_; }  // As the last step found them.
+  [[nodiscard]] Timestamp kept_from() const { return kept_from_; }  // No step has let a later moment expire.
   // Links that cannot be restored, and why. Steps go round them, and look again after this call.
   using Damage = std::map<TimeSpan, std::string>;
   Damage take_damage();
@@ -33,6 +34,7 @@ class Upkeep {
                           Format format);
 
   std::set<TimeSpan> links_;
+  Timestamp kept_from_ = kNever;
   TimeSpan last_read_;
   Damage damage_;
   std::set<TimeSpan> spoilt_;           // Stretches with some of that.
