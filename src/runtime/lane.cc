@@ -31,6 +31,7 @@ void Lane::offload(Work kind, Callback job, Callback done) {
   if (kind == Work::spare) return spare_.submit(loop_, std::move(job), std::move(done));
   if (kind == Work::read) return readers_.submit(loop_, std::move(job), std::move(done));
   if (kind == Work::costly) return costly_.submit(loop_, std::move(job), std::move(done));
+  if (kind == Work::remote) return remote_.submit(loop_, std::move(job), std::move(done));
   logging_ = true;
   log_.submit(loop_, std::move(job), [this, began = now(), done = std::move(done)] {
     metrics_.log_jobs.record(now() - began);

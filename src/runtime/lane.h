@@ -47,6 +47,7 @@ class Lane final : public Env {
   Workers costly_{"costly", 2, Priority::background};
   Workers log_{"log", 1, Priority::first};
   Workers readers_{"read", 16, Priority::usual};
+  Workers remote_{"remote", 16, Priority::usual};
 };
 
 // From the operating system, and fit for secrets.

@@ -93,7 +93,7 @@ class SimEnv final : public Env, Network {
   void want_turn();
   void run_turn();
   [[nodiscard]] bool is_stuck(Work kind) const {
-    return stuck_ && kind != Work::costly;
+    return stuck_ && kind != Work::costly && kind != Work::remote;
   }  // That needs no disk.
   void start_job(Work kind);
   void finish_job(Work kind);
@@ -117,7 +117,7 @@ class SimEnv final : public Env, Network {
   bool paused_ = false, stuck_ = false, in_turn_ = false, turn_wanted_ = false, awaits_processor_ = false;
   std::vector<Agenda::EventId> inbox_;
   std::deque<Callback> posted_, turn_end_;
-  std::array<Worker, 5> workers_;
+  std::array<Worker, 6> workers_;
 
   Receiver* receiver_ = nullptr;
   std::set<NodeId> known_;

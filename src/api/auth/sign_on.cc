@@ -34,7 +34,7 @@ Task<Result<std::string>> fetch_keys(Env& env, const Access& access, Issuer issu
     if (JsonParser own; own.parse(keys)["keys"].is_array()) return keys;
     return fail(Errc::unprocessable, "{} is no key set", keys_url);
   };
-  co_return co_await offload(env, Work::read, std::move(fetch));
+  co_return co_await offload(env, Work::remote, std::move(fetch));
 }
 
 SignOn::SignOn(const Services& services) : services_(services) { chores_.spawn(keep_keys()); }

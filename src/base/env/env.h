@@ -112,6 +112,7 @@ enum class Work : uint8_t {
   spare,   // Long, and can wait. It gets what time the loop leaves, and a few percent of a busy processor.
   read,    // Waits for the disk on behalf of a request. Many run side by side.
   costly,  // Computes for a request, in one step that is too long for the loop.
+  remote,  // Waits for the sign-on provider, and never for a disk.
 };
 
 // Only the host's own thread may call an Env, and all callbacks run there, never inside the call that

@@ -1,11 +1,10 @@
-"""Known issues of single sign-on."""
+"""Single sign-on beside a disk that does not answer."""
 
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
 from secrets import token_hex
 
 from cluster import ROOT, wait_until
-from known import ever, fails_from_here
 from provider import running_provider
 from service import point
 from staff import Staff
@@ -15,7 +14,7 @@ from access.test_sign_on import set_issuer
 READING_THREADS = 16
 
 
-def test_a_withdrawn_key_ends_while_a_lone_nodes_reads_hang(make_cluster, tmp_path, monkeypatch, request):
+def test_a_withdrawn_key_ends_while_a_lone_nodes_reads_hang(make_cluster, tmp_path, monkeypatch):
     library, hang = tmp_path / "hanging_reads.so", tmp_path / "hang"
     subprocess.run(
         ["clang-19", "-shared", "-fPIC", "-o", library, ROOT / "tests/hanging_reads.c"], check=True
@@ -49,9 +48,6 @@ def test_a_withdrawn_key_ends_while_a_lone_nodes_reads_hang(make_cluster, tmp_pa
             provider.add_key("second")
             del provider.published["first"]
             new = provider.token("kari", "editors", key="second")
-            has_ended = ever(lambda: status(new) and status(old) == 401, 8)
+            wait_until(lambda: status(new) and status(old) == 401)
         finally:
             hang.unlink()
-        wait_until(lambda: status(new) and status(old) == 401, 60)
-    fails_from_here(request, "the keys are fetched on the threads that read the disk")
-    assert has_ended
