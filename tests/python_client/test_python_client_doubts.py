@@ -120,6 +120,16 @@ def test_tries_grow_until_one_outlasts_a_long_request(relay, db, roads, monkeypa
     assert tx.commit().ids == [found.id for found in db.search(roads)]
 
 
+def test_those_of_a_landing_grow_beyond_its_patience(relay, db, roads, monkeypatch):
+    edit = varde.Client(relay.url, route=False).open_workspace("long")
+    edit.transact(lambda tx: tx.insert(roads, PLACE))
+    monkeypatch.setattr("varde.transport._WIDE_REPLY_SECONDS", 1)
+    monkeypatch.setattr("varde.workspace._COMMIT_PATIENCE_SECONDS", 0)
+    relay.stalls = [2.5] * 100
+    assert edit.commit()
+    assert len(db.search(roads)) == 1
+
+
 def test_a_slow_reply_is_awaited_on_a_new_tls_connection(live, db, roads, tmp_path, monkeypatch):
     """A server's session tickets come at once, and are not the start of its reply."""
     monkeypatch.setattr("varde.transport._STALL_SECONDS", 1)

@@ -194,10 +194,14 @@ class Transport:
         near: int | None = None,
         tries: Tries | None = None,
         patience: float | None = None,
+        grows_to: float = 0,
         lists_nodes: bool = True,
         settles: Callable[[Reply], bool] = lambda reply: reply.settles,
     ) -> Reply:
-        """The first reply that settles the request. Pass the same `tries` to repeat an earlier call."""
+        """The first reply that settles the request. Pass the same `tries` to repeat an earlier call.
+
+        A try that runs out at a living node, and had less than `grows_to`, is repeated whatever the patience.
+        """
         if self._process != os.getpid():
             self.close()  # After a fork the connections are the parent's, and so are the replies on them.
         may_pass_news = _follows_restores.get()
@@ -241,7 +245,8 @@ class Transport:
                 if tries:
                     tries.in_doubt = in_doubt
                 passes = isinstance(error, Unavailable | OutcomeUnknown)
-                if not passes or (time.monotonic() >= deadline and not is_early):
+                was_too_short = wide < grows_to and time.monotonic() - sent >= wide
+                if not passes or (time.monotonic() >= deadline and not is_early and not was_too_short):
                     if tries and in_doubt:
                         raise OutcomeUnknown("outcome-unknown", error.detail) from error
                     if not passes:

@@ -14,6 +14,7 @@ Resolver = Keep | Callable[[Clash], Keep]
 _Item = TypeVar("_Item")
 
 _COMMIT_PATIENCE_SECONDS = 600.0  # A large commit outlasts one request; repeating it waits for the same one.
+_LONGEST_COMMIT_SECONDS = 3600.0
 
 
 @dataclass(frozen=True)
@@ -135,6 +136,7 @@ class Workspace(Map):
             query={"crs": self._wire_crs},
             tries=self._commit,
             patience=_COMMIT_PATIENCE_SECONDS,
+            grows_to=_LONGEST_COMMIT_SECONDS,
         )
         self._landed |= reply.status == 200
         return str(reply.checked()["commit"])
