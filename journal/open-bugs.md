@@ -29,10 +29,13 @@ The README lists every open bug that users can meet. This page has what is known
 - Writes stalled for 18 s after a cut healed, with one corrupt node, 8 MB of memory and shared cores.
 - A sole replica stayed on a failing disk for about 30 s beside two sound nodes.
 - One transaction got 504 after 17.5 s, on 460 shards with read errors at all nodes.
+- 128 cheap counts of a pile at once break the simulator's limit of 25 ms a turn, and 32 do not.
+- By reading: `Shard::tick` reads a data file's directory on the loop, so the whole thread stalls if all reads hang.
+- By reading: a check that ends just before 18 s of a planned stop may leave its commit no time.
+- By reading: once an owner has removed every editor, and no change names one, the map page takes all pieces of a split line for the owner's.
 
 ## Checks that are weaker than they should be
 
 - `TornInAnUpgrade.*` and two cases of `RecoveryInAnUpgrade` mostly ask a simulated old node that runs the new override, which no release does.
 - The gate before a copy is destroyed is not in the model.
-- The marking of large figures off the loop has a test that also passes without it.
 - Ordinary seeds fail no single read of a data file. Only `BadFold.*` does.
