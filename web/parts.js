@@ -34,7 +34,7 @@ const isCopy = (feature, whole, kept) =>
   [whole, kept].some((line) => line && same(feature.properties, line.properties)) &&
   edges(feature.geometry).every((edge) => isLost(edge, whole, kept));
 
-// A copy that can go without loss: its heights are the line's too. A cut has that of the edge that it was made in.
+// A copy that can go without loss: any heights are the line's too. A cut has that of the edge that it was made in.
 function isMereCopy(feature, whole, kept) {
   const vertices = [whole, kept].flatMap((line) => positions(line?.geometry));
   const hasLinesHeight = (position) =>
@@ -44,7 +44,7 @@ function isMereCopy(feature, whole, kept) {
     );
   const isFlat = (position) => position.length < 3;
   const own = positions(feature.geometry);
-  return isCopy(feature, whole, kept) && ([...vertices, ...own].every(isFlat) || own.every(hasLinesHeight));
+  return isCopy(feature, whole, kept) && (own.every(isFlat) || own.every(hasLinesHeight));
 }
 
 // Whether it has a stretch of `whole` that `kept` has lost, or else spans just the gap that is left.

@@ -9,3 +9,5 @@
 - **Incomplete at first.** An independent tester (a model) split the co-editor's line again. The far piece names only whoever cut it, and was deleted. Following the remembered splits would fail in another browser, or once the near piece is gone. So where others can write or have written, only mere copies go, whoever wrote them (`test_keep_theirs_leaves_a_piece_of_a_co_editors_line`). The user's own reworked part then stays too.
 - **Heights** did not count, so a part with only new heights passed for a copy, also on the live map (`test_keep_theirs_leaves_a_part_with_heights_of_its_own`).
 - **Left.** Once the owner has removed every editor, and nothing in the workspace names one, the page takes all for the owner's work. The card says which parts go.
+
+A third tester found that a flat copy of a line with heights then stayed, and doubled the road. It goes again: `test_a_flat_copy_of_a_line_with_heights_goes`.

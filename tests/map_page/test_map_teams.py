@@ -244,3 +244,14 @@ def test_keep_theirs_leaves_a_part_with_heights_of_its_own(client, sign_in, page
     sign_in("kari", workspace)
     page.wait_for("#shown", "3 features")
     assert paths_after_keeping_theirs(page, ola, road) == ([] if last_height == 20 else [[second, last]])
+
+
+def test_a_flat_copy_of_a_line_with_heights_goes(client, sign_in, page, shared_road):
+    workspace, road = shared_road((*HERE, 10), (*YONDER, 20))
+    kari, ola = client("kari", workspace), client("ola", workspace)
+    cut = (9.518, HERE[1])
+    kari.commit(reshaping(kari, road, HERE, cut))
+    ola.add("roads", line(cut, YONDER, name="Main"))
+    sign_in("kari", workspace)
+    page.wait_for("#shown", "2 features")
+    assert paths_after_keeping_theirs(page, ola, road) == []
