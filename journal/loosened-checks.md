@@ -142,3 +142,5 @@ A reviewer (a model) who wrote neither read two expected failures that became pl
 | --- | --- |
 | `test_a_command_leaves_a_node_that_freezes_during_its_repeat_behind_a_balancer` allows 100 s, where it had 15 | Looser, with cause. The 15 s only cut short a wait of an hour, and the repeat's own limit is 20 s. The next step is two minutes: with that as the repeat's limit, the test failed. It now also demands exactly one pin |
 | `ManyLines.ALineWhoseHeadIsYoungerNamesTheStoppedShard`, once `OpenContention` | As strict, by reading. It has the same workload and 20 seeds, and demands of each no 429 and some 503. It would miss that some fixes got another wrong status, as it did before |
+
+The test of GML's namesakes no longer demands that a feature's own element has the bare name. That renaming gave it a nested one's unit, and was undone. An expected failure has the main case.

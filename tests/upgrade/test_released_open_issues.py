@@ -8,7 +8,7 @@ from service import Service, point, update
 from staff import Staff
 
 from upgrade.releases import V030, V040
-from upgrade.test_released_workspaces import upgrade
+from upgrade.test_released_workspaces import approval_after_wider_rights, upgrade
 
 
 def test_nodes_with_other_grids_agree_during_an_upgrade(make_cluster, install, request):  # noqa: F811
@@ -56,3 +56,10 @@ def test_so_does_a_revert(make_cluster, request):
     names = credited(staff, roads, road)
     fails_from_here(request, "its first owner was not recorded")
     assert names == ["ola"]
+
+
+def test_a_listing_approves_nothing_if_rights_widen_between_its_pages(make_cluster, request):
+    status = approval_after_wider_rights(make_cluster, between_pages=True)
+    assert status < 300 or status == 412
+    fails_from_here(request, "a cursor that older nodes can read has no room for what it left out")
+    assert status == 412

@@ -86,6 +86,39 @@ def test_a_listing_that_leaves_out_changes_goes_on_at_an_old_node(make_cluster):
     assert len(first["changes"] + rest["changes"]) == 5
 
 
+def approval_after_wider_rights(make_cluster, between_pages):
+    """The status of an approval by a listing whose first page has passed over a hidden change."""
+    with V040.installed():
+        staff = Staff(make_cluster(nodes=3, tls=True))
+    new = staff.cluster.nodes[0]
+    hidden, roads = staff.root.collection(), staff.root.collection()
+    eva = staff.hire("eva", 0, role="editor", collections=[roads])
+    edit = staff.kari.workspace(reviewers=["eva"])
+    edit.commit(insert(hidden, point(10, 60)), *(insert(roads, point(11 + n, 60)) for n in range(5)))
+    new.stop()
+    new.start()
+    review = eva.visit(edit)
+
+    def widen():
+        again = staff.hire("eva", 0, role="editor", collections=[roads, hidden])
+        wait_until(lambda: again.call("GET", f"/collections/{hidden}", None).ok, PATIENCE)
+        return again.visit(edit)
+
+    wait_until(lambda: review.call("GET", "/changes", None).ok, PATIENCE)
+    first = review.get("/changes", limit=3)
+    if between_pages:
+        review = widen()
+    rest = review.get(next_link(first))
+    assert len(first["changes"] + rest["changes"]) == 5
+    if not between_pages:
+        review = widen()
+    return review.call("POST", "/approval", None, json={"shown": rest["shown"]}).status_code
+
+
+def test_such_a_listing_approves_nothing(make_cluster):
+    assert approval_after_wider_rights(make_cluster, between_pages=False) == 412
+
+
 def test_a_save_that_changed_nothing_earns_no_share_in_a_change_at_an_old_node(make_cluster):
     with V040.installed():
         staff = Staff(make_cluster(nodes=3, tls=True))

@@ -56,6 +56,8 @@ class Lister {
     behind_ = earlier && earlier->shown.content != now.shown.content;
     cursor_ = behind_ ? *earlier : now;
     cursor_.shown.partial = earlier && earlier->shown.partial;
+    if (earlier && context_.catalog.format() < kPartialListingsFormat)  // Its cursor could not say so.
+      cursor_.shown.partial = has_hidden_collection(draft.record);
     if (cursor_.base != now.base) co_return outdated();
     // An approver must see all that will land. And before format 3, a revert could not mark its edits.
     shows_spelling_ = is_second_person(draft.record, session_) || !draft.record.written_is_whole;
@@ -73,6 +75,14 @@ class Lister {
   [[nodiscard]] bool behind() const { return behind_; }  // It has listed a state that the workspace has left.
 
  private:
+  [[nodiscard]] bool is_hidden(CollectionId id) const {
+    const CatalogView& view = context_.catalog.view();
+    return !session_.may_read(view, id) && !view.definitions.is_deleted(id);
+  }
+  [[nodiscard]] bool has_hidden_collection(const WorkspaceRecord& record) const {
+    return std::ranges::any_of(record.written, [&](const auto& each) { return is_hidden(each.first); });
+  }
+
   // Whether this pass lists a write that keeps the feature.
   bool is_due(const EditMark& mark, const Lookup& write) {
     if (write.base->bytes == write.image->bytes) return false;
@@ -150,7 +160,7 @@ class Lister {
       const CatalogView& view = context_.catalog.view();
       for (const EditMark& mark : marks) {
         if (!session_.may_read(view, mark.collection)) {
-          cursor_.shown.partial |= !view.definitions.is_deleted(mark.collection);
+          cursor_.shown.partial |= is_hidden(mark.collection);
         } else if (readable.size() < count) {
           readable.push_back(mark);
         }
