@@ -399,10 +399,19 @@ void Hub::receive(HostId from, const Inquiry& inquiry) {
   rpc.send(from, Roster{inquiry.group, *known});
 }
 
+// The peer may never ask after descendants that were merged away too, and only they name their own forks.
 void Hub::tell_of_tombstone(HostId peer, GroupId group) {
-  const TombstoneRecord& record = tombstones_.at(group);
-  if (!record.forks.empty()) rpc.send(peer, Forks{group, record.forks});
-  rpc.send(peer, Roster{group, record.members});
+  constexpr size_t kMostTold = 256;
+  std::vector<GroupId> gone{group};
+  for (size_t next = 0; next < std::min(gone.size(), kMostTold); ++next) {
+    const TombstoneRecord& record = tombstones_.at(gone[next]);
+    if (!record.forks.empty()) rpc.send(peer, Forks{gone[next], record.forks});
+    rpc.send(peer, Roster{gone[next], record.members});
+    for (const auto& [index, child] : record.forks) {
+      const Membership* last = tombstone(child);
+      if (last != nullptr && last->version == kDissolved) gone.push_back(child);
+    }
+  }
 }
 
 void Hub::advance_soon(Replica& replica) {
