@@ -28,6 +28,6 @@ The shard that was cut off then went without being set aside, except by a race o
 
 **Cost.** One message of format 5. A sound blank voter may now hold up an election beside a leftover. The parent serves nothing until its rival is dropped.
 
-**Left.** The child is still elected if none of its voters has the parent any more (`OpenOutvotedChild`). And if both histories have split, the lost one to a later epoch, a power cut leaves the true child without a leader: routes show it as outdated, so it does not stand.
-It then loses its keys and is set aside (`OpenOutrankedChild`), or waits for an override (`OpenOutrankedByNothing`). Letting it stand would end the rule that keeps old disks from reviving a merged shard.
+**Left.** The child is still elected if none of its voters has the parent any more (`OpenOutvotedChild`). And if both histories have split, the lost one to a later epoch, a restart of both other nodes leaves the true child without a leader. Plain kills suffice, as a later tester showed. Routes show it as outdated, so it does not stand.
+It then loses its keys and is set aside (`OpenOutrankedChild`; with several threads only since [a later fix](true-child-deleted-as-if-merged.md)), or waits for an override (`OpenOutrankedByNothing`). Letting it stand would end the rule that keeps old disks from reviving a merged shard.
 A child whose leader was only paused could fill blank replicas without any vote, but in the simulator it resigns as it wakes (`OutvotedChildThatWakes`).

@@ -5,6 +5,7 @@
 #include <boost/mp11/algorithm.hpp>
 
 #include "base/rules.h"
+#include "replication/restart/merges.h"
 #include "replication/restart/override_names.h"
 #include "shard/reshape/lost_parts.h"
 #include "shard/reshape/sampler.h"
@@ -115,6 +116,18 @@ Task<Result<replica::AskOverrides::Reply>> ask_for_overrides(Env& env, Catalog& 
   co_return overrides_in(catalog).names;
 }
 
+// An override that gives up disks ends groups without a merge too, and the gate has its own rule for those.
+Task<Result<bool>> was_ousted(Rpc& rpc, Router& router, Catalog& catalog, replica::AskWhetherOusted request) {
+  if (request.first_key == 0 || catalog.format() < replica::AskWhetherAbsorbed::kSince ||
+      !overrides_in(catalog).names.empty())
+    co_return false;
+  const Key before = request.first_key - 1;
+  const ShardInfo holder = CO_TRY(co_await router.call(OwnerRequest{before}, rpc.env().now() + 1s));
+  const bool absorbed = CO_TRY(
+      co_await rpc.call(holder.leader, replica::AskWhetherAbsorbed{holder.id, before, request.group}, 1s));
+  co_return !absorbed;
+}
+
 }  // namespace
 
 Shards::Shards(Rpc& rpc, Router& router, Catalog& catalog, Vitals& vitals, Quorums& quorums,
@@ -140,6 +153,9 @@ Shards::Shards(Rpc& rpc, Router& router, Catalog& catalog, Vitals& vitals, Quoru
       [this](HostId /*from*/, HoldingsRequest request) { return holdings(request.keys); });
   rpc.serve<replica::AskSuccessors>([this](HostId /*from*/, replica::AskSuccessors request) {
     return ask_successors(context_.env, context_.router, request);
+  });
+  rpc.serve<replica::AskWhetherOusted>([this](HostId /*from*/, replica::AskWhetherOusted request) {
+    return was_ousted(context_.rpc, context_.router, context_.catalog, request);
   });
   rpc.serve<replica::AskOverrides>([this](HostId /*from*/, replica::AskOverrides /*request*/) {
     return ask_for_overrides(context_.env, context_.catalog);

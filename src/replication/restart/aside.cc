@@ -6,6 +6,7 @@
 
 #include "base/hash.h"
 #include "replication/group/hub.h"
+#include "replication/restart/merges.h"
 
 namespace varde::replica {
 namespace {
@@ -43,6 +44,8 @@ Aside::Aside(Hub& hub) : hub_(hub) {
   hub.rpc.serve<AskAside>([this](HostId /*from*/, AskAside request) { return answer(request); });
   hub.rpc.serve<YieldToRivals>([this](HostId /*from*/, YieldToRivals request) { return answer(request); });
   hub.rpc.serve<Disown>([this](HostId /*from*/, Disown request) { return answer(request); });
+  hub.rpc.serve<AskWhetherAbsorbed>(
+      [this](HostId /*from*/, AskWhetherAbsorbed request) { return has_absorbed(hub_, request); });
 }
 
 Result<bool> Aside::read() {

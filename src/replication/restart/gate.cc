@@ -1,6 +1,7 @@
 // The gate that a replica's data passes before it is deleted or overwritten. Each function here is false
 // while the copy has yet to be set aside, and is asked again. replication/README.md has the argument.
 #include "replication/group/hub.h"
+#include "replication/restart/merges.h"
 
 namespace varde::replica {
 namespace {
@@ -117,8 +118,15 @@ bool Replica::may_leave() {
 }
 
 Task<> Replica::leave_once_owners_are_known() {
-  const AskSuccessors::Reply version = co_await hub_.aside.ask({id_, *claim(), machine_->end_of_claim()});
+  const Claim own = *claim();
+  const AskSuccessors::Reply version = co_await hub_.aside.ask({id_, own, machine_->end_of_claim()});
   if (!version || (*version == kDissolved && !co_await hub_.marks.refresh())) co_return;
+  // Without proof of a merge, its keys have gone to another history.
+  if (*version == kDissolved && dismissal_ && dismissal_->version == kDissolved) {
+    const Result<bool> ousted =
+        co_await hub_.rpc.call(hub_.self, AskWhetherOusted{id_, own.key}, 3 * kAnswerTime);
+    if (!ousted || (*ousted && !may_go(Worth::outvoted))) co_return;
+  }
   owners_version_ = version;
   leave();
 }

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "replication/group/hub.h"
+#include "replication/restart/merges.h"
 
 namespace varde::replica {
 namespace {
@@ -76,12 +77,22 @@ bool Replica::is_displaced() const {
                      [&](const Replica& holder) { return holder.machine()->has_absorbed(id_); });
 }
 
-// A group ends only by a merge, which a current replica of the key before it would have recorded.
+// A group ends only by a merge, which a current replica of the key before it would have recorded. The gate
+// asks that key's leader, wherever it is, but not after an override or during an upgrade.
 bool Replica::has_lost_to_a_rival() const {
   return contested_ && !core_.sound() && claim() && may_be_unseen() && dismissal_ &&
          dismissal_->version == kDissolved && has_holder(hub_, claim()->key - 1, [&](const Replica& holder) {
            return is_current(holder) && !holder.machine()->has_absorbed(id_);
          });
+}
+
+Task<Result<bool>> has_absorbed(Hub& hub, AskWhetherAbsorbed request) {
+  Replica* holder = hub.find(request.holder);
+  if (holder == nullptr) co_return Error{Errc::moved};
+  CO_TRY(co_await holder->confirm());
+  holder = hub.find(request.holder);
+  if (holder == nullptr || !has_key(*holder, request.key)) co_return Error{Errc::moved};
+  co_return holder->machine()->has_absorbed(request.group);
 }
 
 // It leaves as one that has diverged does, with a tombstone that dismisses nobody else.

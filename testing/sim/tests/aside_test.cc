@@ -31,20 +31,28 @@ struct Course {
   bool lost_in_last_town = false;
   bool splits_twice = false;  // In the lost time.
   int32_t later_split_at = town(0).east + 2;
-  Duration merging{};  // How long the other two are left to merge shards.
-  bool moves = false;  // The shard that went on leaves the hosts that know the lost child.
+  Duration merging{};    // How long the other two are left to merge shards.
+  bool moves = false;    // The shard that went on leaves the hosts that know the lost child.
+  bool searches = true;  // A client does, in the children, as the third returns.
+  uint8_t lanes = 1;
+  Crash cut = Crash::power;    // What `loses_power` does.
+  bool was_overruled = false;  // Long before.
 };
 
 class Outvoted : public testing::TestWithParam<int> {
  protected:
-  explicit Outvoted(Course course = {}) {
+  explicit Outvoted(Course course = {})
+      : lanes_(course.lanes),
+        stage_({.lanes = lanes_, .settings = {.repair_after = 24h}}, static_cast<uint64_t>(GetParam()) + 1) {
+    if (course.was_overruled) lose_two_disks();
     if (course.loses_power) change_members();
     build(1, 1);
     world_.run_for(2s);
     node(3).crash(Crash::process);
     world_.run_for(2s);
     SimNode::Image image = node(2).image();
-    image.notes.emplace_back(machine(2).note().begin(), machine(2).note().end());
+    for (uint8_t lane = 0; lane < lanes_; ++lane)
+      image.notes.emplace_back(machine(2, lane).note().begin(), machine(2, lane).note().end());
     if (course.splits) {
       if (course.splits_twice) stage_.split_at(kEastEnd.east + 1, 0);
       stage_.split_at(town(0).east + 2, 0);
@@ -64,18 +72,19 @@ class Outvoted : public testing::TestWithParam<int> {
       EXPECT_EQ(stage_.ask(2, split_request({key_at({course.later_split_at - count, 0})})).status, 204);
       world_.run_for(2s);
     }
+    if (course.later_splits > 0) later_child_ = stage_.shard_of(1, 2).id;
     for (int count = 0; course.fills_children && count < 2; ++count)
       EXPECT_EQ(stage_.commit(2, {house_in(kEastEnd)}).status, 200);
     if (course.compacts_log) compact_logs();
     if (course.moves) move_to_new_nodes();
     if (course.merging > 0s) world_.run_for(course.merging);
     if (course.loses_power) {
-      for (const NodeId id : {2, 3}) node(id).crash(Crash::power);
+      for (const NodeId id : {2, 3}) node(id).crash(course.cut);
       for (const NodeId id : {2, 3}) node(id).start();
     }
     course.only_pauses ? node(1).pause(false) : node(1).start();
     Scope client;
-    if (course.fills_children) client.spawn(keep_searching());
+    if (course.fills_children && course.searches) client.spawn(keep_searching());
     if (course.pause > 0s) {
       world_.run_for(200ms * GetParam());
       node(1).pause(true);
@@ -90,7 +99,7 @@ class Outvoted : public testing::TestWithParam<int> {
   }
 
   SimNode& node(NodeId id) { return stage_.cluster.node(id); }
-  SimEnv& machine(NodeId id) { return world_.host(host_id(id, 0)); }
+  SimEnv& machine(NodeId id, uint8_t lane = 0) { return world_.host(host_id(id, lane)); }
   void build(int houses, NodeId at) {
     for (int count = 0; count < houses; ++count)
       ASSERT_EQ(stage_.commit(at, {house_in(town(0))}).status, 200);
@@ -105,6 +114,17 @@ class Outvoted : public testing::TestWithParam<int> {
     for (const NodeId id : {2, 3}) node(id).crash(Crash::process);
     for (const NodeId id : {2, 3}) node(id).start();
     world_.run_for(10s);
+  }
+  void lose_two_disks() {
+    for (const NodeId id : {2, 3}) {
+      node(id).crash(Crash::power);
+      node(id).replace_disks();
+    }
+    for (const NodeId id : {2, 3}) node(id).start();
+    world_.run_for(10s);
+    for (const NodeId id : {1, 2, 3})
+      stage_.ask(1, check::post(fmt::format("/cluster/nodes/{}/trust-disk", id), R"({"acceptLoss":true})"));
+    world_.run_for(20s);
   }
   // After a restart, the other two then ask the third for later members, and are told of its forks.
   void change_members() {
@@ -135,8 +155,21 @@ class Outvoted : public testing::TestWithParam<int> {
     std::erase_if(names, [](const std::string& name) { return !name.ends_with(".aside"); });
     return names;
   }
+  bool has_set_aside(NodeId at, GroupId group) {
+    for (uint8_t lane = 0; lane < lanes_; ++lane) {
+      Disk& disk = machine(at, lane).disk();
+      const std::vector<std::string> names = *disk.list();
+      for (const std::string& name : names) {
+        const GroupId id = replica::AsideFile::id_in(name);
+        if (id != 0 && replica::AsideFile::load(disk, id)->label.group == group) return true;
+      }
+    }
+    return false;
+  }
 
-  Stage stage_{{.settings = {.repair_after = 24h}}, static_cast<uint64_t>(GetParam()) + 1};
+  const uint8_t lanes_;
+  Stage stage_;
+  GroupId later_child_ = 0;
   World& world_ = stage_.world;
   const GroupId last_town_ = stage_.shard_of(kTowns - 1).id;
 };
@@ -192,7 +225,8 @@ TEST_P(OutvotedSplit, IsNotRevivedByAnOverride) {
 }
 
 // The child of the lost split has nobody to contradict it.
-template <int kLaterSplits, bool kLosesPower = false, int kPauseSeconds = 0, bool kDeletesFiles = false>
+template <int kLaterSplits, bool kLosesPower = false, int kPauseSeconds = 0, bool kDeletesFiles = false,
+          bool kSearches = true>
 class OutvotedChildBeside : public Outvoted {
  protected:
   OutvotedChildBeside()
@@ -202,7 +236,8 @@ class OutvotedChildBeside : public Outvoted {
                   .fills_children = true,
                   .loses_power = kLosesPower,
                   .pause = 1s * kPauseSeconds,
-                  .splits_twice = kLosesPower && kLaterSplits == 0}) {}
+                  .splits_twice = kLosesPower && kLaterSplits == 0,
+                  .searches = kSearches}) {}
 
   void check() {
     world_.run_for(60s);
@@ -224,6 +259,21 @@ INSTANTIATE_TEST_SUITE_P(Commits, OutvotedChildOfAnEarlierEpoch, testing::Range(
 TEST_P(OutvotedChild, IsSetAsideAndLaterCommitsStay) { check(); }
 TEST_P(OutvotedChildOfTheSameEpoch, IsSetAsideAndLaterCommitsStay) { check(); }
 TEST_P(OutvotedChildOfAnEarlierEpoch, IsSetAsideAndLaterCommitsStay) { check(); }
+
+template <int kLaterSplits>
+using IdleOutvotedChildBeside = OutvotedChildBeside<kLaterSplits, false, 0, false, /*kSearches=*/false>;
+
+using IdleOutvotedChild = IdleOutvotedChildBeside<0>;
+INSTANTIATE_TEST_SUITE_P(Commits, IdleOutvotedChild, testing::Range(0, 20));
+TEST_P(IdleOutvotedChild, IsSetAsideAndLaterCommitsStay) { check(); }
+
+using IdleOutvotedChildOfTheSameEpoch = IdleOutvotedChildBeside<1>;
+INSTANTIATE_TEST_SUITE_P(Commits, IdleOutvotedChildOfTheSameEpoch, testing::Range(0, 20));
+TEST_P(IdleOutvotedChildOfTheSameEpoch, IsSetAsideAndLaterCommitsStay) { check(); }
+
+using IdleOutvotedChildOfAnEarlierEpoch = IdleOutvotedChildBeside<2>;
+INSTANTIATE_TEST_SUITE_P(Commits, IdleOutvotedChildOfAnEarlierEpoch, testing::Range(0, 20));
+TEST_P(IdleOutvotedChildOfAnEarlierEpoch, IsSetAsideAndLaterCommitsStay) { check(); }
 
 using OutvotedChildAfterAPowerCut = OutvotedChildBeside<0, true>;
 INSTANTIATE_TEST_SUITE_P(Commits, OutvotedChildAfterAPowerCut, testing::Range(0, 20));
@@ -265,13 +315,14 @@ TEST_P(OutvotedChildThatWakes, LeavesLaterCommits) {
 // takes itself for a leftover, and does not stand.
 class OutrankedChild : public Outvoted {
  protected:
-  explicit OutrankedChild(int32_t split_at = town(0).east + 2)
+  explicit OutrankedChild(int32_t split_at = town(0).east + 2, bool was_overruled = false)
       : Outvoted({.splits = true,
                   .later_splits = 1,
                   .fills_children = true,
                   .loses_power = true,
                   .splits_twice = true,
-                  .later_split_at = split_at}) {
+                  .later_split_at = split_at,
+                  .was_overruled = was_overruled}) {
     world_.run_for(60s);
   }
 };
@@ -282,6 +333,37 @@ TEST_P(OutrankedChild, IsSetAside) {
   EXPECT_EQ(stage_.commit(1, {house_in(kEastEnd)}).status, 200);
   for (const NodeId id : {2, 3}) EXPECT_THAT(files_aside(id), SizeIs(1));
 }
+
+// The shard before it need not be on the same thread.
+template <Crash kCut>
+class OutrankedChildAmongThreads : public Outvoted {
+ protected:
+  OutrankedChildAmongThreads()
+      : Outvoted({.splits = true,
+                  .later_splits = 1,
+                  .fills_children = true,
+                  .loses_power = true,
+                  .splits_twice = true,
+                  .lanes = 4,
+                  .cut = kCut}) {
+    world_.run_for(60s);
+  }
+
+  void check() {
+    const Answered found = stage_.search(2, kEastEnd);
+    ASSERT_EQ(found.status, 200);
+    if (found.document.features.size() == 2) return;
+    EXPECT_TRUE(has_set_aside(2, later_child_) || has_set_aside(3, later_child_));
+  }
+};
+
+using OutrankedChildAfterAPowerCut = OutrankedChildAmongThreads<Crash::power>;
+INSTANTIATE_TEST_SUITE_P(Commits, OutrankedChildAfterAPowerCut, testing::Range(0, 10));
+TEST_P(OutrankedChildAfterAPowerCut, StaysOrIsSetAside) { check(); }
+
+using OutrankedChildAfterKills = OutrankedChildAmongThreads<Crash::process>;
+INSTANTIATE_TEST_SUITE_P(Commits, OutrankedChildAfterKills, testing::Range(0, 10));
+TEST_P(OutrankedChildAfterKills, StaysOrIsSetAside) { check(); }
 
 // It begins within a lost child that the parent disowns.
 class OutrankedByNothing : public OutrankedChild {
@@ -371,10 +453,7 @@ INSTANTIATE_TEST_SUITE_P(Commits, OutvotedAndMergedAway, testing::Values(1, 2, 3
 
 TEST_P(OutvotedAndMergedAway, IsKept) {
   ASSERT_THAT(stage_.cluster.shards(2), SizeIs(2));
-  EXPECT_TRUE(std::ranges::any_of(files_aside(), [&](const std::string& name) {
-    const auto copy = replica::AsideFile::load(machine(1).disk(), replica::AsideFile::id_in(name));
-    return copy->label.group == last_town_;
-  }));
+  EXPECT_TRUE(has_set_aside(1, last_town_));
 }
 
 // Known issues.
@@ -399,6 +478,21 @@ INSTANTIATE_TEST_SUITE_P(Commits, OpenOutrankedChild, testing::Values(1));
 TEST_P(OpenOutrankedChild, KeepsItsKeys) {
   const bool are_there = stage_.search(2, kEastEnd).document.features.size() == 2;
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(are_there), "are_there");
+}
+
+class OpenOutrankedChildAfterAnOverride : public OutrankedChild {
+ protected:
+  OpenOutrankedChildAfterAnOverride() : OutrankedChild(town(0).east + 2, /*was_overruled=*/true) {}
+};
+
+INSTANTIATE_TEST_SUITE_P(Commits, OpenOutrankedChildAfterAnOverride, testing::Values(1));
+
+TEST_P(OpenOutrankedChildAfterAnOverride, StaysOrIsSetAside) {
+  const Answered found = stage_.search(2, kEastEnd);
+  ASSERT_EQ(found.status, 200);
+  const bool is_kept =
+      found.document.features.size() == 2 || has_set_aside(2, later_child_) || has_set_aside(3, later_child_);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_kept), "is_kept");
 }
 
 using OpenOutrankedByNothing = OutrankedByNothing;
