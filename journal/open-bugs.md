@@ -14,6 +14,8 @@ The README lists every open bug that users can meet. This page has what is known
 
 ## Traced, and left
 
+- `varde-sim --seed 32010171` at 6a8d561d: with no fault, a write in a workspace gets 429 because a node is behind on a shard. Its cause was not followed further.
+- `--indexes --seed 32015473` there blames a right 410. The feed began at a snapshot that was 2.08 s old in a window of 2 s, and the check counts from its search, 95 ms later.
 - A revert of 2,500 features under a brownout took over 10 s in one seed. It was making progress, which the manual allows and the checker does not.
 - A single replica used 46 MB of disk after 8,000 small commits. By reading, each lone commit is followed by a 4 KB block of the log, which has a fixed size.
 - The limit on long lists of grants admits 9,900 groups of 16 KB. A node then took 1 GB, and fixes stalled for about a second.
