@@ -1,0 +1,42 @@
+// A node returns after a shard that it never had has begotten another, and has merged into its own parent.
+#include <gtest/gtest-spi.h>
+#include <gtest/gtest.h>
+
+#include "sim/stage.h"
+
+namespace varde::sim {
+namespace {
+
+class OpenMissedBranch : public testing::TestWithParam<int> {};
+
+INSTANTIATE_TEST_SUITE_P(Seeds, OpenMissedBranch, testing::Range(1, 4));
+
+// Towns 1 to 4 get the shards A to D, each split from the one before. A and C are empty and merge leftwards.
+TEST_P(OpenMissedBranch, GoesOnWithTwoNodes) {
+  constexpr size_t kHouses = 120;
+  Stage stage({.settings = {.shard_features = 400, .recent_window = 1min, .repair_after = 24h}}, GetParam());
+  stage.world.run_for(3min);
+  for (const int32_t index : {0, 2, 4})
+    ASSERT_EQ(stage.commit(1, std::vector(kHouses, house_in(town(index)))).status, 200);
+  stage.split_at(town(1).west, town(1).south);
+  stage.world.run_for(10s);
+  const size_t shards = stage.cluster.shards(1).size();
+
+  stage.cluster.node(3).pause(true);
+  stage.world.run_for(3s);
+  for (const int32_t index : {2, 3, 4}) stage.split_at(town(index).west, town(index).south);
+  stage.world.run_for(3min);
+  ASSERT_EQ(stage.cluster.shards(1).size(), shards + 1);
+  stage.cluster.node(2).crash(Crash::process);
+  stage.cluster.node(3).pause(false);
+  stage.world.run_for(30s);
+  const bool goes_on = stage.search(1, town(4)).status == 200;
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(goes_on), "goes_on");
+
+  stage.cluster.node(2).start();
+  stage.world.run_for(30s);
+  EXPECT_EQ(stage.search(1, town(4)).document.features.size(), kHouses);
+}
+
+}  // namespace
+}  // namespace varde::sim
