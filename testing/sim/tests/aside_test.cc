@@ -15,6 +15,7 @@ using testing::Not;
 using testing::SizeIs;
 
 constexpr check::Area kEastEnd{10, 0, 14, 4};
+constexpr size_t kCrowd = 60;  // Too many to merge, in shards of a hundred.
 
 struct Course {
   int lost = 3;
@@ -35,8 +36,9 @@ struct Course {
   bool moves = false;    // The shard that went on leaves the hosts that know the lost child.
   bool searches = true;  // A client does, in the children, as the third returns.
   uint8_t lanes = 1;
-  Crash cut = Crash::power;    // What `loses_power` does.
-  bool was_overruled = false;  // Long before.
+  Crash cut = Crash::power;        // What `loses_power` does.
+  bool was_overruled = false;      // Long before.
+  bool merges_and_splits = false;  // In the lost time the towns merge, and part again before the second.
 };
 
 class Outvoted : public testing::TestWithParam<int> {
@@ -46,6 +48,7 @@ class Outvoted : public testing::TestWithParam<int> {
         stage_({.lanes = lanes_, .settings = {.repair_after = 24h}}, static_cast<uint64_t>(GetParam()) + 1) {
     if (course.was_overruled) lose_two_disks();
     if (course.loses_power) change_members();
+    if (course.merges_and_splits) crowd_second_town();
     build(1, 1);
     world_.run_for(2s);
     node(3).crash(Crash::process);
@@ -53,6 +56,7 @@ class Outvoted : public testing::TestWithParam<int> {
     SimNode::Image image = node(2).image();
     for (uint8_t lane = 0; lane < lanes_; ++lane)
       image.notes.emplace_back(machine(2, lane).note().begin(), machine(2, lane).note().end());
+    if (course.merges_and_splits) merge_and_split();
     if (course.splits) {
       if (course.splits_twice) stage_.split_at(kEastEnd.east + 1, 0);
       stage_.split_at(town(0).east + 2, 0);
@@ -72,7 +76,8 @@ class Outvoted : public testing::TestWithParam<int> {
       EXPECT_EQ(stage_.ask(2, split_request({key_at({course.later_split_at - count, 0})})).status, 204);
       world_.run_for(2s);
     }
-    if (course.later_splits > 0) later_child_ = stage_.shard_of(1, 2).id;
+    if (course.later_splits > 0 || course.merges_and_splits) later_child_ = stage_.shard_of(1, 2).id;
+    if (course.merges_and_splits) EXPECT_EQ(stage_.commit(2, {house_in(town(1))}).status, 200);
     for (int count = 0; course.fills_children && count < 2; ++count)
       EXPECT_EQ(stage_.commit(2, {house_in(kEastEnd)}).status, 200);
     if (course.compacts_log) compact_logs();
@@ -114,6 +119,21 @@ class Outvoted : public testing::TestWithParam<int> {
     for (const NodeId id : {2, 3}) node(id).crash(Crash::process);
     for (const NodeId id : {2, 3}) node(id).start();
     world_.run_for(10s);
+  }
+  void limit_shards_to(int features) {
+    const std::string body = fmt::format(R"({{"shardFeatures":{}}})", features);
+    ASSERT_EQ(stage_.ask(1, {"PATCH", "/cluster/settings", {}, body}).status, 200);
+  }
+  void crowd_second_town() {
+    limit_shards_to(100);
+    ASSERT_EQ(stage_.commit(1, std::vector(kCrowd, house_in(town(1)))).status, 200);
+  }
+  void merge_and_split() {
+    limit_shards_to(10'000);
+    world_.run_for(15min);
+    ASSERT_THAT(stage_.cluster.shards(1), SizeIs(2));
+    stage_.split_at(town(1).west, town(1).south);
+    world_.run_for(1s);
   }
   void lose_two_disks() {
     for (const NodeId id : {2, 3}) {
@@ -492,6 +512,22 @@ TEST_P(OpenOutrankedChildAfterAnOverride, StaysOrIsSetAside) {
   ASSERT_EQ(found.status, 200);
   const bool is_kept =
       found.document.features.size() == 2 || has_set_aside(2, later_child_) || has_set_aside(3, later_child_);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_kept), "is_kept");
+}
+
+// In the lost time the towns merge and split again, so the third node has tombstones of living shards.
+class OpenOutvotedMerge : public Outvoted {
+ protected:
+  OpenOutvotedMerge() : Outvoted({.lanes = 4, .merges_and_splits = true}) { world_.run_for(60s); }
+};
+
+INSTANTIATE_TEST_SUITE_P(Commits, OpenOutvotedMerge, testing::Values(1));
+
+TEST_P(OpenOutvotedMerge, LeavesTheTrueShardOrSetsItAside) {
+  const Answered found = stage_.search(2, town(1));
+  ASSERT_EQ(found.status, 200);
+  const bool is_kept = found.document.features.size() == kCrowd + 1 || has_set_aside(2, later_child_) ||
+                       has_set_aside(3, later_child_);
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_kept), "is_kept");
 }
 
