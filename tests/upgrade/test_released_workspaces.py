@@ -86,7 +86,7 @@ def test_a_listing_that_leaves_out_changes_goes_on_at_an_old_node(make_cluster):
     assert len(first["changes"] + rest["changes"]) == 5
 
 
-def approval_after_wider_rights(make_cluster, between_pages):
+def approval_after_wider_rights(make_cluster, between_pages, takes_back=False):
     """The status of an approval by a listing whose first page has passed over a hidden change."""
     with V040.installed():
         staff = Staff(make_cluster(nodes=3, tls=True))
@@ -94,7 +94,10 @@ def approval_after_wider_rights(make_cluster, between_pages):
     hidden, roads = staff.root.collection(), staff.root.collection()
     eva = staff.hire("eva", 0, role="editor", collections=[roads])
     edit = staff.kari.workspace(reviewers=["eva"])
-    edit.commit(insert(hidden, point(10, 60)), *(insert(roads, point(11 + n, 60)) for n in range(5)))
+    [unseen] = edit.add(hidden, point(10, 60))
+    edit.add(roads, *(point(11 + n, 60) for n in range(5)))
+    if takes_back:
+        edit.commit(delete(hidden, unseen))
     new.stop()
     new.start()
     review = eva.visit(edit)
@@ -117,6 +120,10 @@ def approval_after_wider_rights(make_cluster, between_pages):
 
 def test_such_a_listing_approves_nothing(make_cluster):
     assert approval_after_wider_rights(make_cluster, between_pages=False) == 412
+
+
+def test_one_that_had_nothing_to_leave_out_does(make_cluster):
+    assert approval_after_wider_rights(make_cluster, between_pages=False, takes_back=True) == 200
 
 
 def test_a_save_that_changed_nothing_earns_no_share_in_a_change_at_an_old_node(make_cluster):

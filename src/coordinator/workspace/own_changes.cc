@@ -56,8 +56,8 @@ class Lister {
     behind_ = earlier && earlier->shown.content != now.shown.content;
     cursor_ = behind_ ? *earlier : now;
     cursor_.shown.partial = earlier && earlier->shown.partial;
-    if (earlier && context_.catalog.format() < kPartialListingsFormat)  // Its cursor could not say so.
-      cursor_.shown.partial = has_hidden_collection(draft.record);
+    may_lack_mark_ =
+        earlier && context_.catalog.format() < kPartialListingsFormat && has_hidden_collection(draft.record);
     if (cursor_.base != now.base) co_return outdated();
     // An approver must see all that will land. And before format 3, a revert could not mark its edits.
     shows_spelling_ = is_second_person(draft.record, session_) || !draft.record.written_is_whole;
@@ -141,6 +141,7 @@ class Lister {
         cursor_.from = *cursor_.put_off;
         cursor_.in_second_pass = true;
       } else {
+        if (may_lack_mark_) CO_TRY(co_await look_for_hidden_changes());
         page.shown = sign(context_, cursor_.shown);
         co_return page;
       }
@@ -150,6 +151,16 @@ class Lister {
     if (context_.catalog.format() < kPartialListingsFormat) cursor_.shown.partial = false;
     page.next = sign(context_, cursor_);
     co_return page;
+  }
+
+  // Which earlier pages have passed over, and their cursors could not record.
+  Task<Status> look_for_hidden_changes() {
+    for (cursor_.from = {}; !cursor_.shown.partial;) {
+      const std::vector<EditMark> marks = CO_TRY(co_await find_readable_marks(kMarksAfterUnchanged));
+      if (marks.size() < kMarksAfterUnchanged) break;
+      cursor_.from = following(marks.back());
+    }
+    co_return Done{};
   }
 
   // A cursor tells where its feature lies, so it must not come to rest on a hidden one.
@@ -214,7 +225,7 @@ class Lister {
   Reader reader_;
   std::vector<GridBox> extent_;
   ChangesCursor cursor_;
-  bool behind_ = false, shows_spelling_ = false;
+  bool behind_ = false, shows_spelling_ = false, may_lack_mark_ = false;
 };
 
 }  // namespace
