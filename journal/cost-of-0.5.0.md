@@ -19,3 +19,10 @@ At `1bdfb661`, in turn with 0.4.0 and without warm-up rounds, no operation faile
 | --- | --- | --- | --- | --- |
 | 0.4.0 | 11,915; 12,562; 11,261 | 5.3; 4.9; 5.1 | 18.7; 18.7; 19.7 | 103; 28; 116 |
 | 0.5.0 | 11,462; 11,525; 11,273 | 5.0; 5.2; 5.6 | 18.7; 19.2; 19.7 | 55; 59; 331 |
+
+At `118e65c5`, in the same way, no operation failed and no checked answer was wrong. The median rose by 7%, but each version's runs spread by 23 to 24%, and the worst run of all was of 0.5.0.
+
+| | Operations per CPU-second | Search p99, ms | Fix p99, ms | Fix attempts that met a conflict |
+| --- | --- | --- | --- | --- |
+| 0.4.0 | 12,448; 10,874; 13,889 | 4.7; 6.2; 4.0 | 18.2; 20.7; 16.6 | 139; 40; 122 |
+| 0.5.0 | 10,257; 13,325; 13,382 | 6.2; 4.2; 4.1 | 20.5; 17.7; 17.2 | 39; 58; 46 |
