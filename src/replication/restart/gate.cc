@@ -106,11 +106,14 @@ bool Replica::may_leave() {
   const uint64_t version = core_.log().members().version;
   if (was_passed_over(version, dismissal_->version) || was_passed_over(version, newest_known_version()))
     return may_go(Worth::unseen);
-  if (dismissed_in_step_ || !claim() || !may_be_unseen()) return true;
+  // A merge begins with a freeze in this very log. Without one, the tombstone may be of another history.
+  const bool is_hearsay = dismissal_->version == kDissolved && !machine_->is_frozen();
+  if ((dismissed_in_step_ && !is_hearsay) || !claim() || !may_be_unseen()) return true;
   if (!owners_version_) {
     if (seeking_proof_.size() == 0) seeking_proof_.spawn(leave_once_owners_are_known());
     return false;
   }
+  if (dismissed_in_step_) return true;
   // Another group's membership says nothing of this one's past, so the catalogue's record decides.
   const bool is_unseen = *owners_version_ == kDissolved ? hub_.marks.was_passed_over(id_)
                                                         : was_passed_over(version, *owners_version_);

@@ -76,7 +76,7 @@ class Outvoted : public testing::TestWithParam<int> {
       EXPECT_EQ(stage_.ask(2, split_request({key_at({course.later_split_at - count, 0})})).status, 204);
       world_.run_for(2s);
     }
-    if (course.later_splits > 0 || course.merges_and_splits) later_child_ = stage_.shard_of(1, 2).id;
+    if (course.later_splits > 0) later_child_ = stage_.shard_of(1, 2).id;
     if (course.merges_and_splits) EXPECT_EQ(stage_.commit(2, {house_in(town(1))}).status, 200);
     for (int count = 0; course.fills_children && count < 2; ++count)
       EXPECT_EQ(stage_.commit(2, {house_in(kEastEnd)}).status, 200);
@@ -191,6 +191,7 @@ class Outvoted : public testing::TestWithParam<int> {
   Stage stage_;
   GroupId later_child_ = 0;
   World& world_ = stage_.world;
+  const GroupId second_town_ = stage_.shard_of(1).id;
   const GroupId last_town_ = stage_.shard_of(kTowns - 1).id;
 };
 
@@ -476,6 +477,22 @@ TEST_P(OutvotedAndMergedAway, IsKept) {
   EXPECT_TRUE(has_set_aside(1, last_town_));
 }
 
+// In the lost time the towns merge and split again, so the third node has tombstones of living shards.
+class OutvotedMerge : public Outvoted {
+ protected:
+  OutvotedMerge() : Outvoted({.lanes = 4, .merges_and_splits = true}) { world_.run_for(60s); }
+};
+
+INSTANTIATE_TEST_SUITE_P(Commits, OutvotedMerge, testing::Range(0, 5));
+
+TEST_P(OutvotedMerge, LeavesTheTrueShardOrSetsItAside) {
+  const Answered found = stage_.search(2, town(1));
+  ASSERT_EQ(found.status, 200);
+  const bool is_kept = found.document.features.size() == kCrowd + 1 || has_set_aside(2, second_town_) ||
+                       has_set_aside(3, second_town_);
+  EXPECT_TRUE(is_kept);
+}
+
 // Known issues.
 class OpenOutvoted : public Outvoted {
  protected:
@@ -515,19 +532,36 @@ TEST_P(OpenOutrankedChildAfterAnOverride, StaysOrIsSetAside) {
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_kept), "is_kept");
 }
 
-// In the lost time the towns merge and split again, so the third node has tombstones of living shards.
-class OpenOutvotedMerge : public Outvoted {
- protected:
-  OpenOutvotedMerge() : Outvoted({.lanes = 4, .merges_and_splits = true}) { world_.run_for(60s); }
-};
+using OpenOutvotedMerge = OutvotedMerge;
 
 INSTANTIATE_TEST_SUITE_P(Commits, OpenOutvotedMerge, testing::Values(1));
 
-TEST_P(OpenOutvotedMerge, LeavesTheTrueShardOrSetsItAside) {
+TEST_P(OpenOutvotedMerge, LeavesLaterCommitsInTheMap) {
+  const bool are_there = stage_.search(2, town(1)).document.features.size() == kCrowd + 1;
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(are_there), "are_there");
+}
+
+// Both histories also split the first town's shard, and the others lose power.
+class OpenOutvotedMergeAfterAPowerCut : public Outvoted {
+ protected:
+  OpenOutvotedMergeAfterAPowerCut()
+      : Outvoted({.splits = true,
+                  .later_splits = 1,
+                  .loses_power = true,
+                  .splits_twice = true,
+                  .lanes = 4,
+                  .merges_and_splits = true}) {
+    world_.run_for(60s);
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(Commits, OpenOutvotedMergeAfterAPowerCut, testing::Values(1));
+
+TEST_P(OpenOutvotedMergeAfterAPowerCut, LeavesTheTrueShardOrSetsItAside) {
   const Answered found = stage_.search(2, town(1));
   ASSERT_EQ(found.status, 200);
-  const bool is_kept = found.document.features.size() == kCrowd + 1 || has_set_aside(2, later_child_) ||
-                       has_set_aside(3, later_child_);
+  const bool is_kept = found.document.features.size() == kCrowd + 1 || has_set_aside(2, second_town_) ||
+                       has_set_aside(3, second_town_);
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_kept), "is_kept");
 }
 
