@@ -33,9 +33,17 @@ struct Change {
   Bytes line;             // For the file. Empty if the cluster has the change.
 };
 
+struct Findings {
+  std::map<FeatureId, Change> changes;
+  // Lines for features whose home has a commit that their area has lost. Searches there lack the first kind,
+  // or have an older version. They still find the second, which was deleted or has moved away.
+  std::map<FeatureId, Bytes> missed, stale;
+};
+
 constexpr std::string_view kNew = ".new";  // It has no id, and so is not for --upsert.
 constexpr std::string_view kDoubtful = ".doubtful";
 constexpr std::string_view kAbsent = ".doubtful.absent";
+constexpr std::string_view kStale = ".doubtful.stale";
 
 // Why the map lacks a feature that a copy has.
 enum class Absence : uint8_t { lost, deleted, unknown };
@@ -67,6 +75,48 @@ Bytes without_id(Feature feature) {
   return text.erase(text.find(member), member.size());
 }
 
+Result<Timestamp> version_in(std::string etag, Feature feature) {
+  std::erase(etag, '"');
+  const std::optional<uint64_t> version = parse_hex(etag);
+  if (!version) return fail(Errc::invalid, "the feature '{}' came without its ETag", name_of(feature));
+  return Timestamp{*version};
+}
+
+// A small box that touches the feature, and that only the shard with these keys answers for. Nothing if none
+// is found, as when only its cover reaches them.
+std::optional<Box> place_in(Feature feature, KeyRange keys) {
+  const auto is_within = [&](const Box& box) {
+    return keys.contains(first_key(to_grid(box))) && keys.contains(last_key(to_grid(box)));
+  };
+  std::optional<Box> place;
+  const Geometry geometry = feature.geometry();
+  for_each_vertex(geometry, [&](const Vertex& vertex) {
+    if (const Box box{vertex.x, vertex.y, vertex.x, vertex.y}; !place && is_within(box)) place = box;
+  });
+  constexpr int kMostSteps = 2000;
+  std::vector<GridBox> open{feature.box()};
+  for (int step = 0; !place && !open.empty() && step < kMostSteps; ++step) {
+    GridBox low = open.back(), high = low;
+    open.pop_back();
+    const Box box = from_grid(low);
+    if (!touches(low, keys) || !feature.intersects(box)) continue;
+    const uint32_t width = low.max_x - low.min_x, height = low.max_y - low.min_y;
+    if (width == 0 && height == 0) {
+      if (is_within(box)) place = box;
+      continue;
+    }
+    if (width > height) {
+      low.max_x = low.min_x + width / 2;
+      high.min_x = low.max_x + 1;
+    } else {
+      low.max_y = low.min_y + height / 2;
+      high.min_y = low.max_y + 1;
+    }
+    open.insert(open.end(), {high, low});
+  }
+  return place;
+}
+
 class Rescue {
  public:
   explicit Rescue(const Remote& remote)
@@ -79,6 +129,8 @@ class Rescue {
   Result<std::optional<HttpResponse>> get(std::string target);  // Nothing for 404.
   Result<std::optional<Held>> look_up(const Target& target, Feature feature);
   Result<Absence> explain_absence(const Target& target, const Version& row);
+  Result<std::optional<Timestamp>> search_for(const Target& target, Feature feature, const Box& place);
+  Status check_searches(const Layer& layer, const Version& row, KeyRange keys);
   Status learn_collections(Env& env);
   Status read_copy(Env& env, GroupId id);
   Status compare(const ShardState& state);
@@ -86,7 +138,9 @@ class Rescue {
   boost::asio::io_context io_{1};
   Client client_;
   std::map<CollectionId, Target> targets_;
-  std::map<Layer, std::map<FeatureId, Change>> changes_;
+  std::map<Layer, Findings> findings_;
+  bool has_stale_ = false;
+  Status searched_ = Done{};  // After a failure no more is searched, since each try may take long.
   size_t copies_ = 0;
   std::vector<std::string> unread_;
 };
@@ -103,12 +157,9 @@ Result<std::optional<Held>> Rescue::look_up(const Target& target, Feature featur
   const std::optional<HttpResponse> reply =
       TRY(get(path_of(target, feature) + (target.crs.empty() ? "" : fmt::format("?crs={}:xy", target.crs))));
   if (!reply) return std::optional<Held>();
-  std::string etag(find_header(reply->headers, "etag"));
-  std::erase(etag, '"');
-  const std::optional<uint64_t> version = parse_hex(etag);
-  if (!version) return fail(Errc::invalid, "the feature '{}' came without its ETag", name_of(feature));
+  const Timestamp version = TRY(version_in(std::string(find_header(reply->headers, "etag")), feature));
   const Bytes parsed = TRY(parse_feature(reply->body));
-  return std::optional(Held{Timestamp{*version}, with_id(Feature(parsed), {}, {})});
+  return std::optional(Held{version, with_id(Feature(parsed), {}, {})});
 }
 
 // Only a map that remembers the time of that version, and has no history of the feature, has never had it.
@@ -123,6 +174,55 @@ Result<Absence> Rescue::explain_absence(const Target& target, const Version& row
   const std::string then = fmt::format("{}?snapshot={:016x}", path, fmt::underlying(row.begin));
   const int status = TRY(block_on(io_, client_.send(json_request("GET", then)))).status;
   return status == 404 ? Absence::lost : status == 200 ? Absence::deleted : Absence::unknown;
+}
+
+// The version that a search there finds, if any.
+Result<std::optional<Timestamp>> Rescue::search_for(const Target& target, Feature feature, const Box& place) {
+  const std::string path = fmt::format("/collections/{}/items", api::percent_encode(target.name));
+  const std::string name = name_of(feature);
+  std::string query =
+      "?etags=true&properties=&limit=10000&bbox=" +
+      api::percent_encode(fmt::format("{},{},{},{}", place.min_x, place.min_y, place.max_x, place.max_y));
+  if (!target.crs.empty()) query += fmt::format("&crs={0}:xy&bbox-crs={0}:xy", target.crs);
+  while (!query.empty()) {
+    const std::optional<HttpResponse> reply = TRY(get(path + query));
+    if (!reply) return fail(Errc::not_found, "the collection '{}' is gone", target.name);
+    const Json page = TRY(Json::parse(reply->body));
+    for (const simdjson::dom::element found : page["features"]) {
+      if (name_of_client_id(simdjson::minify(found["id"].value())) != name) continue;
+      return std::optional(TRY(version_in(std::string(text_or_empty(found["etag"])), feature)));
+    }
+    query = next_query(page);
+  }
+  return std::optional<Timestamp>();
+}
+
+// A read by id asks only the feature's home, which may have kept a commit that the shard with `keys` has
+// lost. The order of the requests rules out that an edit between them passes for such a loss.
+Status Rescue::check_searches(const Layer& layer, const Version& row, KeyRange keys) {
+  const auto known = targets_.find(layer.collection);
+  if (known == targets_.end() || !known->second.exists || !row.feature.has_geometry()) return Done{};
+  const Target& target = known->second;
+  const bool is_live = row.end == kForever;
+  Bytes whole(row.feature.bytes());
+  if (row.feature.is_stub()) {
+    const std::optional<Held> held = TRY(look_up(target, row.feature));
+    if (!held || held->version != row.begin) return Done{};
+    whole = with_id(Feature(held->feature), row.feature.id(), row.feature.client_id());
+  }
+  const Feature feature(whole);
+  const std::optional<Box> place = place_in(feature, keys);
+  if (!place) return Done{};
+  const std::optional<Timestamp> found = TRY(search_for(target, feature, *place));
+  if (is_live ? found >= row.begin : !found || found > row.begin) return Done{};
+  const std::optional<Held> held = TRY(look_up(target, feature));
+  if (is_live) {
+    if (held && held->version == row.begin) findings_[layer].missed[feature.id()] = to_geojson(feature);
+  } else if ((!held || held->version > *found) && TRY(search_for(target, feature, *place)) == found) {
+    has_stale_ = true;
+    findings_[layer].stale[feature.id()] = to_geojson(feature);
+  }
+  return Done{};
 }
 
 // Rows name their collections by numbers, which only the catalogue has.
@@ -147,11 +247,14 @@ Status Rescue::compare(const ShardState& state) {
   const auto weigh = [&](const Layer& layer, const Version& row) -> Status {
     const bool removes = row.end != kForever, is_draft = layer.space != kLiveMap;
     const FeatureId id = row.feature.id();
+    if (searched_ && !is_draft && !state.ledger().keys.contains(id.home) &&
+        !(removes && store.find(layer, id)))
+      searched_ = check_searches(layer, row, state.ledger().keys);
     // Elsewhere than at its home, a feature also ends when it moves away.
     if (removes ? is_draft || !state.ledger().keys.contains(id.home) || store.find(layer, id)
                 : row.feature.is_stub())
       return Done{};
-    Change& change = changes_[layer][id];
+    Change& change = findings_[layer].changes[id];
     if ((removes ? row.end : row.begin) < change.at) return Done{};
     const Target& target =
         targets_.try_emplace(layer.collection, fmt::format("collection-{}", layer.collection)).first->second;
@@ -221,15 +324,22 @@ Status Rescue::write(const fs::path& out) const {
   if (copies_ == 0) return Error{Errc::not_found, "this data folder has no copy that is set aside"};
   fs::create_directories(out);
   size_t written = 0;
-  for (const auto& [layer, changes] : changes_) {
+  for (const auto& [layer, findings] : findings_) {
     const Target& target = targets_.at(layer.collection);
     const std::string space = layer.space == kLiveMap ? "" : fmt::format(".workspace-{:016x}", layer.space);
     std::map<std::string, Bytes> files;
-    for (const auto& [id, change] : changes) {
+    for (const auto& [id, change] : findings.changes) {
       if (change.line.empty()) continue;
       files[fmt::format("{}{}{}{}", stem_of(target), space, change.kind,
                         change.removes ? ".deleted" : ".geojsonl")] += change.line + '\n';
     }
+    for (const auto& [id, line] : findings.missed) {
+      const auto later = findings.changes.find(id);
+      if (later == findings.changes.end() || later->second.line.empty())
+        files[stem_of(target) + ".geojsonl"] += line + '\n';
+    }
+    for (const auto& [id, line] : findings.stale)
+      files[fmt::format("{}{}.geojsonl", stem_of(target), kStale)] += line + '\n';
     for (const auto& [name, text] : files) {
       TRY(replace_file(out / name, text));
       fmt::print("{}: {} features{}\n", (out / name).native(), std::ranges::count(text, '\n'),
@@ -238,6 +348,13 @@ Status Rescue::write(const fs::path& out) const {
     written += files.size();
   }
   if (!unread_.empty()) return fail(Errc::io, "cannot read {}", fmt::join(unread_, ", nor "));
+  if (!searched_)
+    return fail(Errc::io, "the files may be incomplete, since a search failed: {}", searched_.error().detail);
+  if (has_stale_) {
+    return fail(Errc::unprocessable,
+                "searches still find features that were deleted or moved: see the files *{}.geojsonl",
+                kStale);
+  }
   if (written == 0) fmt::print("The cluster has every feature of these copies.\n");
   return Done{};
 }

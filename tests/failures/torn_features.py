@@ -1,0 +1,62 @@
+"""A cluster whose map shard has lost commits that the shard of the clients' ids has kept."""
+
+import shutil
+import time
+from collections.abc import Callable
+from pathlib import Path
+
+import requests
+from cluster import Cluster, Node, notes_of, varde, wait_until
+
+
+def write(url: str, name: str, shape: str, coordinates: object, value: str) -> None:
+    geometry = {"type": shape, "coordinates": coordinates}
+    feature = {"type": "Feature", "id": name, "geometry": geometry, "properties": {"value": value}}
+    body = {"writes": [{"op": "upsert", "collection": "c", "feature": feature}]}
+    wait_until(lambda: requests.post(f"{url}/transactions", json=body), 60)
+
+
+def delete(url: str, name: str) -> None:
+    wait_until(lambda: requests.delete(f"{url}/collections/c/items/{name}").status_code in (204, 404), 60)
+
+
+def searched(url: str) -> dict[str, str]:
+    page = wait_until(lambda: requests.get(f"{url}/collections/c/items?bbox=0,0,20,70"), 60).json()
+    return {str(one["id"]): one["properties"]["value"] for one in page["features"]}
+
+
+def tear(cluster: Cluster, image: Path, lost: Callable[[str], None]) -> tuple[Node, str]:
+    """Of five nodes, returns the one that has set the commits of `lost` aside, and another's URL."""
+
+    def teams() -> tuple[set[int], set[int]] | None:
+        area, ids = (set(shard["replicas"]) for shard in cluster.status()["shards"])
+        is_well = varde("status", "--url", cluster.url, check=False).returncode == 0
+        return (area, ids) if is_well and len(area) == len(ids) == 3 and area != ids else None
+
+    area, ids = wait_until(teams, 90)
+    reverted = cluster.node(min(area - ids))  # So the shard of the ids loses nothing.
+    ahead, behind = (cluster.node(each) for each in sorted(area - {reverted.id}))
+    behind.stop()
+    write(ahead.url, "untouched", "Point", [9, 59], "old")
+    time.sleep(1)  # Until the follower has synced all that it was sent.
+    reverted.pause()
+    shutil.copytree(reverted.data, image)
+    notes = {note: note.read_bytes() for note in notes_of(reverted.pid)}
+    reverted.resume()
+    lost(ahead.url)
+    # Both shards know the outcomes once they have answered, and have logged them before the next vote.
+    wait_until(lambda: requests.get(f"{ahead.url}/collections/c/items?limit=100"), 60)
+    write(ahead.url, "last", "Point", [9, 59], "lost")
+    for node in (reverted, ahead):
+        node.pause()
+    ahead.kill()
+    reverted.wipe()
+    image.rename(reverted.data)
+    for note, content in notes.items():
+        note.write_bytes(content)
+    reverted.start()
+    behind.start()
+    write(behind.url, "later", "Point", [8, 58], "later")
+    ahead.start()
+    wait_until(lambda: "a copy of shard" in varde("status", "--url", behind.url, check=False).stdout, 60)
+    return ahead, behind.url
