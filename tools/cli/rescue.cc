@@ -207,7 +207,7 @@ Status Rescue::check_searches(const Layer& layer, const Version& row, KeyRange k
   Bytes whole(row.feature.bytes());
   if (row.feature.is_stub()) {
     const std::optional<Held> held = TRY(look_up(target, row.feature));
-    if (!held || held->version != row.begin) return Done{};
+    if (!is_live || !held || held->version < row.begin) return Done{};
     whole = with_id(Feature(held->feature), row.feature.id(), row.feature.client_id());
   }
   const Feature feature(whole);
@@ -217,7 +217,9 @@ Status Rescue::check_searches(const Layer& layer, const Version& row, KeyRange k
   if (is_live ? found >= row.begin : !found || found > row.begin) return Done{};
   const std::optional<Held> held = TRY(look_up(target, feature));
   if (is_live) {
-    if (held && held->version == row.begin) findings_[layer].missed[feature.id()] = to_geojson(feature);
+    // The copy can only guess the times of its last commits, so equal contents count too.
+    const bool is_same = held && (held->version == row.begin || held->feature == with_id(feature, {}, {}));
+    if (is_same && found < held->version) findings_[layer].missed[feature.id()] = to_geojson(feature);
   } else if ((!held || held->version > *found) && TRY(search_for(target, feature, *place)) == found) {
     has_stale_ = true;
     findings_[layer].stale[feature.id()] = to_geojson(feature);
