@@ -5,11 +5,11 @@ import json
 import requests
 from cluster import varde
 
-from failures.torn_features import delete, searched, tear, write
+from failures.torn_features import FIVE, delete, searched, tear, write
 
 
 def test_searches_agree_with_reads_by_id_after_the_rescue(make_cluster, tmp_path):
-    cluster = make_cluster(nodes=5)
+    cluster = make_cluster(**FIVE)
     assert requests.post(f"{cluster.url}/collections", json={"id": "c", "ids": "client"}).ok
     for name in ("changed", "deleted", "kept"):
         write(cluster.url, name, "Point", [10, 60], "old")

@@ -8,6 +8,9 @@ from pathlib import Path
 import requests
 from cluster import Cluster, Node, notes_of, varde, wait_until
 
+# Once every node has a replica, none moves.
+FIVE = {"nodes": 5, "threads": 1, "repair_after": 3600}
+
 
 def write(url: str, name: str, shape: str, coordinates: object, value: str) -> None:
     geometry = {"type": shape, "coordinates": coordinates}
@@ -31,7 +34,7 @@ def tear(cluster: Cluster, image: Path, lost: Callable[[str], None]) -> tuple[No
     def teams() -> tuple[set[int], set[int]] | None:
         area, ids = (set(shard["replicas"]) for shard in cluster.status()["shards"])
         is_well = varde("status", "--url", cluster.url, check=False).returncode == 0
-        return (area, ids) if is_well and len(area) == len(ids) == 3 and area != ids else None
+        return (area, ids) if is_well and len(area) == len(ids) == 3 and len(area | ids) == 5 else None
 
     area, ids = wait_until(teams, 90)
     reverted = cluster.node(min(area - ids))  # So the shard of the ids loses nothing.
