@@ -392,6 +392,13 @@ void Hub::receive(HostId from, const Following& following) {
 }
 
 void Hub::receive(HostId from, const Inquiry& inquiry) {
+  // No roster is newer than that, so the asker wants only the forks of a group that is gone.
+  if (inquiry.members_version == kDissolved) {
+    const auto gone = tombstones_.find(inquiry.group);
+    if (gone != tombstones_.end() && !gone->second.forks.empty())
+      rpc.send(from, Forks{inquiry.group, gone->second.forks});
+    return;
+  }
   const Membership* known = committed_members(inquiry.group);
   if (known == nullptr || known->version <= inquiry.members_version) return;
   if (tombstone(inquiry.group) != nullptr) return tell_of_tombstone(from, inquiry.group);

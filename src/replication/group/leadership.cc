@@ -255,6 +255,10 @@ void Replica::inquire() {
   for (const HostId host : members.others(hub_.self)) {
     if (hub_.peers.alive(host)) hub_.rpc.send(host, Inquiry{id_, members_.version});
   }
+  // A blank replica may stand for a group that is gone, whose tombstone alone names its forks.
+  for (const HostId host : sponsors()) {
+    if (host != hub_.self && hub_.peers.alive(host)) hub_.rpc.send(host, Inquiry{id_, kDissolved});
+  }
 }
 
 const Membership* Replica::removed() const {

@@ -1,5 +1,4 @@
 // A node returns after a shard that it never had has begotten another, and has merged into its own parent.
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "sim/stage.h"
@@ -7,12 +6,12 @@
 namespace varde::sim {
 namespace {
 
-class OpenMissedBranch : public testing::TestWithParam<int> {};
+class MissedBranch : public testing::TestWithParam<int> {};
 
-INSTANTIATE_TEST_SUITE_P(Seeds, OpenMissedBranch, testing::Range(1, 4));
+INSTANTIATE_TEST_SUITE_P(Seeds, MissedBranch, testing::Range(1, 4));
 
 // Towns 1 to 4 get the shards A to D, each split from the one before. A and C are empty and merge leftwards.
-TEST_P(OpenMissedBranch, GoesOnWithTwoNodes) {
+TEST_P(MissedBranch, GoesOnWithTwoNodes) {
   constexpr size_t kHouses = 120;
   Stage stage({.settings = {.shard_features = 400, .recent_window = 1min, .repair_after = 24h}}, GetParam());
   stage.world.run_for(3min);
@@ -30,8 +29,7 @@ TEST_P(OpenMissedBranch, GoesOnWithTwoNodes) {
   stage.cluster.node(2).crash(Crash::process);
   stage.cluster.node(3).pause(false);
   stage.world.run_for(30s);
-  const bool goes_on = stage.search(1, town(4)).status == 200;
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(goes_on), "goes_on");
+  EXPECT_EQ(stage.search(1, town(4)).status, 200);
 
   stage.cluster.node(2).start();
   stage.world.run_for(30s);
