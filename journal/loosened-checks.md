@@ -144,3 +144,6 @@ A reviewer (a model) who wrote neither read two expected failures that became pl
 | `ManyLines.ALineWhoseHeadIsYoungerNamesTheStoppedShard`, once `OpenContention` | As strict, by reading. It has the same workload and 20 seeds, and demands of each no 429 and some 503. It would miss that some fixes got another wrong status, as it did before |
 
 The test of GML's namesakes no longer demands that a feature's own element has the bare name. That renaming gave it a nested one's unit, and was undone. An expected failure has the main case.
+
+`test_mixed_versions_mend_what_an_old_nodes_override_has_torn` waited in vain for a well status in 5 of 29 crowded runs. The override of 0.4.0 had passed over an upgraded node's copy, which that node set aside, as it must.
+The test now gives such copies up, as the manual says, and its assertions are unchanged. It passed 72 of 72. No tester has checked that change.

@@ -32,6 +32,7 @@ The README lists every open bug that users can meet. This page has what is known
 - A sole replica stayed on a failing disk for about 30 s beside two sound nodes.
 - One transaction got 504 after 17.5 s, on 460 shards with read errors at all nodes.
 - By reading: bases that were never finished stay until they expire, and so may fill a tight destination before a later one is finished.
+- While a shard waits for a dead node after missed splits, `varde status` can blame a reboot, and advise `trust-disk`. A node that is cut off may also count its inquiry as made, and not ask again.
 - 128 cheap counts of a pile at once break the simulator's limit of 25 ms a turn, and 32 do not.
 - By reading: `Shard::tick` reads a data file's directory on the loop, so the whole thread stalls if all reads hang.
 - By reading: a check that ends just before 18 s of a planned stop may leave its commit no time.

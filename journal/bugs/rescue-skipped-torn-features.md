@@ -9,7 +9,7 @@
 **Fix.** For a row away from its home, it also searches at a point of the feature within the copy's keys. If that lacks the version which the home has, the feature goes to `NAME.geojsonl`, and the import writes it to all its shards.
 If it finds a version that was deleted or has moved away, that goes to `NAME.doubtful.stale.geojsonl`, and the command exits with 1. So it does if a search fails, after writing its files.
 
-Going by versions alone missed the last commit in four runs of ten, since a copy can only guess the time of a commit whose outcome it lacks. So equal contents count too.
+Going by versions alone missed the last commit in four runs of six, since a copy can only guess the time of a commit whose outcome it lacks. So equal contents count too.
 
 **Test.** `tests/failures/test_rescue_of_torn_features.py`.
 
