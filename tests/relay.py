@@ -29,6 +29,7 @@ class Relay(ThreadingHTTPServer):
         self.script: list[int] = []
         self.otherwise: int | None = None
         self.sent: list[requests.PreparedRequest] = []
+        self.read: list[str] = []  # The paths of the GETs.
         self.stalls: list[float] = []  # For each request but a health check: how long it is held up.
         self.health_stall = 0.0
 
@@ -54,6 +55,8 @@ class _Handler(BaseHTTPRequestHandler):
         )
         if self.command != "GET":
             server.sent.append(reply.request)
+        else:
+            server.read.append(self.path)
         if step:
             self.refuse(step)
         if step is not None:

@@ -4,6 +4,7 @@ import json
 
 import requests
 from cluster import varde
+from relay import relay_to
 
 from failures.torn_features import FIVE, delete, searched, tear, write
 
@@ -38,3 +39,15 @@ def test_searches_agree_with_reads_by_id_after_the_rescue(make_cluster, tmp_path
     assert searched(url) == {"changed": "lost", "7": "lost", "large": "lost", "last": "lost", **others}
     second = rescue("second")
     assert second.returncode == 0 and "has every feature" in second.stdout, second.stdout + second.stderr
+
+
+def test_a_crowded_place_is_not_searched_for_each_of_its_features(make_cluster, tmp_path):
+    cluster = make_cluster(**FIVE)
+    assert requests.post(f"{cluster.url}/collections", json={"id": "c", "ids": "client"}).ok
+    for number in range(40):
+        write(cluster.url, f"old-{number}", "Point", [10, 60], "old")
+    ahead, url = tear(cluster, tmp_path / "image", lambda url: write(url, "new", "Point", [10, 60], "lost"))
+    with relay_to(url) as relay:
+        said = varde("admin", "rescue", "--data", ahead.data, "--url", relay.url, tmp_path / "out").stdout
+    assert "/c.geojsonl: 2 features" in said
+    assert 0 < sum("bbox=" in path for path in relay.read) < 10

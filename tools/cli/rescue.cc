@@ -129,7 +129,9 @@ class Rescue {
   Result<std::optional<HttpResponse>> get(std::string target);  // Nothing for 404.
   Result<std::optional<Held>> look_up(const Target& target, Feature feature);
   Result<Absence> explain_absence(const Target& target, const Version& row);
-  Result<std::optional<Timestamp>> search_for(const Target& target, Feature feature, const Box& place);
+  enum class Age : uint8_t { any, fresh };  // Of an answer.
+  Result<std::optional<Timestamp>> search_for(const Target& target, Feature feature, const Box& place,
+                                              Age age);
   Status check_searches(const Layer& layer, const Version& row, KeyRange keys);
   Status learn_collections(Env& env);
   Status read_copy(Env& env, GroupId id);
@@ -139,6 +141,9 @@ class Rescue {
   Client client_;
   std::map<CollectionId, Target> targets_;
   std::map<Layer, Findings> findings_;
+  using Etags = std::map<std::string, std::string>;  // By the features' names.
+  std::map<std::string, Etags>
+      crowds_;  // By the search, so that it is not repeated for each of its features.
   bool has_stale_ = false;
   Status searched_ = Done{};  // After a failure no more is searched, since each try may take long.
   size_t copies_ = 0;
@@ -177,24 +182,32 @@ Result<Absence> Rescue::explain_absence(const Target& target, const Version& row
 }
 
 // The version that a search there finds, if any.
-Result<std::optional<Timestamp>> Rescue::search_for(const Target& target, Feature feature, const Box& place) {
+Result<std::optional<Timestamp>> Rescue::search_for(const Target& target, Feature feature, const Box& place,
+                                                    Age age) {
+  constexpr size_t kLeastCrowd = 16;
   const std::string path = fmt::format("/collections/{}/items", api::percent_encode(target.name));
-  const std::string name = name_of(feature);
   std::string query =
       "?etags=true&properties=&limit=10000&bbox=" +
       api::percent_encode(fmt::format("{},{},{},{}", place.min_x, place.min_y, place.max_x, place.max_y));
   if (!target.crs.empty()) query += fmt::format("&crs={0}:xy&bbox-crs={0}:xy", target.crs);
+  const auto version_among = [&](const Etags& etags) -> Result<std::optional<Timestamp>> {
+    const auto found = etags.find(name_of(feature));
+    if (found == etags.end()) return std::optional<Timestamp>();
+    return std::optional(TRY(version_in(found->second, feature)));
+  };
+  const std::string search = path + query;
+  if (age == Age::any && crowds_.contains(search)) return version_among(crowds_.at(search));
+  Etags etags;
   while (!query.empty()) {
     const std::optional<HttpResponse> reply = TRY(get(path + query));
     if (!reply) return fail(Errc::not_found, "the collection '{}' is gone", target.name);
     const Json page = TRY(Json::parse(reply->body));
-    for (const simdjson::dom::element found : page["features"]) {
-      if (name_of_client_id(simdjson::minify(found["id"].value())) != name) continue;
-      return std::optional(TRY(version_in(std::string(text_or_empty(found["etag"])), feature)));
-    }
+    for (const simdjson::dom::element found : page["features"])
+      etags.emplace(name_of_client_id(simdjson::minify(found["id"].value())), text_or_empty(found["etag"]));
     query = next_query(page);
   }
-  return std::optional<Timestamp>();
+  if (etags.size() < kLeastCrowd) return version_among(etags);
+  return version_among(crowds_[search] = std::move(etags));
 }
 
 // A read by id asks only the feature's home, which may have kept a commit that the shard with `keys` has
@@ -213,14 +226,15 @@ Status Rescue::check_searches(const Layer& layer, const Version& row, KeyRange k
   const Feature feature(whole);
   const std::optional<Box> place = place_in(feature, keys);
   if (!place) return Done{};
-  const std::optional<Timestamp> found = TRY(search_for(target, feature, *place));
+  const std::optional<Timestamp> found = TRY(search_for(target, feature, *place, Age::any));
   if (is_live ? found >= row.begin : !found || found > row.begin) return Done{};
   const std::optional<Held> held = TRY(look_up(target, feature));
   if (is_live) {
     // The copy can only guess the times of its last commits, so equal contents count too.
     const bool is_same = held && (held->version == row.begin || held->feature == with_id(feature, {}, {}));
     if (is_same && found < held->version) findings_[layer].missed[feature.id()] = to_geojson(feature);
-  } else if ((!held || held->version > *found) && TRY(search_for(target, feature, *place)) == found) {
+  } else if ((!held || held->version > *found) &&
+             TRY(search_for(target, feature, *place, Age::fresh)) == found) {
     has_stale_ = true;
     findings_[layer].stale[feature.id()] = to_geojson(feature);
   }
