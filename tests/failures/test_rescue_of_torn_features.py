@@ -2,26 +2,20 @@
 
 import json
 
-import requests
 from cluster import varde
 from relay import relay_to
 
-from failures.torn_features import FIVE, delete, searched, tear, write
+from failures.torn_features import delete, searched, tear, write
 
 
 def test_searches_agree_with_reads_by_id_after_the_rescue(make_cluster, tmp_path):
-    cluster = make_cluster(**FIVE)
-    assert requests.post(f"{cluster.url}/collections", json={"id": "c", "ids": "client"}).ok
-    for name in ("changed", "deleted", "kept"):
-        write(cluster.url, name, "Point", [10, 60], "old")
-
     def lost(url):
         write(url, "changed", "Point", [10, 60], "lost")
         write(url, 7, "Point", [10, 60], "lost")
         write(url, "large", "LineString", [[11 + i / 7e4, 61 + i % 2 / 7e3] for i in range(20000)], "lost")
         delete(url, "deleted")
 
-    ahead, url = tear(cluster, tmp_path / "image", lost)
+    ahead, url = tear(make_cluster, tmp_path, ["changed", "deleted", "kept"], lost)
     others = {"kept": "old", "untouched": "old", "later": "later"}
     assert searched(url) == {"changed": "old", "deleted": "old", **others}
 
@@ -42,11 +36,8 @@ def test_searches_agree_with_reads_by_id_after_the_rescue(make_cluster, tmp_path
 
 
 def test_a_crowded_place_is_not_searched_for_each_of_its_features(make_cluster, tmp_path):
-    cluster = make_cluster(**FIVE)
-    assert requests.post(f"{cluster.url}/collections", json={"id": "c", "ids": "client"}).ok
-    for number in range(40):
-        write(cluster.url, f"old-{number}", "Point", [10, 60], "old")
-    ahead, url = tear(cluster, tmp_path / "image", lambda url: write(url, "new", "Point", [10, 60], "lost"))
+    old = [f"old-{number}" for number in range(40)]
+    ahead, url = tear(make_cluster, tmp_path, old, lambda url: write(url, "new", "Point", [10, 60], "lost"))
     with relay_to(url) as relay:
         said = varde("admin", "rescue", "--data", ahead.data, "--url", relay.url, tmp_path / "out").stdout
     assert "/c.geojsonl: 2 features" in said

@@ -2,7 +2,7 @@
 
 import shutil
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from pathlib import Path
 
 import requests
@@ -12,11 +12,15 @@ from cluster import Cluster, Node, notes_of, varde, wait_until
 FIVE = {"nodes": 5, "threads": 1, "repair_after": 3600}
 
 
-def write(url: str, name: str, shape: str, coordinates: object, value: str) -> None:
+def try_to_write(url: str, name: str, shape: str, coordinates: object, value: str) -> bool:
     geometry = {"type": shape, "coordinates": coordinates}
     feature = {"type": "Feature", "id": name, "geometry": geometry, "properties": {"value": value}}
     body = {"writes": [{"op": "upsert", "collection": "c", "feature": feature}]}
-    wait_until(lambda: requests.post(f"{url}/transactions", json=body), 60)
+    return requests.post(f"{url}/transactions", json=body).ok
+
+
+def write(url: str, name: str, shape: str, coordinates: object, value: str) -> None:
+    wait_until(lambda: try_to_write(url, name, shape, coordinates, value), 60)
 
 
 def delete(url: str, name: str) -> None:
@@ -28,13 +32,27 @@ def searched(url: str) -> dict[str, str]:
     return {str(one["id"]): one["properties"]["value"] for one in page["features"]}
 
 
-def tear(cluster: Cluster, image: Path, lost: Callable[[str], None]) -> tuple[Node, str]:
-    """Of five nodes, returns the one that has set the commits of `lost` aside, and another's URL."""
+def tear(
+    make_cluster: Callable[..., Cluster], folder: Path, old: Sequence[str], lost: Callable[[str], None]
+) -> tuple[Node, str]:
+    """Returns the node that has set the commits of `lost` aside, and another's URL. `old` are at 10 E, 60 N."""
+    for attempt in range(5):
+        cluster = make_cluster(**FIVE)
+        assert requests.post(f"{cluster.url}/collections", json={"id": "c", "ids": "client"}).ok
+        for name in old:
+            write(cluster.url, name, "Point", [10, 60], "old")
+        if torn := outvote(cluster, folder / f"image-{attempt}", lost):
+            return torn
+    raise AssertionError("the old image was noticed each time")
 
-    def teams() -> tuple[set[int], set[int]] | None:
+
+def outvote(cluster: Cluster, image: Path, lost: Callable[[str], None]) -> tuple[Node, str] | None:
+    """Nothing if a bystander has heard from the node since its image was taken, which prevents the loss."""
+
+    def teams() -> list[set[int]]:
         area, ids = (set(shard["replicas"]) for shard in cluster.status()["shards"])
         is_well = varde("status", "--url", cluster.url, check=False).returncode == 0
-        return (area, ids) if is_well and len(area) == len(ids) == 3 and len(area | ids) == 5 else None
+        return [area, ids] if is_well and len(area) == len(ids) == 3 and len(area | ids) == 5 else []
 
     area, ids = wait_until(teams, 90)
     reverted = cluster.node(min(area - ids))  # So the shard of the ids loses nothing.
@@ -59,7 +77,13 @@ def tear(cluster: Cluster, image: Path, lost: Callable[[str], None]) -> tuple[No
         note.write_bytes(content)
     reverted.start()
     behind.start()
-    write(behind.url, "later", "Point", [8, 58], "later")
+
+    def is_noticed() -> bool:
+        return "remembers more of this host" in reverted.log.read_text()
+
+    wait_until(lambda: is_noticed() or try_to_write(behind.url, "later", "Point", [8, 58], "later"), 60)
+    if is_noticed():
+        return None
     ahead.start()
     wait_until(lambda: "a copy of shard" in varde("status", "--url", behind.url, check=False).stdout, 60)
     return ahead, behind.url
