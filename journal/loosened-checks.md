@@ -147,3 +147,9 @@ The test of GML's namesakes no longer demands that a feature's own element has t
 
 `test_mixed_versions_mend_what_an_old_nodes_override_has_torn` waited in vain for a well status in 5 of 29 crowded runs. The override of 0.4.0 had passed over an upgraded node's copy, which that node set aside, as it must.
 The test now gives such copies up, as the manual says, and its assertions are unchanged. It passed 72 of 72. No tester has checked that change.
+
+Three more set-ups raced on a crowded machine, and no tester has checked their changes. Their assertions are as they were.
+
+- `test_a_node_that_has_missed_a_removal_*` passed only while the balancer had yet to move a shard to the node that it stops. It now drains that node first.
+- The expected failure `test_writes_to_a_shard_that_has_just_been_paused_*` gave its writers half a second to arrive. Its bystander now writes until they have ended.
+- The tests of torn features take another cluster if a bystander notices the old image, which prevents their loss.

@@ -53,8 +53,16 @@ def test_a_node_that_has_missed_a_removal_admits_nobody_with_that_certificate(ma
     stranger = staff.bearer(token_of_node(keys), other.id - 1)
     with tls_node(secured, tmp_path / "data", keys):
         wait_until(lambda: sum(node["up"] for node in root.get("/cluster")["nodes"]) == 3)
-        root.call("PUT", "/cluster/nodes/3/drain", 204)
-        wait_until(lambda: (status := root.get("/cluster"))["moves"] + status["nodes"][2]["replicas"] == 0)
+        # A removal needs every shard, so none may lie on the node that is to miss it.
+        for node in (other.id, 3):
+            root.call("PUT", f"/cluster/nodes/{node}/drain", 204)
+
+        def is_all_at_the_keeper():
+            status = root.get("/cluster")
+            return status["moves"] == 0 and all(one["replicas"] == [keeper.id] for one in status["shards"])
+
+        wait_until(is_all_at_the_keeper)
+        wait_until(lambda: root.get("/cluster")["nodes"][2]["replicas"] == 0)
         stranger.get("/cluster")
         other.stop()
         wait_until(lambda: root.call("DELETE", "/cluster/nodes/3", None).ok)

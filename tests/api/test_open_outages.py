@@ -22,8 +22,11 @@ def test_writes_to_a_shard_that_has_just_been_paused_leave_memory_to_others(make
                 pool.submit(Service(keeper.url).call, "POST", "/transactions", None, json=stranded)
                 for _ in range(2 * WRITERS)
             ]
-            wait(writing, timeout=0.5)
-            reply = live.call("POST", "/transactions", None, json=healthy)
+            while True:  # Until they have all arrived, which may take long on a crowded machine.
+                is_over = not wait(writing, timeout=0.5).not_done
+                reply = live.call("POST", "/transactions", None, json=healthy)
+                if is_over or reply.status_code != 200:
+                    break
         finally:
             other.resume()
     assert reply.status_code == 200 or "this node's memory" in reply.json()["detail"]

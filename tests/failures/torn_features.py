@@ -35,7 +35,7 @@ def searched(url: str) -> dict[str, str]:
 def tear(
     make_cluster: Callable[..., Cluster], folder: Path, old: Sequence[str], lost: Callable[[str], None]
 ) -> tuple[Node, str]:
-    """Returns the node that has set the commits of `lost` aside, and another's URL. `old` are at 10 E, 60 N."""
+    """The node that has set the commits of `lost` aside, and another's URL. `old` are at 10 E, 60 N."""
     for attempt in range(5):
         cluster = make_cluster(**FIVE)
         assert requests.post(f"{cluster.url}/collections", json={"id": "c", "ids": "client"}).ok
