@@ -151,5 +151,5 @@ The test now gives such copies up, as the manual says, and its assertions are un
 Three more set-ups raced on a crowded machine, and no tester has checked their changes. Their assertions are as they were.
 
 - `test_a_node_that_has_missed_a_removal_*` passed only while the balancer had yet to move a shard to the node that it stops. It now drains that node first.
-- The expected failure `test_writes_to_a_shard_that_has_just_been_paused_*` gave its writers half a second to arrive. It now has up to 15 pauses to show the refusal.
+- The expected failure `test_writes_to_a_shard_that_has_just_been_paused_*` gave its writers half a second to arrive. It now has up to eight clusters in which to show the refusal.
 - The tests of torn features take another cluster if a bystander notices the old image, which prevents their loss.
