@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(varde VERSION 0.5.0 LANGUAGES CXX)
+project(varde VERSION 0.6.0 LANGUAGES CXX)
 
 set(CMAKE_CXX_STANDARD 20)
 set(CMAKE_CXX_STANDARD_REQUIRED ON)
@@ -11,7 +11,6 @@ option(VARDE_SANITIZE "Build with the address and undefined-behaviour sanitizers
 option(VARDE_BREAKABLE "Let tests switch safety rules off (see src/base/rules.h)" OFF)
 
 add_compile_options(-Wall -Wextra -Wno-missing-field-initializers -fno-omit-frame-pointer -ffp-contract=off)
-add_compile_options("SHELL:-include base/quiet_library.h")
 add_link_options(-fuse-ld=lld)
 if(VARDE_SANITIZE)
   add_compile_options(-fsanitize=address,undefined -fno-sanitize-recover=undefined)
@@ -26,6 +25,16 @@ find_package(GTest REQUIRED)
 enable_testing()
 include_directories(src tools testing)
 
+# Other projects' headers are compiled once: one set for all code, and a larger one for tests.
+add_compile_definitions(SPDLOG_COMPILED_LIB SPDLOG_FMT_EXTERNAL)
+add_compile_options("SHELL:-Xclang -fno-pch-timestamp")  # So that ccache can keep them.
+file(CONFIGURE OUTPUT empty.cc CONTENT "")
+add_library(headers OBJECT ${CMAKE_BINARY_DIR}/empty.cc)
+target_precompile_headers(headers PRIVATE src/base/libraries.h)
+add_library(test_headers OBJECT ${CMAKE_BINARY_DIR}/empty.cc)
+target_precompile_headers(test_headers PRIVATE src/base/libraries.h <gmock/gmock.h> <gtest/gtest.h>)
+target_link_libraries(test_headers GTest::gmock_main)
+
 # One library per folder of src/, tools/ and testing/, and one test program from its *_test.cc files.
 function(varde_library name)
   file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cc)
@@ -33,9 +42,11 @@ function(varde_library name)
   list(FILTER sources EXCLUDE REGEX "(_test|main|/postgis/[a-z]+)\\.cc$")
   add_library(varde_${name} STATIC ${sources})
   target_link_libraries(varde_${name} PUBLIC ${ARGN})
+  target_precompile_headers(varde_${name} REUSE_FROM headers)
   if(tests)
     add_executable(${name}_test ${tests})
     target_link_libraries(${name}_test varde_${name} GTest::gmock_main)
+    target_precompile_headers(${name}_test REUSE_FROM test_headers)
     foreach(part RANGE 1 ${test_parts})
       math(EXPR index "${part} - 1")
       add_test(NAME ${name}-${part} COMMAND ${name}_test)

@@ -9,7 +9,7 @@ using Format = uint8_t;
 
 inline constexpr Format kFirstFormat = 1;         // Data of every format from this one on opens.
 inline constexpr Format kOldestServedFormat = 3;  // Clients are served beside nodes of this one and later.
-inline constexpr Format kFormat = 5;              // The newest that this program knows.
+inline constexpr Format kFormat = 6;              // The newest that this program knows.
 
 // Says that `field` and those after it came in `format`. See base/codec.h.
 template <class Member>
