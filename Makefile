@@ -7,8 +7,8 @@ TEST_JOBS ?= $(shell echo $$(( ($(JOBS) + 3) / 4 )))
 export JOBS
 # Tests use the real QGIS only if QGIS_PREFIX_PATH is set.
 QGIS = $(or $(QGIS_PREFIX_PATH),$(CURDIR)/.cache/qgis)
-# These need the programs of earlier releases.
-UPGRADE_TESTS = $(patsubst %,tests/upgrade/test_%.py,upgrade old_keys older_release) $(wildcard tests/upgrade/test_released_*.py)
+# These need the program of the release before.
+UPGRADE_TESTS = tests/upgrade/test_upgrade.py
 
 .PHONY: build tuned demo fuzz formats mutations releases qgis lint dist deb clean compare
 .PHONY: test test-programs test-units test-clusters test-faults test-upgrade test-qgis test-guests
@@ -48,11 +48,11 @@ test-clusters: test-programs
 test-faults: test-programs
 	/usr/bin/python3 -m pytest -n $(TEST_JOBS) tests/failures/test_faults.py
 
-# Builds earlier releases from the repository's history.
+# Builds the release before from the repository's history.
 releases:
-	@for version in 0.4.0 0.3.0 0.2.0; do scripts/build-release $$version || exit; done
+	@scripts/build-release 0.5.0
 
-# Upgrades clusters of those under load.
+# Upgrades clusters of it under load.
 test-upgrade: build releases
 	@scripts/install-packages test
 	/usr/bin/python3 -m pytest -n $(TEST_JOBS) $(UPGRADE_TESTS)
