@@ -1,6 +1,7 @@
 """The Python client against real clusters."""
 
 import http.client
+import math
 import re
 import shutil
 import subprocess
@@ -9,6 +10,7 @@ import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from types import SimpleNamespace
 
 import pytest
 import requests
@@ -20,6 +22,7 @@ CLIENT = ROOT / "clients/python"
 sys.path.insert(0, str(CLIENT))
 
 import varde  # noqa: E402
+from varde.resends import Resends  # noqa: E402
 from varde.routing import Routes, key_of  # noqa: E402
 
 TOWN = (9.0, 47.0, 10.0, 48.0)
@@ -125,6 +128,32 @@ def test_a_correction_replaces_only_its_own_keys():
     routes.learn_leader("0000000000000040 0000000000000080 http://b")
     chosen = [routes.choose(key) for key in (0x3F, 0x40, 0x7F, 0x80, 0x100)]
     assert chosen == ["http://a", "http://b", "http://b", "http://a", "http://seed"]
+
+
+def test_an_areas_replicas_are_tried_before_strangers():
+    routes = Routes(["http://x", "http://y"])
+    routes.learn_leader("0000000000000000 0000000000000100 http://a", "0", "http://b 0")
+    routes.learn_leader("0000000000000000 0000000000000100 http://c")
+    routes.failed("http://a")
+    routes.failed("http://c")
+    assert {routes.choose(5) for _ in range(20)} == {"http://b"}
+    routes.failed("http://b")
+    assert routes.choose(5) in ("http://x", "http://y")
+
+
+def test_only_resends_that_fail_use_up_the_budget(monkeypatch):
+    now = [0.0]
+    monkeypatch.setattr("varde.resends.time", SimpleNamespace(monotonic=lambda: now[0]))
+    resends = Resends()
+    monkeypatch.setattr(resends._changed, "wait", lambda seconds: now.__setitem__(0, now[0] + seconds))
+    for _ in range(1000):
+        resends.take("unavailable", math.inf)
+        resends.note_success(of_a_resend=True)
+    assert now == [0]
+    for _ in range(332):
+        resends.take("overloaded", math.inf)
+    assert now[0] == pytest.approx(10, abs=0.2)
+    assert resends.causes == {"unavailable": 1000, "overloaded": 332}
 
 
 def test_errors_name_the_cause(db, layer):

@@ -40,17 +40,8 @@ std::shared_ptr<Session> Fleet::switch_on() {
 void Fleet::switch_off_the_idle(Instant now) {
   next_sweep_ = now + 1s;
   for (auto& [town, sessions] : towns_) {
-    for (; !sessions.empty() && sessions.front()->used + rest_ + kLongestRest < now; sessions.pop_front())
-      past_retries_ += sessions.front()->tablet->client().retries();
+    while (!sessions.empty() && sessions.front()->used + rest_ + kLongestRest < now) sessions.pop_front();
   }
-}
-
-uint64_t Fleet::retries() const {
-  uint64_t retries = past_retries_;
-  for (const auto& [town, sessions] : towns_) {
-    for (const std::shared_ptr<Session>& session : sessions) retries += session->tablet->client().retries();
-  }
-  return retries;
 }
 
 }  // namespace varde::bench

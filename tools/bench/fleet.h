@@ -22,7 +22,6 @@ class Fleet {
   Fleet(boost::asio::io_context& io, const Map& map, ClientOptions cluster, bool geojson, Duration rest);
 
   std::shared_ptr<Session> one_in(const Town& town);
-  [[nodiscard]] uint64_t retries() const;
 
  private:
   std::shared_ptr<Session> switch_on();
@@ -37,7 +36,6 @@ class Fleet {
   Random random_;
   std::map<const Town*, std::deque<std::shared_ptr<Session>>> towns_;  // The longest rested first.
   Instant next_sweep_;
-  uint64_t past_retries_ = 0;
 };
 
 }  // namespace varde::bench

@@ -9,7 +9,7 @@ namespace varde::bench {
 namespace {
 
 // A file is this line, a CRC-32C of the rest, and the encoded Record.
-constexpr std::string_view kHeading = "varde bench record 4\n";
+constexpr std::string_view kHeading = "varde bench record 5\n";
 
 void add_second(Second& sum, const Second& other) {
   for (const auto& [operation, histogram] : other.microseconds) sum.microseconds[operation].add(histogram);
@@ -23,6 +23,20 @@ void append(std::vector<T>& to, std::vector<T>& from) {
 
 }  // namespace
 
+// Without its numbers, a cause is the same for every node and shard.
+void Record::note_resend(const Error& cause) {
+  constexpr size_t kMostCauses = 32;
+  std::string kind;
+  for (const char c : cause.detail) {
+    if (c < '0' || c > '9') {
+      kind += c;
+    } else if (!kind.ends_with('N')) {
+      kind += 'N';
+    }
+  }
+  ++resends[resends.size() < kMostCauses || resends.contains(kind) ? kind : "other causes"];
+}
+
 void Record::add(Record other) {
   append(writers, other.writers);
   offered_rate += other.offered_rate;
@@ -35,7 +49,7 @@ void Record::add(Record other) {
   result_sizes.add(other.result_sizes);
   fix_conflicts += other.fix_conflicts;
   office_failures += other.office_failures;
-  retries += other.retries;
+  for (const auto& [cause, count] : other.resends) resends[cause] += count;
   for (const auto& [cause, count] : other.failures) failures[cause] += count;
   append(changes, other.changes);
   append(samples, other.samples);

@@ -84,8 +84,8 @@ struct Record {
   uint64_t open_edits = 0;
   std::map<int64_t, Second> timeline;  // By Unix time.
   Histogram result_sizes;
-  uint64_t fix_conflicts = 0, retries = 0, office_failures = 0;
-  std::map<std::string, uint64_t> failures;  // By cause.
+  uint64_t fix_conflicts = 0, office_failures = 0;
+  std::map<std::string, uint64_t> failures, resends;  // By cause.
 
   std::vector<Change> changes;
   std::vector<Sample> samples;
@@ -98,6 +98,7 @@ struct Record {
   Histogram lateness_microseconds;  // From when an operation was due until the generator started it.
   Histogram reply_bytes;            // Of searches.
 
+  void note_resend(const Error& cause);
   void add(Record other);  // Of load that ran at the same time.
   [[nodiscard]] Second total() const;
 };

@@ -72,6 +72,12 @@ std::string json_members(const Second& second) {
   return text;
 }
 
+uint64_t resends_in(const Record& record) {
+  uint64_t sum = 0;
+  for (const auto& [cause, count] : record.resends) sum += count;
+  return sum;
+}
+
 std::vector<std::string> missed_gates(const Record& record, const Verdict& verdict) {
   std::vector<std::string> missed;
   for (const Gate& gate : gates_of(record, verdict)) {
@@ -107,8 +113,9 @@ std::string text_report(const Record& record, const Verdict& verdict) {
                    record.reply_bytes.mean(), milliseconds(stale, 0.99), milliseconds(stale, 1));
   }
   fmt::format_to(out, "{} operations failed; {} fix attempts met a conflict; {} requests were sent again\n",
-                 total.failed, record.fix_conflicts, record.retries);
+                 total.failed, record.fix_conflicts, resends_in(record));
   for (const auto& [cause, count] : record.failures) fmt::format_to(out, "  {} x {}\n", count, cause);
+  for (const auto& [cause, count] : record.resends) fmt::format_to(out, "  again: {} x {}\n", count, cause);
   text += edit_lines(record, verdict) + check_lines(record, verdict);
   const std::vector<std::string> missed = missed_gates(record, verdict);
   text +=
@@ -132,17 +139,17 @@ std::string json_report(const Record& record, const Verdict& verdict) {
     timeline.push_back(fmt::format(R"({{"time":{},{}}})", time, json_members(second)));
   return fmt::format(
       R"({{"offered":{},"rate":{},"seconds":{},"serverCpuSeconds":{},"perCpuSecond":{},"passed":{},"checked":{},"wrong":{},)"
-      R"("fixConflicts":{},"meanResult":{},"meanReplyBytes":{},"mostStale":{},"lateP99":{},"missed":[{:?}],)"
+      R"("fixConflicts":{},"resends":{},"meanResult":{},"meanReplyBytes":{},"mostStale":{},"lateP99":{},"missed":[{:?}],)"
       R"("edits":{{"landed":{},"writes":{},"withoutClash":{},"refusedNeedlessly":{},"withClash":{},)"
       R"("withinThreeRebases":{},"commitP50":{},"commitMax":{}}},{},"timeline":[{}]}})"
       "\n",
       record.offered_rate, per(record.completed, record.seconds), record.seconds, record.server_cpu_seconds,
       per(record.completed, record.server_cpu_seconds), missed.empty(),
       verdict.unchecked.empty() ? record.samples.size() : 0, verdict.wrong.size(), record.fix_conflicts,
-      record.result_sizes.mean(), record.reply_bytes.mean(), milliseconds(record.staleness_microseconds, 1),
-      milliseconds(record.lateness_microseconds, 0.99), fmt::join(missed, ","),
-      edits.commit_microseconds.count, edits.writes, verdict.edits_without_clash, verdict.refused_needlessly,
-      verdict.edits_with_clash, verdict.landed_within_three_rebases,
+      resends_in(record), record.result_sizes.mean(), record.reply_bytes.mean(),
+      milliseconds(record.staleness_microseconds, 1), milliseconds(record.lateness_microseconds, 0.99),
+      fmt::join(missed, ","), edits.commit_microseconds.count, edits.writes, verdict.edits_without_clash,
+      verdict.refused_needlessly, verdict.edits_with_clash, verdict.landed_within_three_rebases,
       milliseconds(edits.commit_microseconds, 0.5), milliseconds(edits.commit_microseconds, 1),
       json_members(total), fmt::join(timeline, ","));
 }

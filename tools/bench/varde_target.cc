@@ -46,10 +46,6 @@ class VardeTarget final : public Target {
         tablet_(std::make_shared<Tablet>(io, map, cluster, geojson)),
         cartographer_(io, map, cluster_, geojson),
         record_(record) {}
-  ~VardeTarget() override {
-    record_.retries +=
-        tablet_->client().retries() + cartographer_.client().retries() + (fleet_ ? fleet_->retries() : 0);
-  }
 
   Async<Status> connect(uint64_t tablets) override {
     CO_TRY(co_await tablet_->client().refresh());
@@ -166,7 +162,9 @@ class VardeTarget final : public Target {
 TargetFactory varde_targets(const Map& map, const ClientOptions& cluster, bool geojson,
                             bool own_connections) {
   return [&map, cluster, geojson, own_connections](boost::asio::io_context& io, Record& record) {
-    return std::make_unique<VardeTarget>(io, record, map, cluster, geojson, own_connections);
+    ClientOptions counted = cluster;
+    counted.on_resend = [&record](const Error& cause) { record.note_resend(cause); };
+    return std::make_unique<VardeTarget>(io, record, map, counted, geojson, own_connections);
   };
 }
 

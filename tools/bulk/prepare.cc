@@ -34,7 +34,8 @@ std::vector<Key> missing_cuts(const ClusterMap& map, std::vector<Key> cuts) {
 // the load, so that matters only as a sign that replicas have yet to move.
 size_t misplaced_shards(const ClusterMap& map) {
   const size_t hosts = map.hosts();
-  if (std::ranges::all_of(map.shards, [&](const auto& shard) { return shard.replicas >= hosts; })) return 0;
+  if (std::ranges::all_of(map.shards, [&](const auto& shard) { return shard.replicas.size() >= hosts; }))
+    return 0;
   std::map<HostId, size_t> led;
   for (const ClusterMap::Shard& shard : map.shards) ++led[host_id(shard.leader, shard.thread.value_or(0))];
   const size_t share = map.shards.size() * 5 / (4 * hosts) + 1;

@@ -34,6 +34,11 @@ bool calls_for_retry(const HttpResponse& reply) {
   return reply.status == 408 || reply.status == 429 || reply.status == 503 || reply.status == 504;
 }
 
+// Zero unless the reply says it in seconds, as a node does.
+Duration retry_after(const Result<HttpResponse>& reply) {
+  return reply ? parse_number<uint8_t>(find_header(reply->headers, "retry-after")).value_or(0) * 1s : 0s;
+}
+
 // It may have passed the request on before it lost its node.
 bool is_a_proxys_failure(const HttpResponse& reply) {
   return reply.status >= 500 && find_header(reply.headers, kSessionHeader).empty();
@@ -86,8 +91,10 @@ Result<ClusterMap> ClusterMap::parse(BytesView json) try {
     map.shards.push_back(
         {{parse_key(shard["keys"].at(0)), parse_key(shard["keys"].at(1))},
          static_cast<NodeId>(shard["leader"].is_uint64() ? shard["leader"].get_uint64().value() : 0),
-         shard["replicas"].get_array().value().size(),
+         {},
          small_number(shard["thread"])});
+    for (const simdjson::dom::element node : shard["replicas"])
+      map.shards.back().replicas.push_back(static_cast<NodeId>(node.get_uint64().value()));
   }
   std::ranges::sort(map.shards, {}, &Shard::keys);
   return map;
@@ -167,30 +174,31 @@ Async<Result<HttpResponse>> Client::send(HttpRequest request, CallOptions option
   if (options.near) request.headers.emplace_back("varde-near", format_hex(*options.near));
 
   const Instant give_up = now() + options_.patience;
-  bool maybe_done = false;
+  bool maybe_done = false, refused_before = false;
   Wait wait(*this, request);
   for (Duration backoff = kFirstBackoff;; backoff *= 2) {
     Result<HttpResponse> reply = co_await try_once(request, options, wait);
     if (reply && !calls_for_retry(*reply)) {
+      budget_.note_success(/*of_a_resend=*/wait.last_error.has_value());
       keep_session(token, sent, *reply);
       if (maybe_done && is_write(request) && !was_let_in(*reply))
         co_return Error{Errc::outcome_unknown, error_of(*reply).detail};
       co_return reply;
     }
-    Error error = reply ? error_of(*reply) : reply.error();
+    const Error& error = wait.last_error.emplace(reply ? error_of(*reply) : reply.error());
     maybe_done |= error.code == Errc::outcome_unknown;
-    if (error.code == Errc::invalid || (maybe_done && !repeatable) || now() >= give_up + wait.queued) {
-      if (maybe_done) error.code = Errc::outcome_unknown;
-      co_return error;
-    }
-    ++retries_;
-    wait.last_error = error;
-    // Quick retries would only add to an overload.
-    backoff = error.code == Errc::overloaded
-                  ? std::clamp(backoff, kBackoffWhenOverloaded, kLongestWhenOverloaded)
-                  : std::min(backoff, kLongestBackoff);
-    co_await sleep_for(random_.between(backoff / 2, backoff));
+    if (error.code == Errc::invalid || (maybe_done && !repeatable) || now() >= give_up + wait.queued) break;
+    // Quick retries would only add to an overload. One refusal may be owed to a stall, but hardly two.
+    const bool refused = error.code == Errc::overloaded;
+    if (refused && std::exchange(refused_before, true)) backoff = std::max(backoff, 2 * retry_after(reply));
+    backoff = refused ? std::clamp(backoff, kBackoffWhenOverloaded, kLongestWhenOverloaded)
+                      : std::min(backoff, kLongestBackoff);
+    co_await sleep_for(std::min(random_.between(backoff / 2, backoff), give_up + wait.queued - now()));
+    if (!co_await budget_.take(give_up + wait.queued)) break;
+    if (options_.on_resend) options_.on_resend(error);
   }
+  if (maybe_done) wait.last_error->code = Errc::outcome_unknown;
+  co_return *wait.last_error;
 }
 
 Allowance& Client::allowance_of(const Routes::Place& place, Path path, bool writes) {
@@ -336,7 +344,12 @@ Async<Status> Client::refresh() {
         if (!node.url.empty()) peers[node.id] = &routes_.peer_at(node.url);
       }
       for (const ClusterMap::Shard& shard : map_.shards) {
-        if (Routes::Peer* leader = peers[shard.leader]) routes_.learn(shard.keys, *leader, shard.thread);
+        std::vector<Routes::Peer*> holders;
+        for (const NodeId node : shard.replicas) {
+          if (Routes::Peer* holder = peers[node]) holders.push_back(holder);
+        }
+        if (Routes::Peer* leader = peers[shard.leader])
+          routes_.learn(shard.keys, *leader, shard.thread, std::move(holders));
       }
       co_return Done{};
     }

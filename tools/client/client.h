@@ -6,6 +6,7 @@
 #include "client/allowance.h"
 #include "client/http_client.h"
 #include "client/prober.h"
+#include "client/resend_budget.h"
 #include "client/routes.h"
 
 namespace varde {
@@ -20,6 +21,7 @@ struct ClientOptions {
   // Is told what a request waits for, each time that it has taken `long_wait` more.
   std::function<void(const std::string&)> on_long_wait;
   Duration long_wait = 10s;
+  std::function<void(const Error&)> on_resend;  // Is told the cause, each time that a request is sent again.
   // As replies name it, and the first does if this is empty. A learnt address may lead to another, as when
   // the user's goes through a tunnel, so every request names it too.
   std::string cluster;
@@ -37,7 +39,7 @@ struct ClusterMap {
   struct Shard {
     KeyRange keys;
     NodeId leader = 0;  // Zero if there is none.
-    size_t replicas = 0;
+    std::vector<NodeId> replicas;
     std::optional<uint8_t> thread;  // Of the leader. Nodes before 0.4.0 do not tell.
   };
   std::vector<Node> nodes;
@@ -65,7 +67,7 @@ class Client {
   Client(boost::asio::io_context& io, ClientOptions options);
 
   // The first reply that is not 408, 429, 503 or (if the request is repeatable) 504. When patience runs out,
-  // the last error: Errc::outcome_unknown if any try may have had an effect.
+  // the last error: Errc::outcome_unknown if any try may have had an effect. Resends keep to a budget.
   Async<Result<HttpResponse>> send(HttpRequest request, CallOptions options = {});
   // As send(), but a status of 400 or above becomes an error, and a success gives just the body.
   Async<Result<Bytes>> fetch(HttpRequest request, CallOptions options = {});
@@ -74,7 +76,6 @@ class Client {
   Async<Status> refresh();
   [[nodiscard]] const ClusterMap& map() const { return map_; }  // As of the last refresh().
   [[nodiscard]] std::string new_retry_key();
-  [[nodiscard]] uint64_t retries() const { return retries_; }
 
  private:
   // Requests that go round a leader may all be passed on to it, so they share one allowance.
@@ -108,7 +109,7 @@ class Client {
   // So has each of a node's threads, or one that is swamped would hold up the requests for all.
   std::map<const Routes::Peer*, std::map<std::tuple<uint8_t, Path, bool>, Allowance>> allowances_;
   std::string token_;
-  uint64_t retries_ = 0;
+  ResendBudget budget_{io_};
 };
 
 // The error that a reply of 400 or above stands for, with its problem document's detail.

@@ -17,6 +17,7 @@ constexpr size_t kManyRanges = 64;
 // No request will go to a dead leader to find that out, once its ranges are known to have moved.
 constexpr size_t kSuspiciousLoss = 4;
 constexpr Duration kTimeForAProbe = 100ms;
+constexpr size_t kMostHolders = 5;
 
 std::string_view take_word(std::string_view& text, char end = ' ') {
   const std::string_view word = text.substr(0, text.find(end));
@@ -50,6 +51,11 @@ Routes::Peer& Routes::peer_at(std::string_view url) {
 }
 
 void Routes::learn(KeyRange keys, Range range) {
+  if (range.holders.empty() && range.followers.empty()) range.holders = range_of(keys.begin).holders;
+  for (const Place& follower : range.followers) range.holders.push_back(follower.peer);
+  std::erase(range.holders, range.leader.peer);
+  range.holders.push_back(range.leader.peer);
+  if (range.holders.size() > kMostHolders) range.holders.erase(range.holders.begin());
   const auto after = ranges_.try_emplace(keys.end, range_of(keys.end)).first;
   ranges_.erase(ranges_.upper_bound(keys.begin), after);
   ranges_[keys.begin] = std::move(range);
@@ -259,6 +265,13 @@ Routes::Peer& Routes::choose(std::optional<Key> near, Instant now) {
   if (Peer* leader = leader_of(near); leader && !leader->foreign && !leader->down) {
     if (!leader->silent(now) || now - leader->bypassed_at < 200ms) return *leader;
     leader->bypassed_at = now;
+  }
+  if (near) {
+    std::vector<Peer*> holders = range_of(*near).holders;
+    // One that has just answered 503 may be cut off together with the leader.
+    std::erase_if(holders,
+                  [&](const Peer* peer) { return !peer->sound(now) || doubts_.contains(peer->url); });
+    if (!holders.empty()) return *holders[random_.below(holders.size())];
   }
   for (int draws = 0; draws < 8; ++draws) {
     Peer& peer = *peers_[random_.below(peers_.size())];

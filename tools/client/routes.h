@@ -81,8 +81,9 @@ class Routes {
 
   // Peers are never forgotten, so requests under way may point to them.
   Peer& peer_at(std::string_view url);
-  void learn(KeyRange keys, Peer& leader, std::optional<uint8_t> thread = {}) {
-    learn(keys, Range{{&leader, thread}});
+  void learn(KeyRange keys, Peer& leader, std::optional<uint8_t> thread = {},
+             std::vector<Peer*> holders = {}) {
+    learn(keys, Range{.leader = {&leader, thread}, .holders = std::move(holders)});
   }
   // From a reply's Varde-Route, Varde-Thread and Varde-Readers, which may be empty. Returns the leader that
   // they name, or null.
@@ -91,7 +92,11 @@ class Routes {
 
   [[nodiscard]] Peer* leader_of(std::optional<Key> key) const;  // Null if it is not known.
 
-  // The leader for the key if it is known and has not failed lately; otherwise any peer, sound ones first.
+  // The first key of its range, as far as that is known.
+  [[nodiscard]] Key shard_of(Key key) const { return std::prev(ranges_.upper_bound(key))->first; }
+
+  // The leader for the key if it is known and has not failed lately. Otherwise one of the shard's replicas,
+  // which are the first to know the next leader; and failing those any peer, sound ones first.
   // Only a few requests go round a silent leader, to find out: it may just be busy.
   Peer& choose(std::optional<Key> near, Instant now);
   [[nodiscard]] size_t peer_count() const { return peers_.size(); }
@@ -117,6 +122,7 @@ class Routes {
     Place leader;
     std::vector<Place> followers;
     Instant listed_at;
+    std::vector<Peer*> holders;  // The last few that were said to have a replica, the latest last.
   };
   void learn(KeyRange keys, Range range);
   void learn_changes(const Place& from, std::string_view list, Instant now);

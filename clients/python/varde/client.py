@@ -66,6 +66,11 @@ class Client(Definitions, History, Map):
         """Stands for everything that this client has read or written."""
         return self._transport.session
 
+    @property
+    def resends(self) -> dict[str, int]:
+        """How often a request was sent again, by the code of the error that caused it."""
+        return dict(self._transport.resends.causes)
+
     def cluster(self) -> Json:
         return self._get("/cluster")
 

@@ -12,6 +12,7 @@ from .values import Json
 
 _FIRST_PROBE_SECONDS = 0.25
 _LONGEST_PROBE_SECONDS = 4.0
+_MOST_HOLDERS = 5
 _SPREAD = [int(format(bits, "b"), 4) for bits in range(2048)]  # A zero before each bit.
 _first_key = operator.itemgetter(0)
 
@@ -34,6 +35,7 @@ def key_of(x: float, y: float) -> int:
 class _Leader(NamedTuple):
     url: str  # Each is empty if it is not known.
     thread: str
+    holders: tuple[str, ...] = ()  # The last few that were said to have a replica.
 
 
 class Routes:
@@ -53,17 +55,19 @@ class Routes:
         self._urls = list({*self._seeds, *listed})
         return len(listed)
 
-    def learn_leader(self, correction: str, thread: str = "") -> None:
-        """From a reply's Varde-Route and Varde-Thread."""
+    def learn_leader(self, correction: str, thread: str = "", readers: str = "") -> None:
+        """From a reply's Varde-Route, Varde-Thread and Varde-Readers."""
         first, last, url = correction.split(" ", 2)
         if not self._allows(url):
             return
         begin, end, leaders = int(first, 16), int(last, 16), self._leaders
         low = bisect.bisect_left(leaders, begin, key=_first_key)
         high = bisect.bisect_right(leaders, end, key=_first_key)
+        others = readers.split()[::2] or self._leader_of(begin).holders
+        holders = (url, *(other for other in others if other != url and self._allows(other)))
         self._leaders = [
             *leaders[:low],
-            (begin, _Leader(url, thread)),
+            (begin, _Leader(url, thread, holders[:_MOST_HOLDERS])),
             (end, leaders[high - 1][1]),
             *leaders[high:],
         ]
@@ -85,10 +89,16 @@ class Routes:
         leader = self._leader_of(key)
         return leader.thread if leader.url == url else ""
 
+    def leads(self, url: str, near: str | None) -> bool:
+        return near is not None and self._leader_of(int(near, 16)).url == url
+
     def choose(self, key: int | None) -> str:
-        leader, urls = self._leader_of(key).url, self._urls
+        (leader, _, holders), urls = self._leader_of(key), self._urls
         if leader and leader not in self._failed_at:
             return leader
+        # The shard's replicas are the first to know its next leader.
+        if sound := [url for url in holders if url not in self._failed_at]:
+            return random.choice(sound)
         # A node that fails slowly must not keep its turn ahead of one that never has.
         sound = [url for url in urls if url not in self._failed_at]
         return random.choice(sound) if sound else min(urls, key=lambda url: self._failed_at.get(url, 0))

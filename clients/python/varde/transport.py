@@ -22,6 +22,7 @@ from typing import cast
 from urllib.parse import parse_qs, urlencode, urlsplit
 
 from .errors import OutcomeUnknown, Unavailable, VardeError, error_of
+from .resends import Resends
 from .routing import Routes
 from .values import Json
 
@@ -132,6 +133,12 @@ def back_off(attempt: int) -> None:
     time.sleep(random.uniform(0, min(0.01 * 2 ** min(attempt, 10), 0.5)))
 
 
+def wait_after_refusal(refusals: int, deadline: float) -> None:
+    """One refusal may be owed to a stall, but hardly two. A node's Retry-After is one second."""
+    pause = random.uniform(1, 2) * (0.05 if refusals == 1 else 1)
+    time.sleep(max(0, min(pause, deadline - time.monotonic())))
+
+
 class Transport:
     def __init__(
         self,
@@ -150,6 +157,7 @@ class Transport:
             )
         self.session = ""
         self.routes = Routes(urls)
+        self.resends = Resends()
         self._cluster = ""  # As the given nodes name it. A learnt address may lead to another.
         self._route, self._token = route, token
         self._nodes_due = 0.0
@@ -176,6 +184,7 @@ class Transport:
     def close(self) -> None:
         if self._process != os.getpid():
             self._lock = threading.Lock()  # A thread of the parent may have held it.
+            self.resends = Resends()
             self._process = os.getpid()
         with self._lock:
             idle, self._idle = self._idle, {}
@@ -221,7 +230,7 @@ class Transport:
             tries = tries or Tries()
             headers["Idempotency-Key"] = tries.key
         upload = len(payload) / _SLOWEST_BYTES_PER_SECOND
-        attempt, wide = 0, _WIDE_REPLY_SECONDS
+        attempt, refusals, wide = 0, 0, _WIDE_REPLY_SECONDS
         while True:
             for failed in self.routes.take_due_probes():
                 threading.Thread(target=self._probe, args=(failed,), daemon=True).start()
@@ -241,6 +250,7 @@ class Transport:
             try:
                 reply = self._try(url, method, target, payload, aimed, seconds)
             except VardeError as error:
+                cause = error.code
                 in_doubt = was_in_doubt or isinstance(error, OutcomeUnknown)
                 if tries:
                     tries.in_doubt = in_doubt
@@ -257,6 +267,8 @@ class Transport:
                     raise OutcomeUnknown("outcome-unknown", f"it could not be repeated: {error!r}") from error
                 raise
             else:
+                cause = "history-gone"
+                self.resends.note_success(of_a_resend=attempt > 0)
                 if was_in_doubt and not settles(reply):
                     raise OutcomeUnknown("outcome-unknown", error_of(reply.status, reply.json).detail)
                 if tries:
@@ -266,7 +278,12 @@ class Transport:
                 self._untold[:], may_pass_news = [reply], False
             if time.monotonic() - sent >= wide:
                 wide *= _GROWTH
-            back_off(attempt)
+            if cause == "overloaded":
+                refusals += 1
+                wait_after_refusal(refusals, deadline)
+            else:
+                back_off(attempt)
+            self.resends.take(cause, deadline)
             attempt += 1
 
     def _refresh_nodes(self) -> None:
@@ -332,11 +349,16 @@ class Transport:
         if self.routes.is_seed(url):
             self._cluster = response.headers.get("Varde-Cluster", self._cluster)
         if correction := response.headers.get("Varde-Route"):
-            self.routes.learn_leader(correction, response.headers.get("Varde-Thread", ""))
+            self.routes.learn_leader(
+                correction,
+                response.headers.get("Varde-Thread", ""),
+                response.headers.get("Varde-Readers", ""),
+            )
         if reply.status in (408, 421, 429) or reply.status >= 500:
             if reply.status == 421:  # It is ready, but for another cluster.
                 self.routes.failed(url, rest=_NODES_SECONDS)
-            else:
+            # Others would only pass it on to the leader that has refused it.
+            elif reply.status != 429 or not self.routes.leads(url, headers.get("Varde-Near")):
                 self.routes.failed(url)
             if reply.status >= 500 and not reply.was_let_in:  # It may have passed the request on first.
                 raise OutcomeUnknown("outcome-unknown", f"a proxy at {url} answered with {reply.status}")

@@ -114,6 +114,7 @@ class Holding : public testing::Test {
   tcp::acceptor door_{io_, tcp::endpoint(asio::ip::address_v4::loopback(), 0)};
   std::string url_ = fmt::format("http://127.0.0.1:{}", door_.local_endpoint().port());
   bool release_ = false;
+  size_t refusals_left_ = 0;  // For requests of any kind.
 
  private:
   Async<> accept() {
@@ -126,9 +127,10 @@ class Holding : public testing::Test {
       co_await asio::async_read_until(socket, asio::dynamic_buffer(head), "\r\n\r\n", asio::use_awaitable);
       while (head.find("/held") != std::string::npos && !release_) co_await sleep_for(1ms);
       const std::string body = R"({"detail":"the disk is behind"})";
-      const std::string reply =
-          fmt::format("HTTP/1.1 {} X\r\nContent-Length: {}\r\n\r\n{}",
-                      head.find("/busy") != std::string::npos ? 429 : 200, body.size(), body);
+      const bool refuses = refusals_left_ > 0 || head.find("/busy") != std::string::npos;
+      if (refusals_left_ > 0) --refusals_left_;
+      const std::string reply = fmt::format("HTTP/1.1 {} X\r\nContent-Length: {}\r\n\r\n{}",
+                                            refuses ? 429 : 200, body.size(), body);
       co_await asio::async_write(socket, asio::buffer(reply), asio::use_awaitable);
     }
   }
@@ -150,7 +152,10 @@ TEST_F(Holding, HeldWritesKeepNeitherSearchesNorOtherWritesWaiting) {
 }
 
 TEST_F(Holding, TheWaitBehindItsOwnRequestsDoesNotUseUpAClientsPatience) {
-  Client client(io_, {.urls = {url_}, .patience = 1s, .most_under_way = 1});
+  size_t resends = 0;
+  Client client(io_, {.urls = {url_}, .patience = 1s, .most_under_way = 1, .on_resend = [&](const Error&) {
+                        ++resends;
+                      }});
   const auto hold = [&]() -> Async<> { EXPECT_TRUE(co_await client.fetch({"GET", "/held"})); };
   const auto release = [&]() -> Async<> {
     co_await sleep_for(1100ms);
@@ -159,7 +164,37 @@ TEST_F(Holding, TheWaitBehindItsOwnRequestsDoesNotUseUpAClientsPatience) {
   asio::co_spawn(io_, hold, asio::detached);
   asio::co_spawn(io_, release, asio::detached);
   EXPECT_FALSE(block_on(io_, client.fetch({"GET", "/busy"})));
-  EXPECT_GT(client.retries(), 0);
+  EXPECT_GT(resends, 0);
+}
+
+TEST_F(Holding, ACrowdThatIsRefusedIsSentAgainOnlyInATrickle) {
+  size_t resends = 0, left = 1000;
+  const auto count = [&](const Error& cause) {
+    EXPECT_EQ(cause.detail, "the disk is behind");
+    ++resends;
+  };
+  Client client(io_, {.urls = {url_}, .patience = 1s, .on_resend = count});
+  const auto ask = [&]() -> Async<> {
+    EXPECT_TRUE((co_await client.fetch({"GET", "/busy"})).is(Errc::overloaded));
+    --left;
+  };
+  const Instant began = std::chrono::steady_clock::now();
+  for (size_t i = 0; i < left; ++i) asio::co_spawn(io_, ask, asio::detached);
+  while (left > 0) io_.run_one();
+  EXPECT_GE(resends, 32);
+  EXPECT_LE(resends, 33 + (std::chrono::steady_clock::now() - began) / 50ms);
+}
+
+TEST_F(Holding, ResendsThatSucceedCostNothing) {
+  refusals_left_ = 3000;  // The trickle alone would take longer than the client's patience.
+  size_t left = refusals_left_;
+  Client client(io_, {.urls = {url_}});
+  const auto ask = [&]() -> Async<> {
+    EXPECT_TRUE(co_await client.fetch({"GET", "/search"}));
+    --left;
+  };
+  for (size_t i = 0; i < left; ++i) asio::co_spawn(io_, ask, asio::detached);
+  while (left > 0) io_.run_one();
 }
 
 TEST_F(Holding, AClientThatMakesNoProgressSaysWhatItWaitsFor) {

@@ -29,6 +29,17 @@ TEST(Routes, MalformedCorrectionsAreIgnored) {
   EXPECT_EQ(routes.peer_count(), 1);
 }
 
+TEST(Routes, AShardsReplicasAreTriedBeforeStrangers) {
+  Routes routes({"http://x", "http://y", "http://z"}, 1);
+  Routes::Peer &first = routes.peer_at("http://a"), &second = routes.peer_at("http://b");
+  routes.learn({0, 0x100}, first, {}, {&first, &second});
+  routes.learn("0000000000000000 0000000000000100 http://c")->down = true;
+  first.down = true;
+  for (int i = 0; i < 20; ++i) EXPECT_EQ(routes.choose(5, kNow).url, "http://b");
+  second.down = true;
+  EXPECT_GE(routes.choose(5, kNow).url, "http://x");
+}
+
 class OneLeader : public testing::Test {
  protected:
   OneLeader() { routes_.learn({0, kEndKey}, leader_); }
