@@ -160,14 +160,16 @@ class _Reader:
             self._note_read(count.receipt, None, key)
         return count
 
-    def get(self, collection: str, id: FeatureId) -> Feature | None:
+    def get(self, collection: str, id: FeatureId, *, track: bool = True) -> Feature | None:
         path = f"{self._items(collection)}/{quote(str(id), safe='')}"
-        reply = self._transport.send("GET", path, query={"crs": self._wire_crs})
+        query = {"crs": self._wire_crs, "track": None if track else "false"}
+        reply = self._transport.send("GET", path, query=query)
         receipt = reply.headers.get("Varde-Receipt")
         # Without a receipt it is the collection or the workspace that is missing.
         absent = reply.status == 404 and receipt
         feature = None if absent else Feature.parse(reply.checked() | {"etag": reply.headers["ETag"]})
-        self._note_read(receipt, None, _key_of_first_vertex(feature.geometry) if feature else None)
+        if track or not self._root:
+            self._note_read(receipt, None, _key_of_first_vertex(feature.geometry) if feature else None)
         return feature
 
     def _page(self, collection: str, query: dict[str, object], near: int | None) -> Page:

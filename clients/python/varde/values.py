@@ -10,6 +10,7 @@ from itertools import chain
 from typing import TYPE_CHECKING, Any, Literal, Protocol
 
 from . import packed
+from .wkb import has_heights, to_wkb
 
 if TYPE_CHECKING:
     from geopandas import GeoDataFrame
@@ -140,6 +141,23 @@ class Features(list[Feature]):
         self.receipt = receipt
         self.crs = crs
 
+    def to_wkb(self) -> list[bytes | None]:
+        """Each geometry as ISO WKB, or None if there is none. Needs NumPy."""
+
+        def slowly(geometry: Json | None) -> bytes | None:
+            return to_wkb(geometry, has_heights(geometry)) if geometry else None
+
+        return [
+            text if text and not text[4] else slowly(feature.geometry)  # ISO has no flag for heights.
+            for feature, text in zip(self, self._packed_as_wkb(), strict=True)
+        ]
+
+    def _packed_as_wkb(self) -> list[bytes | None]:
+        """A geometry that has been asked for may have been changed since, and gives None."""
+        return packed.as_wkb(
+            [None if "geometry" in fields else fields["_packed"] for fields in map(vars, self)]
+        )
+
     def to_geopandas(self) -> GeoDataFrame:
         """Indexed by id. Integers with gaps, or too long for a float beside fractions, are kept as objects.
 
@@ -157,10 +175,7 @@ class Features(list[Feature]):
                 return numpy.fromiter(values, object, len(values))
             return values
 
-        # A geometry that has been asked for may have been changed since.
-        wkb = packed.as_wkb(
-            [None if "geometry" in fields else fields["_packed"] for fields in map(vars, self)]
-        )
+        wkb = self._packed_as_wkb()
         shapes = geopandas.array.from_wkb(wkb, crs=_crs_named(self.crs or "OGC:CRS84"))
         for index, text in enumerate(wkb):
             # Not by way of WKB, from which GEOS leaves out every height if the first is NaN.

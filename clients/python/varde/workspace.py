@@ -61,6 +61,10 @@ class Workspace(Map):
         """A service address for QGIS or GDAL."""
         return self._transport.routes.choose(None) + self._root
 
+    def describe(self) -> Json:
+        """As it is now: its "state", "base", "reviewers", "editors" and more."""
+        return self._transport.send("GET", self._root).checked()
+
     def share(self, *reviewers: str) -> None:
         """Lets just these accounts look, or with "*" every account. Their reads add no dependencies."""
         self._transport.send("PATCH", self._root, {"reviewers": list(reviewers)}).checked()
@@ -87,7 +91,7 @@ class Workspace(Map):
 
     def approved_by(self) -> str | None:
         """Who has approved its changes as they are now."""
-        approver: str | None = self._transport.send("GET", self._root).checked().get("approvedBy")
+        approver: str | None = self.describe().get("approvedBy")
         return approver
 
     def violations(self) -> list[Json]:
@@ -98,13 +102,14 @@ class Workspace(Map):
         clashes, last_page = self._listing("conflicts", Clash.parse)
         return Review(last_page["upTo"], clashes)
 
-    def rebase(self, review: Review, resolve: Resolver) -> str:
+    def rebase(self, review: Review, resolve: Resolver, *, exact: bool = False) -> str:
         """Answers the review's clashes, and returns the new base. Later clashes stay pending.
 
         "merge" keeps both sides' changes, and raises Conflict if any is contested. "mine" lets my change win
-        a contest. "theirs" drops all my changes to the feature.
+        a contest. "theirs" drops all my changes to the feature. With `exact`, an answer is refused if its
+        feature has been written in the workspace since the review.
         """
-        body: Json = {"upTo": review.up_to}
+        body: Json = {"upTo": review.up_to} | ({"exact": True} if exact else {})
         if isinstance(resolve, str):
             body["others"] = resolve
         else:
@@ -123,8 +128,12 @@ class Workspace(Map):
     def release(self) -> None:
         self._transport.send("DELETE", f"{self._root}/hold").checked()
 
-    def commit(self, message: str = "") -> str:
-        """Returns the commit's timestamp, also when repeated. Conflict leaves the workspace intact."""
+    def commit(self, message: str = "", *, shown: Differences | None = None) -> str:
+        """Returns the commit's timestamp, also when repeated. Conflict leaves the workspace intact.
+
+        It raises Stale if the changes are no longer those that were `shown`.
+        """
+        body = ({"message": message} if message else {}) | ({} if shown is None else {"shown": shown.shown})
         if (
             not self._commit.in_doubt
         ):  # Or its key must stay, so that no unanswered try lands after a refusal.
@@ -132,7 +141,7 @@ class Workspace(Map):
         reply = self._transport.send(
             "POST",
             f"{self._root}/commit",
-            {"message": message} if message else None,
+            body or None,
             query={"crs": self._wire_crs},
             tries=self._commit,
             patience=_COMMIT_PATIENCE_SECONDS,
