@@ -88,7 +88,7 @@ class Slowed(Varde):
 
     def check_answers(self) -> None:
         """Of all runs together, since each has seen the others' writes."""
-        command = [self.program, "bench", "--report", *(self.folder / "records").glob("*.run")]
+        command = self.setup.as_client(self.program, "bench", "--report", *self.folder.glob("records/*.run"))
         lines = subprocess.run(command, check=True, stdout=subprocess.PIPE, text=True).stdout.splitlines()
         [verdict] = (line for line in lines if line.startswith(("checked", "NOT CHECKED")))
         print(verdict)
