@@ -29,6 +29,14 @@ Task<Result<Look>> look_for(Call& call, uint32_t zoom) {
   co_return look_at(CO_TRY(find_collection(call, dataset.id)), zoom);
 }
 
+// As it was at some time after the call. The cached catalogue may catch up at any suspension, and a shard
+// vouches only for what it has by then, so an earlier look-up is never confirmed: compare it with this.
+Task<Result<Collection>> confirmed_collection(Call& call, CollectionId id) {
+  if (!co_await call.database.check_definitions_current(id, call.env.now() + kCheckPatience))
+    CO_TRY(co_await call.catalog.refresh(call.env.now() + kRefreshPatience));
+  co_return find_collection(call, id);
+}
+
 // A shard refuses a search of a deleted collection. An overview asks none, so it has a shard confirm the
 // collection.
 Task<Result<Tile>> current_tile(Call& call, tile::TileId id) {
@@ -37,11 +45,8 @@ Task<Result<Tile>> current_tile(Call& call, tile::TileId id) {
   Tiles& tiles = call.database.tiles();
   const Look look = CO_TRY(co_await look_for(call, id.zoom));
   Tile tile = CO_TRY(co_await tiles.get(call.session, call.workspace, look, id));
-  if (!tile.lag ||
-      co_await call.database.check_definitions_current(look.collection, call.env.now() + kCheckPatience))
-    co_return std::move(tile);
-  CO_TRY(co_await call.catalog.refresh(call.env.now() + kRefreshPatience));
-  const Look newer = CO_TRY(co_await look_for(call, id.zoom));
+  if (!tile.lag) co_return std::move(tile);
+  const Look newer = look_at(CO_TRY(co_await confirmed_collection(call, look.collection)), id.zoom);
   if (newer == look) co_return std::move(tile);
   co_return co_await tiles.get(call.session, call.workspace, newer, id);
 }
