@@ -4,7 +4,7 @@ import json
 import ssl
 import threading
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
@@ -30,6 +30,7 @@ class Relay(ThreadingHTTPServer):
         self.otherwise: int | None = None
         self.sent: list[requests.PreparedRequest] = []
         self.read: list[str] = []  # The paths of the GETs.
+        self.after_read: Callable[[str], object] = lambda _: None  # Before the node's reply is passed on.
         self.stalls: list[float] = []  # For each request but a health check: how long it is held up.
         self.health_stall = 0.0
 
@@ -57,6 +58,7 @@ class _Handler(BaseHTTPRequestHandler):
             server.sent.append(reply.request)
         else:
             server.read.append(self.path)
+            server.after_read(self.path)
         if step:
             self.refuse(step)
         if step is not None:

@@ -14,7 +14,7 @@ Going by versions alone missed the last commit in four runs of six, since a copy
 **Test.** `tests/failures/test_rescue_of_torn_features.py`.
 
 **Cost.** One more request for each such row, and up to three where they differ. A tester timed 10,000 scattered points at 23 s instead of 12.
-Each search returns all that lies at that point, so 10,000 at one place had not ended after 100 s. The answers for crowded places are now kept, and only a feature that seems stale is searched for again: `test_a_crowded_place_is_not_searched_for_each_of_its_features`.
+Each search returns all that lies at that point, so 10,000 at one place had not ended after 100 s. What crowded places held is now [kept](rescue-believed-an-old-answer.md), and a place is searched again only if a feature there seems lost or stale: `test_a_crowded_place_is_not_searched_for_each_of_its_features`.
 
 **Left.** Searches and reads by id disagree until the rescue (`tests/failures/test_open_torn_features.py`). Mending by itself, as after an override, was not tried.
 A feature is not searched for if 2,000 steps of bisection find no point of it inside the copy's keys, as when it runs along their border. Nor is a deleted or moved one of which the copy has only a stub, or one in a workspace.

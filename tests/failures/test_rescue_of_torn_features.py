@@ -42,3 +42,41 @@ def test_a_crowded_place_is_not_searched_for_each_of_its_features(make_cluster, 
         said = varde("admin", "rescue", "--data", ahead.data, "--url", relay.url, tmp_path / "out").stdout
     assert "/c.geojsonl: 2 features" in said
     assert 0 < sum("bbox=" in path for path in relay.read) < 10
+
+
+def test_an_edit_during_the_rescue_does_not_pass_for_a_loss(make_cluster, tmp_path):
+    def lost(url):
+        for name in ("missed", "doomed"):
+            write(url, name, "Point", [10, 60], "lost")
+
+    old = [f"old-{number}" for number in range(40)]
+    ahead, url = tear(make_cluster, tmp_path, old, lost)
+    for name in old[:5]:
+        delete(url, name)
+    edits = {
+        "bbox=10%2C60": lambda: [write(url, name, "Point", [10, 60], "old") for name in old[:5]],
+        "/items/doomed": lambda: delete(url, "doomed"),
+    }
+    with relay_to(url) as relay:
+        relay.after_read = lambda path: [edits.pop(part)() for part in list(edits) if part in path]
+        varde("admin", "rescue", "--data", ahead.data, "--url", relay.url, tmp_path / "out")
+    assert not edits
+    lines = (tmp_path / "out/c.geojsonl").read_text().splitlines()
+    assert sorted(json.loads(line)["id"] for line in lines) == ["last", "missed"]
+
+
+def test_features_that_overlap_share_their_answers(make_cluster, tmp_path):
+    """An answer for each of them would take time and memory by the square of their number."""
+
+    def write_squares(url):
+        for number in range(60):
+            x, y = 10 + number % 8 / 1e4, 60 + number // 8 / 1e4
+            ring = [[x, y], [x + 0.1, y], [x + 0.1, y + 0.1], [x, y + 0.1], [x, y]]
+            write(url, f"photo-{number}", "Polygon", [ring], "same")
+
+    ahead, url = tear(make_cluster, tmp_path, [], write_squares)
+    write_squares(url)
+    with relay_to(url) as relay:
+        said = varde("admin", "rescue", "--data", ahead.data, "--url", relay.url, tmp_path / "out").stdout
+    assert "/c.geojsonl: 1 features" in said
+    assert 0 < sum("bbox=" in path for path in relay.read) < 10

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <numeric>
+
 #include "api/http/url.h"
 #include "base/numbers.h"
 #include "catalog/cache/view_file.h"
@@ -53,6 +55,21 @@ struct Held {
   Bytes feature;  // With a zero id.
 };
 
+using Versions = std::map<std::string, Timestamp>;  // By the features' names.
+
+// The first pass over one layer of a copy. Its answers may be old, so it only names suspects.
+struct Screening {
+  struct Suspect {
+    Bytes feature;
+    bool is_live = false;  // Then its home had `version`, and searches did not. Otherwise the reverse.
+    Timestamp version{};
+  };
+  // So that a crowd is not searched for each of its features. Each is here once, however many answers had it.
+  Versions in_crowds;
+  std::set<std::string> crowded_places;
+  std::map<std::string, std::vector<Suspect>> suspects;  // A place is named by its query.
+};
+
 std::string name_of(Feature feature) {
   return feature.client_id().empty() ? format_id(feature.id()) : name_of_client_id(feature.client_id());
 }
@@ -75,11 +92,22 @@ Bytes without_id(Feature feature) {
   return text.erase(text.find(member), member.size());
 }
 
-Result<Timestamp> version_in(std::string etag, Feature feature) {
+Result<Timestamp> version_in(std::string etag, std::string_view name) {
   std::erase(etag, '"');
   const std::optional<uint64_t> version = parse_hex(etag);
-  if (!version) return fail(Errc::invalid, "the feature '{}' came without its ETag", name_of(feature));
+  if (!version) return fail(Errc::invalid, "the feature '{}' came without its ETag", name);
   return Timestamp{*version};
+}
+
+std::optional<Timestamp> version_among(const Versions& versions, const std::string& name) {
+  const auto found = versions.find(name);
+  return found == versions.end() ? std::nullopt : std::optional(found->second);
+}
+
+std::string query_at(const Target& target, const Box& place) {
+  return "?etags=true&properties=&limit=10000&bbox=" +
+         api::percent_encode(fmt::format("{},{},{},{}", place.min_x, place.min_y, place.max_x, place.max_y)) +
+         (target.crs.empty() ? "" : fmt::format("&crs={0}:xy&bbox-crs={0}:xy", target.crs));
 }
 
 // A small box that touches the feature, and that only the shard with these keys answers for. Nothing if none
@@ -88,6 +116,10 @@ std::optional<Box> place_in(Feature feature, KeyRange keys) {
   const auto is_within = [&](const Box& box) {
     return keys.contains(first_key(to_grid(box))) && keys.contains(last_key(to_grid(box)));
   };
+  // Features that overlap are likelier to share their middles than a vertex, and so one search.
+  const Box all = from_grid(feature.box());
+  const double x = std::midpoint(all.min_x, all.max_x), y = std::midpoint(all.min_y, all.max_y);
+  if (const Box middle{x, y, x, y}; is_within(middle) && feature.intersects(middle)) return middle;
   std::optional<Box> place;
   const Geometry geometry = feature.geometry();
   for_each_vertex(geometry, [&](const Vertex& vertex) {
@@ -129,10 +161,9 @@ class Rescue {
   Result<std::optional<HttpResponse>> get(std::string target);  // Nothing for 404.
   Result<std::optional<Held>> look_up(const Target& target, Feature feature);
   Result<Absence> explain_absence(const Target& target, const Version& row);
-  enum class Age : uint8_t { any, fresh };  // Of an answer.
-  Result<std::optional<Timestamp>> search_for(const Target& target, Feature feature, const Box& place,
-                                              Age age);
-  Status check_searches(const Layer& layer, const Version& row, KeyRange keys);
+  Result<Versions> search(const Target& target, std::string query);
+  Status screen(const Target& target, const Version& row, KeyRange keys, Screening& screening);
+  Status confirm(const Layer& layer, const Screening& screening);
   Status learn_collections(Env& env);
   Status read_copy(Env& env, GroupId id);
   Status compare(const ShardState& state);
@@ -141,9 +172,6 @@ class Rescue {
   Client client_;
   std::map<CollectionId, Target> targets_;
   std::map<Layer, Findings> findings_;
-  using Etags = std::map<std::string, std::string>;  // By the features' names.
-  std::map<std::string, Etags>
-      crowds_;  // By the search, so that it is not repeated for each of its features.
   bool has_stale_ = false;
   Status searched_ = Done{};  // After a failure no more is searched, since each try may take long.
   size_t copies_ = 0;
@@ -162,7 +190,8 @@ Result<std::optional<Held>> Rescue::look_up(const Target& target, Feature featur
   const std::optional<HttpResponse> reply =
       TRY(get(path_of(target, feature) + (target.crs.empty() ? "" : fmt::format("?crs={}:xy", target.crs))));
   if (!reply) return std::optional<Held>();
-  const Timestamp version = TRY(version_in(std::string(find_header(reply->headers, "etag")), feature));
+  const Timestamp version =
+      TRY(version_in(std::string(find_header(reply->headers, "etag")), name_of(feature)));
   const Bytes parsed = TRY(parse_feature(reply->body));
   return std::optional(Held{version, with_id(Feature(parsed), {}, {})});
 }
@@ -181,42 +210,32 @@ Result<Absence> Rescue::explain_absence(const Target& target, const Version& row
   return status == 404 ? Absence::lost : status == 200 ? Absence::deleted : Absence::unknown;
 }
 
-// The version that a search there finds, if any.
-Result<std::optional<Timestamp>> Rescue::search_for(const Target& target, Feature feature, const Box& place,
-                                                    Age age) {
-  constexpr size_t kLeastCrowd = 16;
+Result<Versions> Rescue::search(const Target& target, std::string query) {
   const std::string path = fmt::format("/collections/{}/items", api::percent_encode(target.name));
-  std::string query =
-      "?etags=true&properties=&limit=10000&bbox=" +
-      api::percent_encode(fmt::format("{},{},{},{}", place.min_x, place.min_y, place.max_x, place.max_y));
-  if (!target.crs.empty()) query += fmt::format("&crs={0}:xy&bbox-crs={0}:xy", target.crs);
-  const auto version_among = [&](const Etags& etags) -> Result<std::optional<Timestamp>> {
-    const auto found = etags.find(name_of(feature));
-    if (found == etags.end()) return std::optional<Timestamp>();
-    return std::optional(TRY(version_in(found->second, feature)));
-  };
-  const std::string search = path + query;
-  if (age == Age::any && crowds_.contains(search)) return version_among(crowds_.at(search));
-  Etags etags;
+  Versions versions;
   while (!query.empty()) {
     const std::optional<HttpResponse> reply = TRY(get(path + query));
     if (!reply) return fail(Errc::not_found, "the collection '{}' is gone", target.name);
     const Json page = TRY(Json::parse(reply->body));
-    for (const simdjson::dom::element found : page["features"])
-      etags.emplace(name_of_client_id(simdjson::minify(found["id"].value())), text_or_empty(found["etag"]));
+    for (const simdjson::dom::element found : page["features"]) {
+      const std::string name = name_of_client_id(simdjson::minify(found["id"].value()));
+      versions[name] = TRY(version_in(std::string(text_or_empty(found["etag"])), name));
+    }
     query = next_query(page);
   }
-  if (etags.size() < kLeastCrowd) return version_among(etags);
-  return version_among(crowds_[search] = std::move(etags));
+  return versions;
 }
 
 // A read by id asks only the feature's home, which may have kept a commit that the shard with `keys` has
-// lost. The order of the requests rules out that an edit between them passes for such a loss.
-Status Rescue::check_searches(const Layer& layer, const Version& row, KeyRange keys) {
-  const auto known = targets_.find(layer.collection);
-  if (known == targets_.end() || !known->second.exists || !row.feature.has_geometry()) return Done{};
-  const Target& target = known->second;
+// lost.
+Status Rescue::screen(const Target& target, const Version& row, KeyRange keys, Screening& screening) {
+  constexpr size_t kLeastCrowd = 16;
+  if (!row.feature.has_geometry()) return Done{};
   const bool is_live = row.end == kForever;
+  const std::string name = name_of(row.feature);
+  std::optional<Timestamp> found = version_among(screening.in_crowds, name);
+  const auto is_accounted_for = [&] { return is_live ? found >= row.begin : found > row.begin; };
+  if (is_accounted_for()) return Done{};
   Bytes whole(row.feature.bytes());
   if (row.feature.is_stub()) {
     const std::optional<Held> held = TRY(look_up(target, row.feature));
@@ -226,17 +245,44 @@ Status Rescue::check_searches(const Layer& layer, const Version& row, KeyRange k
   const Feature feature(whole);
   const std::optional<Box> place = place_in(feature, keys);
   if (!place) return Done{};
-  const std::optional<Timestamp> found = TRY(search_for(target, feature, *place, Age::any));
-  if (is_live ? found >= row.begin : !found || found > row.begin) return Done{};
+  const std::string query = query_at(target, *place);
+  if (!screening.crowded_places.contains(query)) {
+    const Versions there = TRY(search(target, query));
+    found = version_among(there, name);
+    if (there.size() >= kLeastCrowd) {
+      screening.crowded_places.insert(query);
+      for (const auto& [neighbour, version] : there) screening.in_crowds[neighbour] = version;
+    }
+  }
+  if (is_accounted_for() || (!is_live && !found)) return Done{};
   const std::optional<Held> held = TRY(look_up(target, feature));
   if (is_live) {
     // The copy can only guess the times of its last commits, so equal contents count too.
     const bool is_same = held && (held->version == row.begin || held->feature == with_id(feature, {}, {}));
-    if (is_same && found < held->version) findings_[layer].missed[feature.id()] = to_geojson(feature);
-  } else if ((!held || held->version > *found) &&
-             TRY(search_for(target, feature, *place, Age::fresh)) == found) {
-    has_stale_ = true;
-    findings_[layer].stale[feature.id()] = to_geojson(feature);
+    if (is_same && found < held->version) screening.suspects[query].push_back({whole, true, held->version});
+  } else if (!held || held->version > *found) {
+    screening.suspects[query].push_back({whole, false, *found});
+  }
+  return Done{};
+}
+
+// A search and a read by id may differ through an edit between them. So whichever shows the version in
+// question must show it both before and after the other.
+Status Rescue::confirm(const Layer& layer, const Screening& screening) {
+  for (const auto& [query, suspects] : screening.suspects) {
+    const Target& target = targets_.at(layer.collection);
+    const Versions there = TRY(search(target, query));
+    for (const auto& [whole, is_live, version] : suspects) {
+      const Feature feature(whole);
+      const std::optional<Timestamp> found = version_among(there, name_of(feature));
+      if (!is_live && found == version) {
+        has_stale_ = true;
+        findings_[layer].stale[feature.id()] = to_geojson(feature);
+      } else if (is_live && found < version) {
+        const std::optional<Held> held = TRY(look_up(target, feature));
+        if (held && held->version == version) findings_[layer].missed[feature.id()] = to_geojson(feature);
+      }
+    }
   }
   return Done{};
 }
@@ -260,20 +306,21 @@ Status Rescue::learn_collections(Env& env) {
 
 Status Rescue::compare(const ShardState& state) {
   const Store& store = state.store();
+  Screening screening;
   const auto weigh = [&](const Layer& layer, const Version& row) -> Status {
     const bool removes = row.end != kForever, is_draft = layer.space != kLiveMap;
     const FeatureId id = row.feature.id();
-    if (searched_ && !is_draft && !state.ledger().keys.contains(id.home) &&
+    const Target& target =
+        targets_.try_emplace(layer.collection, fmt::format("collection-{}", layer.collection)).first->second;
+    if (searched_ && target.exists && !is_draft && !state.ledger().keys.contains(id.home) &&
         !(removes && store.find(layer, id)))
-      searched_ = check_searches(layer, row, state.ledger().keys);
+      searched_ = screen(target, row, state.ledger().keys, screening);
     // Elsewhere than at its home, a feature also ends when it moves away.
     if (removes ? is_draft || !state.ledger().keys.contains(id.home) || store.find(layer, id)
                 : row.feature.is_stub())
       return Done{};
     Change& change = findings_[layer].changes[id];
     if ((removes ? row.end : row.begin) < change.at) return Done{};
-    const Target& target =
-        targets_.try_emplace(layer.collection, fmt::format("collection-{}", layer.collection)).first->second;
     const std::optional<Held> held = TRY(look_up(target, row.feature));
     change = {removes ? row.end : row.begin, removes};
     const bool is_same_version = held && held->version == row.begin;
@@ -298,6 +345,8 @@ Status Rescue::compare(const ShardState& state) {
     store.scan(layer, kEverywhere, {}, {},
                [&](const Version& row) { return bool(status = weigh(layer, row)); });
     TRY(status);
+    if (const Status confirmed = confirm(layer, std::exchange(screening, {})); !confirmed)
+      searched_ = confirmed;
   }
   return Done{};
 }
