@@ -28,6 +28,7 @@ struct Layer {
     revivals,      // Deleted features that a workspace brings back.
     stamps,        // Which commit changed a feature, and who made it.
     landings,      // Workspaces and huge commits that have landed.
+    ties,          // The splits and joins that a feature has been part of.
   };
   WorkspaceId space = kLiveMap;
   Kind kind = Kind::features;

@@ -7,8 +7,8 @@
 
 #include <boost/unordered/unordered_flat_map.hpp>
 
-#include "coordinator/rules/box_index.h"
 #include "coordinator/rules/encounters.h"
+#include "map/geo/box_index.h"
 
 namespace varde {
 

@@ -126,12 +126,21 @@ Merged merge_features(Feature base, Feature mine, Feature theirs) {
 
 }  // namespace
 
+std::string pointer_to_property(std::string_view name) {
+  return pointer_to("/properties", json::quote(name));
+}
+
 bool same_feature(Feature a, Feature b) {
   const auto fields = [](Feature feature) {
     return is_object(feature.properties()) ? feature.properties() : "{}";
   };
   return layout::split(a).shape.geometry == layout::split(b).shape.geometry &&
          same_json(fields(a), fields(b));
+}
+
+bool same_field(Feature a, Feature b, std::string_view name) {
+  const Bytes key = json::quote(name);
+  return same_json(json::find(a.properties(), key), json::find(b.properties(), key));
 }
 
 bool is_no_change(Feature base, Feature mine) {

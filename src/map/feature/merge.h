@@ -18,8 +18,11 @@ struct Merged {
 Merged merge_changes(const std::optional<Bytes>& base, const std::optional<Bytes>& mine,
                      const std::optional<Bytes>& theirs);
 
+std::string pointer_to_property(std::string_view name);
+
 // But for the order of keys, the spelling of numbers, and null for absent.
 bool same_feature(Feature a, Feature b);
+bool same_field(Feature a, Feature b, std::string_view name);
 // Whether a workspace's listing of its changes leaves the write out, for those who cannot approve it.
 // A feature that has been through a table comes back with its empty cells as nulls, and 3 as 3.0.
 bool is_no_change(Feature base, Feature mine);

@@ -29,6 +29,31 @@ Task<Result<EditsRequest::Reply>> Leader::serve(const EditsRequest& request) {
   std::vector<EditMark>& marks = reply.marks;
   const EditMark from = std::max(request.from, EditMark{{request.key}});
   Evaluator evaluator(env_, request.limit);
+  const auto walk_over = [&](Layer layer, Walk walk,
+                             FunctionRef<bool(const Version&)> visit) -> Task<Status> {
+    for (bool ended = false; !ended;) {
+      ended = walk.step(state_.store(), evaluator, layer, {Lifetimes::visible_at(request.at)}, kMark, visit);
+      if (ended && !evaluator.meter().spent()) break;
+      CO_TRY(co_await next_slice(request.key, evaluator));
+      CO_TRY(check());
+    }
+    co_return Done{};
+  };
+  if (!request.near.empty() && request.only) {
+    std::set<FeatureId> seen;
+    for (const CollectionId collection : *request.only) {
+      const auto visit = [&](const Version& row) {
+        if (seen.insert(row.feature.id()).second) marks.push_back({{0, row.feature.id()}, collection});
+        return true;
+      };
+      for (const GridBox& area : request.near) {
+        if (!touches(area, ledger().keys)) continue;
+        CO_TRY(co_await walk_over(edit_layer(request.space, collection), Walk(area), visit));
+        CO_TRY(co_await walk_over(image_layer(request.space, collection), Walk(area), visit));
+      }
+    }
+    co_return reply;
+  }
   for (const auto& [layer, info] : Overlay(state_.store(), request.space).layers()) {
     if (layer.kind != Layer::Kind::edits || fence_.definitions().is_deleted(layer.collection)) continue;
     if (request.only && !request.only->contains(layer.collection)) continue;
@@ -39,15 +64,7 @@ Task<Result<EditsRequest::Reply>> Leader::serve(const EditsRequest& request) {
       if (mark >= from && (request.with_void || !is_void(note.feature))) marks.push_back(mark);
       return std::ssize(marks) < earlier + request.limit;
     };
-    for (Walk walk(kEverywhere, from.position, end);;) {
-      const bool ended =
-          walk.step(state_.store(), evaluator, layer, {Lifetimes::visible_at(request.at)}, kMark, visit);
-      if (!ended || evaluator.meter().spent()) {
-        CO_TRY(co_await next_slice(request.key, evaluator));
-        CO_TRY(check());
-      }
-      if (ended) break;
-    }
+    CO_TRY(co_await walk_over(layer, Walk(kEverywhere, from.position, end), visit));
     charge(5ns * marks.size());
     std::ranges::inplace_merge(marks, marks.begin() + earlier);
     marks.resize(std::min<size_t>(marks.size(), request.limit));

@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "shard/protocol/overlay.h"
+#include "shard/protocol/pedigree.h"
 #include "shard/protocol/stamps.h"
 
 namespace varde {
@@ -59,7 +60,10 @@ class Page {
 };
 
 bool asks_for(const ArchiveRequest& request, const Layer& layer) {
-  if (request.only != 0) return layer == live_layer(request.only) || layer == stamp_layer(request.only);
+  if (request.only != 0) {
+    return layer == live_layer(request.only) || layer == stamp_layer(request.only) ||
+           layer == pedigree_layer(request.only);
+  }
   if (layer.is_of_a_collection() && request.definitions.is_deleted(layer.collection)) return false;
   if (request.since) return !is_staging(layer.space);
   return layer.space == kLiveMap || std::ranges::binary_search(request.workspaces, layer.space);

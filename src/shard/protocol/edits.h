@@ -33,7 +33,10 @@ struct EditsRequest {
   uint32_t limit = 0;
   std::optional<std::set<CollectionId>> only;
   bool with_void = false;  // Also the names that it has made and deleted again.
-  static constexpr std::tuple kAdded{Added{3, &EditsRequest::with_void}};
+  // If there are any, it gives instead all the features of `only` whose base or image touches one of these.
+  // Their marks have only ids.
+  std::vector<GridBox> near;
+  static constexpr std::tuple kAdded{Added{3, &EditsRequest::with_void}, Added{6, &EditsRequest::near}};
 };
 
 }  // namespace varde

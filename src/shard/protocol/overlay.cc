@@ -32,7 +32,9 @@ bool Overlay::writes_anything() const {
 std::optional<GridBox> Overlay::reach(CollectionId collection) const {
   std::optional<GridBox> reach;
   for (const auto& [layer, info] : layers()) {
-    if (layer.collection != collection || layer.kind == Layer::Kind::features) continue;
+    if (layer.collection != collection || layer.kind == Layer::Kind::features ||
+        layer.kind == Layer::Kind::ties)
+      continue;
     // A feature known only by its id may be anywhere.
     if (layer.kind == Layer::Kind::lookups || layer.kind == Layer::Kind::revivals ||
         info.bounds.touches(kOffMapBox))

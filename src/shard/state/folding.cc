@@ -1,5 +1,6 @@
 // Moving the rows of landed workspaces and staged commits to their places, a slice at a time.
 #include "shard/protocol/overlay.h"
+#include "shard/protocol/pedigree.h"
 #include "shard/protocol/stamps.h"
 #include "shard/state/state.h"
 
@@ -41,10 +42,13 @@ void ShardState::fold(const RowKey& row) {
   check_whole();
   try {
     if (row.layer == live_layer(row.layer.collection)) return fold_landed(row);
+    if (row.layer == pedigree_layer(row.layer.collection))
+      return fold_landed({live_layer(row.layer.collection), row.id});
     if (ledger_.deliveries.empty()) return;
     // Whoever finds an edit expects its image.
     deliver({image_layer(row.layer.space, row.layer.collection), row.id});
     deliver({edit_layer(row.layer.space, row.layer.collection), row.id});
+    deliver({ties_layer(row.layer.space, row.layer.collection), row.id});
   } catch (const Damaged& damage) {
     torn_ = damage;
     throw;
@@ -59,6 +63,7 @@ void ShardState::fold_landed(const RowKey& row) {
     const std::optional<Timestamp> ended = is_staging(space) ? std::nullopt : std::optional(at);
     const auto edited = take(*store_, edits, row.id, at, ended);
     const auto image = take(*store_, image_layer(space, row.layer.collection), row.id, at, ended);
+    const auto ties = take(*store_, ties_layer(space, row.layer.collection), row.id, at, ended);
     // Only a landing's merged features give a row two changes at one time.
     const auto merges_it = [&](const auto& later) {
       return later.first == at && Overlay(*store_, later.second).has_row_of(row.layer.collection, row.id);
@@ -68,9 +73,10 @@ void ShardState::fold_landed(const RowKey& row) {
       store_->erase(row.layer, row.id, at);
     if (image) store_->insert(row.layer, Feature(*image), at);
     if ((!edited && !image) || !ledger_.keys.contains(row.id.home)) continue;
-    const auto signature = ledger_.signatures.find(space);
-    stamp_feature(*store_, signature == ledger_.signatures.end() ? nullptr : &signature->second, row,
-                  image.has_value(), at);
+    const auto known = ledger_.signatures.find(space);
+    const Signature* signature = known == ledger_.signatures.end() ? nullptr : &known->second;
+    stamp_feature(*store_, signature, row, image.has_value(), at);
+    if (ties) add_to_pedigree(*store_, row.layer.collection, Feature(*ties), signature, at);
   }
 }
 
@@ -116,7 +122,9 @@ void ShardState::list_rows_to_fold() {
   if (delivering)
     std::ranges::copy(Overlay(*store_, removals_of(next.space)).layers(), std::back_inserter(layers));
   for (const auto& [layer, info] : layers) {
-    if (layer.kind != Layer::Kind::features && layer.kind != Layer::Kind::edits) continue;
+    if (layer.kind != Layer::Kind::features && layer.kind != Layer::Kind::edits &&
+        layer.kind != Layer::Kind::ties)
+      continue;
     size_t bytes = 0;
     store_->scan(layer, kEverywhere, Lifetimes::visible_at(kLatest), {}, [&](const Version& row) {
       bytes += row.feature.bytes().size();

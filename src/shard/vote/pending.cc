@@ -2,6 +2,7 @@
 
 #include "base/rules.h"
 #include "map/feature/filter.h"
+#include "shard/protocol/pedigree.h"
 #include "store/index/indexes.h"
 
 namespace varde {
@@ -106,7 +107,8 @@ bool Pending::writes_near(const GridBox& area) const {
 bool Pending::writes_row(const RowKey& row) const {
   if (delivers_to(row.layer.space)) return true;
   for (const WorkspaceId space : part->overlays()) {
-    if (row.layer == live_layer(row.layer.collection) &&
+    if ((row.layer == live_layer(row.layer.collection) ||
+         row.layer == pedigree_layer(row.layer.collection)) &&
         Overlay(store, space).has_row_of(row.layer.collection, row.id))
       return true;
   }

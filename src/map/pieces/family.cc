@@ -1,0 +1,234 @@
+#include "map/pieces/family.h"
+
+#include <map>
+#include <numeric>
+
+#include "base/allowance.h"
+#include "base/rules.h"
+#include "map/feature/geometry_traits.h"
+#include "map/feature/patch.h"
+#include "map/pieces/ground.h"
+
+namespace varde {
+namespace {
+
+bool same_shape(const std::optional<Bytes>& a, const std::optional<Bytes>& b) {
+  return a && b ? packed_geometry_of(Feature(*a)) == packed_geometry_of(Feature(*b)) : !a && !b;
+}
+
+// The family as one side has it.
+struct Side {
+  std::vector<std::optional<Bytes>> features;
+  std::vector<std::set<size_t>> origins;  // In the base. A member of that is among its own.
+  std::vector<std::set<size_t>> heirs;    // The reverse.
+  std::vector<bool> is_reshaped;          // Of a member of the base.
+
+  [[nodiscard]] bool reshapes() const { return std::ranges::count(is_reshaped, true) > 0; }
+};
+
+class Merger {
+ public:
+  explicit Merger(const Family& family) : family_(family), count_(family.size()) {
+    mine_ = side_of(&Relative::mine, &Relative::my_sources);
+    theirs_ = side_of(&Relative::theirs, &Relative::their_sources);
+    for (size_t i = 0; i < count_; ++i) {
+      // Both sides have given its name to a new feature.
+      if (!family[i].base && family[i].mine && family[i].theirs)
+        mine_.is_reshaped[i] = theirs_.is_reshaped[i] = true;
+    }
+  }
+
+  FamilyMerge run() {
+    result_ = {std::vector<Merged>(count_), std::vector<std::set<FeatureId>>(count_)};
+    const bool both = mine_.reshapes() && theirs_.reshapes();
+    std::optional<Pairs> pairs = both ? twins() : std::nullopt;
+    result_.keeps_my_shapes = mine_.reshapes() && !pairs;
+    if (both && !pairs && enforced("rival-splits")) contest_shapes();
+    if (!pairs) pairs = counterparts();
+    for (size_t i = 0; i < count_; ++i) {
+      Merged& merged = result_.members[i];
+      if (family_[i].is_in_doubt) merged.contested.emplace_back("/geometry");
+      if (family_[i].is_unseen && result_.keeps_my_shapes) {
+        merged.feature = family_[i].theirs;
+        continue;
+      }
+      merged.feature = shaper().features[i];
+      for (const size_t under : (*pairs)[i]) {
+        if (under == i || enforced("fields-reach-pieces")) lay(under, (*pairs)[i], i);
+        if (result_.keeps_my_shapes && under != i) result_.sources[i].insert(family_[under].id);
+      }
+      std::ranges::sort(merged.contested);
+      merged.contested.erase(std::ranges::unique(merged.contested).begin(), merged.contested.end());
+    }
+    return std::move(result_);
+  }
+
+ private:
+  // For each piece of the side whose shapes are kept, the other side's features that lie under it.
+  using Pairs = std::vector<std::set<size_t>>;
+
+  [[nodiscard]] const Side& shaper() const { return result_.keeps_my_shapes ? mine_ : theirs_; }
+  [[nodiscard]] const Side& other() const { return result_.keeps_my_shapes ? theirs_ : mine_; }
+
+  [[nodiscard]] Side side_of(std::optional<Bytes> Relative::* feature,
+                             std::set<FeatureId> Relative::* sources) const {
+    Side side{.origins = Pairs(count_), .heirs = Pairs(count_), .is_reshaped = std::vector<bool>(count_)};
+    for (size_t i = 0; i < count_; ++i) {
+      const Relative& one = family_[i];
+      side.features.push_back(one.*feature);
+      if (one.base && !same_shape(one.base, one.*feature)) side.is_reshaped[i] = true;
+      if (one.base && one.*feature) side.origins[i].insert(i);
+      for (const FeatureId source : one.*sources) {
+        const size_t origin = std::ranges::lower_bound(family_, source, {}, &Relative::id) - family_.begin();
+        side.origins[i].insert(origin);
+        side.is_reshaped[origin] = true;
+      }
+      for (const size_t origin : side.origins[i]) side.heirs[origin].insert(i);
+    }
+    return side;
+  }
+
+  // If both sides have made just the same shapes, under whatever ids.
+  [[nodiscard]] std::optional<Pairs> twins() const {
+    std::multimap<BytesView, size_t> own;
+    for (size_t i = 0; i < count_; ++i) {
+      if (mine_.features[i]) own.emplace(packed_geometry_of(Feature(*mine_.features[i])), i);
+    }
+    Pairs pairs(count_);
+    for (size_t i = 0; i < count_; ++i) {
+      if (!theirs_.features[i]) continue;
+      const auto twin = own.find(packed_geometry_of(Feature(*theirs_.features[i])));
+      if (twin == own.end() || mine_.origins[twin->second].empty()) return std::nullopt;
+      pairs[i].insert(own.extract(twin).mapped());
+    }
+    return own.empty() ? std::optional(std::move(pairs)) : std::nullopt;
+  }
+
+  void contest_shapes() {
+    for (size_t i = 0; i < count_; ++i) {
+      if (mine_.is_reshaped[i] && theirs_.is_reshaped[i])
+        result_.members[i].contested.emplace_back(
+            mine_.heirs[i].empty() || theirs_.heirs[i].empty() ? "" : "/geometry");
+    }
+  }
+
+  // Those with an origin in common. Where a piece has several, their places choose, but leave none out.
+  [[nodiscard]] Pairs counterparts() const {
+    Pairs related(count_), touching(count_);
+    std::vector<bool> is_touched(count_);
+    for (size_t i = 0; i < count_; ++i) {
+      for (const size_t origin : shaper().origins[i])
+        related[i].insert(other().heirs[origin].begin(), other().heirs[origin].end());
+      for (const size_t under : related[i]) {
+        spend(100ns);
+        if (related[i].size() > 1 &&
+            !share_ground(Feature(*shaper().features[i]), Feature(*other().features[under])))
+          continue;
+        touching[i].insert(under);
+        is_touched[under] = true;
+      }
+    }
+    for (size_t i = 0; i < count_; ++i) {
+      if (touching[i].empty()) continue;
+      std::erase_if(related[i],
+                    [&](size_t under) { return is_touched[under] && !touching[i].contains(under); });
+    }
+    return related;
+  }
+
+  // What the fields of a feature on the other side started from. A join has begun with its own.
+  [[nodiscard]] const Bytes& base_of(size_t under) const {
+    return *family_[family_[under].base ? under : *other().origins[under].begin()].base;
+  }
+
+  // Gives a piece the changes to the fields of `under`, which is one of `all` that lie under it.
+  void lay(size_t under, const std::set<size_t>& all, size_t piece) {
+    Merged& merged = result_.members[piece];
+    const Bytes own = *merged.feature;
+    const Bytes& changed = *other().features[under];
+    spend(2us + per_kilobyte(30us, Feature(own).properties().size() + Feature(changed).properties().size()));
+    const Bytes base = with_properties(Feature(own), Feature(base_of(under)).properties());
+    const Bytes laid = with_properties(Feature(own), Feature(changed).properties());
+    Merged fields = result_.keeps_my_shapes ? merge_changes(base, own, laid) : merge_changes(base, laid, own);
+    std::ranges::move(fields.contested, std::back_inserter(merged.contested));
+
+    // A value that was given to only a part of the piece cannot stand for all of it.
+    FieldSet partial;
+    for (const std::string& name : changed_fields(Feature(own), Feature(*fields.feature)).properties) {
+      const auto lacks_it = [&](size_t one) {
+        spend(1us);
+        return !same_field(Feature(*other().features[one]), Feature(changed), name);
+      };
+      if (all.size() == 1 || same_field(Feature(own), Feature(*fields.feature), name) ||
+          std::ranges::none_of(all, lacks_it) || !enforced("joins-keep-fixes"))
+        continue;
+      merged.contested.push_back(pointer_to_property(name));
+      if (result_.keeps_my_shapes) partial.properties.insert(name);
+    }
+    merged.feature = lay_over(Feature(*fields.feature), Feature(own), partial);
+  }
+
+  const Family& family_;
+  size_t count_;
+  Side mine_, theirs_;
+  FamilyMerge result_;
+};
+
+}  // namespace
+
+void Relative::become_unseen() {
+  is_unseen = true;
+  base = mine = *make_feature({}, "null");
+}
+
+std::vector<Family> families_among(std::vector<Relative> relatives) {
+  std::ranges::sort(relatives, {}, &Relative::id);
+  std::vector<size_t> heads(relatives.size());
+  std::iota(heads.begin(), heads.end(), 0);
+  const auto head_of = [&](size_t i) {
+    while (heads[i] != i) i = heads[i] = heads[heads[i]];
+    return i;
+  };
+  for (size_t i = 0; i < relatives.size(); ++i) {
+    Relative& one = relatives[i];
+    if (!one.mine) one.my_sources.clear();
+    if (!one.theirs) one.their_sources.clear();
+    for (std::set<FeatureId>* sources : {&one.my_sources, &one.their_sources}) {
+      std::erase_if(*sources, [&](FeatureId id) {
+        const auto source = std::ranges::lower_bound(relatives, id, {}, &Relative::id);
+        if (id == one.id || source == relatives.end() || source->id != id || !source->base) return true;
+        heads[head_of(source - relatives.begin())] = head_of(i);
+        return false;
+      });
+    }
+  }
+  std::map<size_t, Family> by_head;
+  for (size_t i = 0; i < relatives.size(); ++i) by_head[head_of(i)].push_back(std::move(relatives[i]));
+  std::vector<Family> families;
+  for (auto& [head, family] : by_head) {
+    if (family.size() > 1) families.push_back(std::move(family));
+  }
+  return families;
+}
+
+std::set<std::string> FamilyMerge::contested() const {
+  std::set<std::string> places;
+  for (const Merged& member : members) places.insert(member.contested.begin(), member.contested.end());
+  return places;
+}
+
+FamilyMerge merge_family(const Family& family) { return Merger(family).run(); }
+
+Duration cost_to_merge(const Family& family) {
+  Duration cost{};
+  for (const Relative& one : family) {
+    for (const std::optional<Bytes>* side : {&one.base, &one.mine, &one.theirs}) {
+      if (*side)
+        cost += 2us + per_kilobyte(may_contain(Feature(**side), GeometryType::polygon) ? 300us : 30us,
+                                   (*side)->size());
+    }
+  }
+  return cost;
+}
+
+}  // namespace varde

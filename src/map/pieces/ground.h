@@ -1,0 +1,58 @@
+// Whether ground has passed from one feature to another, as in a split or a join. docs/guides/pieces.md has
+// the rule. Only lines and polygons have ground, and heights do not count.
+#pragma once
+
+#include <memory>
+
+#include "map/feature/feature.h"
+#include "map/geo/box_index.h"
+
+namespace varde {
+
+// What one change did to a feature's geometry.
+struct Reshaping {
+  enum Kind : uint8_t { added = 1, deleted = 2, reshaped = 4 };
+
+  FeatureId id;
+  std::optional<Bytes> before, after;
+
+  [[nodiscard]] Kind kind() const { return !before ? added : !after ? deleted : reshaped; }
+  [[nodiscard]] GridBox box() const;
+  // The kinds with which a feature of one of these can exchange ground.
+  static uint8_t partners_of(uint8_t kinds);
+};
+using SharedReshaping = std::shared_ptr<const Reshaping>;
+
+// `heir` has ground that `source` had.
+struct Link {
+  FeatureId source, heir;
+  auto operator<=>(const Link&) const = default;
+};
+
+bool has_ground(Feature feature);                                                // Perhaps. It is cheap.
+bool moves_ground(std::optional<Feature> before, std::optional<Feature> after);  // Likewise.
+// Whether they have a stretch or an area in common. True if either has no geometry. It calls spend().
+bool share_ground(Feature a, Feature b);
+
+// The added or deleted features that may lie on what one other feature has lost or gained.
+struct Suspicion {
+  SharedReshaping whole;
+  std::vector<SharedReshaping> parts;
+
+  [[nodiscard]] Duration cost() const;
+  [[nodiscard]] std::vector<Link> links() const;  // It calls spend().
+};
+
+// Finds the suspicions among the features of one change to one collection.
+class Recogniser {
+ public:
+  static Key place_of(const Reshaping& one) { return first_key(one.box()); }
+  void add(SharedReshaping one);                                // In the order of their places.
+  [[nodiscard]] Suspicion around(SharedReshaping whole) const;  // Once all are added.
+
+ private:
+  std::vector<SharedReshaping> parts_;
+  BoxIndex index_;
+};
+
+}  // namespace varde

@@ -1,0 +1,40 @@
+#include "shard/protocol/pedigree.h"
+
+#include "base/effort.h"
+
+namespace varde {
+namespace {
+
+constexpr size_t kMostEvents = 1000, kMostEarlierBytes = 1 << 20;
+
+}  // namespace
+
+Bytes ties_note(FeatureId id, const Ties& ties) { return make_note(id, box_of(id.home), encode(ties)); }
+
+void add_to_pedigree(Store& store, CollectionId collection, Feature ties, const Signature* signature,
+                     Timestamp at) {
+  const FeatureId id = ties.id();
+  Pedigree::Event event{at, signature != nullptr ? signature->credits.batch : 0,
+                        decode_trusted<Ties>(ties.payload())};
+  if (event.ties.sources.empty() && event.ties.heirs.empty()) return;
+  event.ties.former.reset();
+  Pedigree pedigree;
+  if (const std::optional<Version> old = store.find(pedigree_layer(collection), id)) {
+    charge(per_kilobyte(5us, old->feature.bytes().size()));
+    pedigree = decode_trusted<Pedigree>(old->feature.payload());
+    size_t bytes = old->feature.payload().size();
+    auto first = pedigree.events.begin();
+    for (; first != pedigree.events.end() &&
+           (bytes > kMostEarlierBytes || std::cmp_greater_equal(pedigree.events.end() - first, kMostEvents));
+         ++first) {
+      bytes -= encoded_size(*first);
+      pedigree.forgotten = first->at;
+    }
+    pedigree.events.erase(pedigree.events.begin(), first);
+    store.erase(pedigree_layer(collection), id, at);
+  }
+  pedigree.events.push_back(std::move(event));
+  store.insert(pedigree_layer(collection), Feature(make_note(id, box_of(id.home), encode(pedigree))), at);
+}
+
+}  // namespace varde

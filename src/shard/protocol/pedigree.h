@@ -1,0 +1,48 @@
+// The splits and joins that a feature has been part of.
+//
+// A change states its ties: a note at the home of each feature that gave or took ground. In an overlay they
+// are rows like its edits. When they reach the live map, the home adds them to the feature's pedigree, with
+// the commit's time. That note outlives the feature and needs no history, so an edit of any age finds the
+// pieces of what it was made to.
+//
+// Invariant: a pedigree changes only in a commit that writes its feature, and only grows at its end.
+#pragma once
+
+#include "shard/protocol/kept.h"
+
+namespace varde {
+
+inline constexpr Format kPiecesFormat = 6;
+
+inline Layer ties_layer(WorkspaceId space, CollectionId c) { return {space, Layer::Kind::ties, c}; }
+inline Layer pedigree_layer(CollectionId collection) { return ties_layer(kLiveMap, collection); }
+
+using Relations = std::map<FeatureId, Bytes>;  // With their client ids.
+
+struct Ties {
+  Relations sources, heirs;  // Those whose ground it has taken, and those that have taken its own.
+  bool is_new = false;       // It did not exist before the change.
+  bool is_stated = false;    // A client has named its sources, so no others are looked for.
+  // In a workspace: its shape before the last write that changed that, unless the base has it.
+  std::optional<Bytes> former;
+  bool operator==(const Ties&) const = default;
+
+  [[nodiscard]] bool is_needed() const { return !sources.empty() || !heirs.empty() || is_stated || former; }
+};
+
+struct Pedigree {
+  struct Event {
+    Timestamp at{};
+    uint64_t batch = 0;  // As in Credits.
+    Ties ties;
+  };
+  std::vector<Event> events;  // In order.
+  Timestamp forgotten{};      // It had too many, and has dropped those up to this time.
+};
+
+Bytes ties_note(FeatureId id, const Ties& ties);
+// At its home. `ties` is such a note.
+void add_to_pedigree(Store& store, CollectionId collection, Feature ties, const Signature* signature,
+                     Timestamp at);
+
+}  // namespace varde
