@@ -21,8 +21,9 @@ void Replica::fork(GroupId child, const std::function<std::unique_ptr<Machine>(G
     Replica unused(hub_, BallotRecord{child});
     make(unused);
     if (has_state && !existing->has_committed()) existing->parent_token_ = dependants_;
-    if (has_state && existing->is_new_here_ && !existing->core_.sound())
-      missed_forks_.emplace(applied_ + 1, child);
+    // News of the child has overtaken its fork. If it is already gone, its heirs may be in doubt.
+    const bool is_in_doubt = has_state && existing->is_new_here_ && !existing->core_.sound();
+    if (is_in_doubt || hub_.tombstone(child) != nullptr) missed_forks_.emplace(applied_ + 1, child);
     return;
   }
   replay_due_ = applied_ + 1;

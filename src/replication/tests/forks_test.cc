@@ -279,9 +279,10 @@ std::string trouble_after_news_of_a_fork(Cluster& cluster) {
   return child != nullptr ? child->trouble() : "it has none";
 }
 
+constexpr GroupId kGrandchild = kChild + 1;
+
 // Node 3 hears that the middle group is dissolved before it hears where that came from.
-std::string trouble_of_a_grandchild_beyond_a_tombstone(Cluster& cluster) {
-  constexpr GroupId kGrandchild = kChild + 1;
+void bury_the_child(Cluster& cluster) {
   const auto tell = [&](const auto& message) {
     cluster.rpc(1).send(host(3), message);
     cluster.world.run_for(100ms);
@@ -289,9 +290,37 @@ std::string trouble_of_a_grandchild_beyond_a_tombstone(Cluster& cluster) {
   tell(RaftMessage{kChild, 1, {raft::Term{1}, raft::RequestVote{true, 1, raft::kGenesis}}});
   tell(Forks{kChild, {{raft::Index{5}, kGrandchild}}});
   tell(Roster{kChild, {.version = kDissolved}});
-  EXPECT_EQ(trouble_after_news_of_a_fork(cluster), "it has none");
+}
+
+std::string trouble_of_the_grandchild(Cluster& cluster) {
   const Group* grandchild = cluster.replicas(3).find(kGrandchild);
   return grandchild != nullptr ? grandchild->trouble() : "it has none";
+}
+
+std::string trouble_of_a_grandchild_beyond_a_tombstone(Cluster& cluster) {
+  bury_the_child(cluster);
+  EXPECT_EQ(trouble_after_news_of_a_fork(cluster), "it has none");
+  return trouble_of_the_grandchild(cluster);
+}
+
+TEST(Forks, InTheLogVouchForTheHeirsOfABuriedChildUnlessTheDiskMayBeOld) {
+  for (const bool reboots : {false, true}) {
+    Cluster cluster;
+    ASSERT_TRUE(cluster.write());
+    bury_the_child(cluster);
+    cluster.world.isolate(3);
+    ASSERT_TRUE(cluster.write(kGroup, 0, kChild));
+    if (reboots) {
+      cluster.crash(3, sim::Crash::power);
+      cluster.start(3);
+    }
+    cluster.world.heal();
+    ASSERT_TRUE(cluster.catches_up(3));
+    cluster.world.run_for(3s);
+    ASSERT_EQ(cluster.replicas(3).find(kGroup)->trouble(), "");
+    EXPECT_EQ(trouble_of_the_grandchild(cluster),
+              reboots ? "it has none" : "waiting for a snapshot from a peer");
+  }
 }
 
 TEST(Forks, VouchForAGrandchildThoughItsParentIsDissolvedButOnlyOnce) {
