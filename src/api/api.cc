@@ -4,7 +4,6 @@
 
 #include "api/access.h"
 #include "api/auth/callers.h"
-#include "api/collection/damage.h"
 #include "api/collection/dataset.h"
 #include "api/collection/session_editions.h"
 #include "api/corrections.h"
@@ -14,12 +13,14 @@
 #include "api/http/preconditions.h"
 #include "api/memory_need.h"
 #include "api/names.h"
+#include "api/old/damage.h"
 #include "api/profile.h"
 #include "api/read/dates.h"
 #include "api/request_kind.h"
 #include "api/routes.h"
 #include "api/time_limit.h"
 #include "api/write/keys.h"
+#include "base/too_old.h"
 #include "catalog/admin.h"
 #include "coordinator/tokens.h"
 
@@ -138,12 +139,21 @@ bool concerns_the_map(const Call& call, const Route& route) {
   return call.workspace != kLiveMap || !for_operators || route.handler == begin_backup;
 }
 
-// Null if the map is open to clients. So whatever serves them can count on kOldestServedFormat.
-const char* why_closed(const Catalog& catalog) {
-  const CatalogView& view = catalog.view();
-  if (view.format < kOldestServedFormat && view.format + 1 < catalog.release().format)
-    return "this version of Varde cannot serve beside nodes that are older than 0.3.0. It serves once "
-           "every node runs and has been upgraded: see `varde status`";
+// What it takes to get a cluster of an earlier format through its upgrade.
+bool serves_an_upgrade(const Route& route) {
+  return route.method == "GET" || route.path.starts_with("/cluster/nodes") ||
+         route.path.starts_with("/cluster/lost-areas") || route.path == "/cluster/settings";
+}
+
+// Null if the route is open. So whatever serves clients, or changes more than the cluster's nodes, can count
+// on kOldestServedFormat.
+const char* why_closed(const Call& call, const Route& route) {
+  const CatalogView& view = call.catalog.view();
+  const bool of_the_map = concerns_the_map(call, route);
+  if (view.format < std::min(kOldestServedFormat, call.catalog.release().format) &&
+      (of_the_map || !serves_an_upgrade(route)))
+    return kNeedsEveryNodeUpgraded;
+  if (!of_the_map) return nullptr;
   if (view.restoring()) return "a backup is being restored; if `varde restore` has stopped, run it again";
   if (view.settings.awaits_restore)
     return "this cluster awaits `varde restore`; to use it empty, run `varde admin settings --restore=false`";
@@ -232,16 +242,15 @@ Reply dispatch(Call& call, TimeLimit& limit) {
     CO_TRY(check_nothing_unread(call, route));
     CO_TRY(check_size_of_body(call, route));
     CO_TRY(check_preconditions(call, route));
-    if (why_closed(call.catalog) != nullptr && concerns_the_map(call, route)) {
+    if (why_closed(call, route) != nullptr) {
       co_await refresh_if_possible(call);
-      if (const char* why = why_closed(call.catalog)) co_return Error{Errc::unavailable, why};
+      if (const char* why = why_closed(call, route)) co_return Error{Errc::unavailable, why};
     }
     if (method != "GET") CO_TRY(call.retry_key());
     if (const auto batch = method != "GET" ? call.header("varde-batch") : std::nullopt) {
       if (call.workspace != kLiveMap || route.handler != commit_transaction)
         co_return Error{Errc::invalid, "Varde-Batch is for transactions on the live map"};
       call.session.batch = CO_TRY(parse_batch(*batch));
-      CO_TRY(co_await as_a_first_step(call, call.database.await_format(kArchiveFormat, call.deadline())));
     }
     // Not a write, which may be the repeat of a commit that the backup has.
     const bool may_tell = method == "GET" && concerns_the_map(call, route);

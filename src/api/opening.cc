@@ -6,7 +6,6 @@
 namespace varde::api {
 namespace {
 
-constexpr Format kProfileRootsFormat = 4;  // Behind a balancer, an older node would not know such a URL.
 // A token is a session's, then the base, and then a random number, whose last digit is the purpose.
 constexpr size_t kNumberChars = 16;
 
@@ -33,7 +32,7 @@ Result<std::string_view> enter_opening(Call& call, std::string_view path) {
 }
 
 Task<Status> begin_opening(Call& call, std::string_view profile_root, Purpose purpose) {
-  if (call.catalog.format() >= kProfileRootsFormat) call.profile_root = profile_root;
+  call.profile_root = profile_root;
   Timestamp base = kNever;
   if (call.workspace != kLiveMap)
     base = CO_TRY(co_await call.database.workspace(call.session, call.workspace)).base;

@@ -113,8 +113,7 @@ class Admin {
   // Replaces those in this host's view. Errc::stale if they have changed since, which the view then shows.
   // Errc::unprocessable, naming the field, if a value is out of range.
   virtual Task<Status> change_settings(Settings settings, Errand errand) = 0;
-  // As Replicas::overrule. Errc::conflict while a node runs an earlier release. It does not need the
-  // catalogue.
+  // As Replicas::overrule. It does not need the catalogue.
   virtual Task<Result<uint64_t>> trust_disk(NodeId node) = 0;
   // The nodes that do not answer, and may have the newest copy of a group that waits.
   virtual Task<std::set<NodeId>> awaited_nodes(const ClusterStatus& status) = 0;
@@ -124,7 +123,7 @@ class Admin {
   virtual Task<Status> accept_loss(KeyRange keys, Instant deadline) = 0;
   // Creates or replaces an account. Without one, removes it.
   virtual Task<Status> set_account(std::string name, std::optional<Account> account, Errand errand) = 0;
-  virtual Task<Status> change_access(AccessChange change, Errand errand) = 0;  // Requires kRightsFormat.
+  virtual Task<Status> change_access(AccessChange change, Errand errand) = 0;
   // Brings every node's cache up to the catalogue's present state. Returns the nodes that it did not reach.
   virtual Task<Result<std::vector<NodeId>>> announce(Instant deadline) = 0;
   // Makes `key` the first of a shard, so that an import can spread before its data arrives.

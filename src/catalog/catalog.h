@@ -69,7 +69,8 @@ class Catalog {
   // The format that this host may write and send. Behaviour that came with a later one must wait.
   [[nodiscard]] Format format() const { return std::min(view().format, release().format); }
   [[nodiscard]] virtual const Release& release() const = 0;  // This node's.
-  // Whether this host leads the catalogue, and so runs the cluster's chores.
+  // Whether this host leads the catalogue, and so runs the cluster's chores. They wait for
+  // kOldestServedFormat.
   [[nodiscard]] virtual bool leading() const = 0;
   [[nodiscard]] virtual ClusterLoad cluster_load() const = 0;
   [[nodiscard]] virtual bool has_other_hosts() const = 0;

@@ -1,7 +1,6 @@
 #include "catalog/cluster_admin.h"
 
 #include "catalog/leader/departures.h"
-#include "catalog/state/resumption.h"
 
 namespace varde::catalog {
 namespace {
@@ -10,10 +9,9 @@ namespace {
 constexpr Duration kStatusTime = 2s, kRollCallTime = 1s;
 constexpr Duration kPollPause = 100ms;
 
-// To any host whose own program knows it, so that it also works during an upgrade.
+// To any host.
 struct WhatIsLost {
   static constexpr Verb kVerb = 55;
-  static constexpr Format kSince = 4;
   using Reply = std::vector<KeyRange>;
   std::optional<KeyRange> accepted;
 };
@@ -30,7 +28,6 @@ Task<Result<WhatIsLost::Reply>> answer(const LostAreas& areas, WhatIsLost reques
 // WhatWaits for many hosts. One host could not even connect to them all in time.
 struct RollCall {
   static constexpr Verb kVerbOfTree = 143;
-  static constexpr Format kSince = 4;
   struct Entry {
     std::vector<GroupId> waiting;
     std::string warning;
@@ -48,37 +45,11 @@ Task<RollCall::Reply> answer_the_roll(Rpc& rpc) {
   co_return reply;
 }
 
-Error too_old_for_an_override(NodeId node) {
-  return fail(Errc::conflict,
-              "upgrade node {} first: its version cannot tell which copy of a shard is the newest", node);
-}
-
-// An earlier release does not say what it holds, and would pass for a node that is down.
-Task<Status> check_upgraded(Rpc& rpc, const Catalog& catalog, std::vector<HostId> hosts) {
-  if (catalog.format() >= kOverrideFormat || catalog.release().format < kOverrideFormat) co_return Done{};
-  std::erase_if(hosts, [](HostId host) { return lane_of(host) != 0; });
-  std::vector<Task<Result<WhatWaits::Reply>>> calls;
-  calls.reserve(hosts.size());
-  for (const HostId host : hosts) calls.push_back(rpc.call(host, WhatWaits{}, kRollCallTime));
-  const auto replies = co_await all(rpc.env(), std::move(calls));
-  for (size_t i = 0; i < hosts.size(); ++i) {
-    if (replies[i] && replies[i]->format < kOverrideFormat)
-      co_return too_old_for_an_override(node_of(hosts[i]));
-  }
-  co_return Done{};
-}
-
-// Only an earlier release sends it.
-Task<Result<uint64_t>> refuse(HostId from, TrustDisk /*request*/) {
-  co_return too_old_for_an_override(node_of(from));
-}
-
 }  // namespace
 
 ClusterAdmin::ClusterAdmin(Rpc& rpc, CatalogClient& catalog, Router& router, Replicas& replicas,
                            SplitAt split_at)
     : rpc_(rpc), catalog_(catalog), router_(router), replicas_(replicas), split_at_(std::move(split_at)) {
-  rpc_.serve<TrustDisk>(refuse);
   router_.hosts().serve<RollCall>([this](const RollCall& /*call*/) { return answer_the_roll(rpc_); });
   rpc_.serve<WhatIsLost>(
       [this](HostId /*from*/, WhatIsLost request) { return answer(router_.lost_areas(), request); });
@@ -96,20 +67,7 @@ Task<std::vector<Result<typename Request::Reply>>> ClusterAdmin::ask_each(const 
 // What the hosts' heartbeats would have told the catalogue, without the figures.
 Task<Census> ClusterAdmin::call_the_roll() {
   const std::vector<HostId> hosts = catalog_.hosts();
-  RollCall::Reply roll;
-  if (catalog_.format() >= RollCall::kSince) {
-    roll = (co_await router_.hosts().ask(RollCall{}, hosts, /*waits_for_all=*/true)).merged;
-  } else if (catalog_.format() >= kRollCallFormat) {
-    const auto told = co_await ask_each(hosts, WhatWaits{}, kRollCallTime);
-    for (size_t i = 0; i < hosts.size(); ++i) {
-      if (told[i]) roll.present[hosts[i]] = {told[i]->waiting, told[i]->warning};
-    }
-  } else {
-    const auto told = co_await ask_each(hosts, WhoLeads{}, kRollCallTime);
-    for (size_t i = 0; i < hosts.size(); ++i) {
-      if (told[i]) roll.present[hosts[i]] = {};
-    }
-  }
+  RollCall::Reply roll = (co_await router_.hosts().ask(RollCall{}, hosts, /*waits_for_all=*/true)).merged;
   Census census;
   for (const HostId host : hosts) {
     const auto entry = roll.present.extract(host);
@@ -122,7 +80,6 @@ Task<Census> ClusterAdmin::call_the_roll() {
 
 // A new leader of the catalogue takes a round of heartbeats to learn who is there.
 Task<> ClusterAdmin::ask_the_unheard(ClusterStatus& status) {
-  if (catalog_.format() < RollCall::kSince) co_return;
   std::vector<HostId> unheard;
   for (const NodeStatus& node : status.nodes) {
     for (uint8_t lane = 0; node.trouble == kYetToBeHeard && lane < node.info.lanes; ++lane)
@@ -144,8 +101,6 @@ Task<> ClusterAdmin::ask_the_unheard(ClusterStatus& status) {
 
 Task<Result<std::vector<NodeId>>> ClusterAdmin::announce(Instant deadline) {
   CO_TRY(co_await catalog_.refresh(deadline));
-  if (catalog_.format() < kRollCallFormat)
-    co_return Error{Errc::unprocessable, "the nodes cannot be asked until all have been upgraded"};
   co_return co_await tell_every_host();
 }
 
@@ -221,7 +176,7 @@ Task<Status> ClusterAdmin::drain_node(NodeId node, bool drain, Errand errand) {
 Task<Status> ClusterAdmin::remove_node(NodeId node, Errand errand) {
   CO_TRY(co_await remove_from_the_catalogue(node, std::move(errand)));
   // After a reboot, a lone voter waits for every node in its host's cache.
-  if (catalog_.format() >= kRollCallFormat) co_await tell_every_host();
+  co_await tell_every_host();
   co_return Done{};
 }
 
@@ -240,10 +195,7 @@ Task<Status> ClusterAdmin::remove_from_the_catalogue(NodeId node, Errand errand)
 }
 
 Task<std::vector<KeyRange>> ClusterAdmin::ask_for_lost_areas(std::optional<KeyRange> accepted) {
-  std::vector<HostId> hosts = catalog_.hosts();
-  std::erase_if(hosts, [&](HostId host) {
-    return catalog_.state().nodes.at(node_of(host)).release.format < WhatIsLost::kSince;
-  });
+  const std::vector<HostId> hosts = catalog_.hosts();
   std::vector<KeyRange> areas;
   for (const auto& found : co_await ask_each(hosts, WhatIsLost{accepted}, kRollCallTime)) {
     if (found) std::ranges::copy(*found, std::back_inserter(areas));
@@ -280,25 +232,11 @@ Task<std::set<NodeId>> ClusterAdmin::awaited_nodes(const ClusterStatus& status) 
                        std::ranges::none_of(status.shards, is_absent,
                                             [](const ShardReport& shard) { return shard.info.leader; });
   if (down.empty() || !waits || all_led) co_return std::set<NodeId>{};
-  std::vector<HostId> hosts = catalog_.hosts();
-  std::erase_if(hosts, is_absent);
-  if (!co_await check_upgraded(rpc_, catalog_, std::move(hosts))) co_return down;
   co_return co_await replicas_.awaited_nodes(std::move(down));
 }
 
 Task<Result<uint64_t>> ClusterAdmin::trust_disk(NodeId node) {
   if (!catalog_.state().nodes.contains(node)) co_return fail(Errc::not_found, "there is no node {}", node);
-  // Earlier formats can neither find later copies, nor say which shards have to be compared afterwards. The
-  // catalogue may need the override before it can raise the format, so replication goes ahead of it.
-  if (rpc_.cluster_format() < kResumeFormat) {
-    if (!co_await catalog_.all_know(kResumeFormat)) {
-      co_return Error{Errc::conflict,
-                      "during an upgrade from 0.2.0 or earlier, an override needs every node to run the new "
-                      "version. Start those that are down, with --replace if a disk is gone"};
-    }
-    rpc_.learn_format(kResumeFormat);
-  }
-  CO_TRY(co_await check_upgraded(rpc_, catalog_, catalog_.hosts()));
   co_return co_await replicas_.overrule(node);
 }
 

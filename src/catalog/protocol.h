@@ -180,16 +180,7 @@ struct GetStatus {
   using Reply = ClusterStatus;
 };
 
-// To any host: see Admin::trust_disk.
-struct TrustDisk {
-  static constexpr Verb kVerb = 41;
-  using Reply = uint64_t;
-};
-
-inline constexpr Format kRollCallFormat = 3;  // Of the next two.
-
-// To any host: a part of its Heartbeat, for when the catalogue is down. Before that format, silence may mean
-// that the host's program is older.
+// To any host: a part of its Heartbeat, for when the catalogue is down.
 struct WhatWaits {
   static constexpr Verb kVerb = 42;
   struct Reply {
@@ -209,7 +200,6 @@ struct Announce {
 // To all hosts. Each fetches the edition that is offered, if it lacks that, and names its own.
 struct CompareCopies {
   static constexpr Verb kVerbOfTree = 147;
-  static constexpr Format kSince = 4;
   struct Reply {
     Backlog newest;
     uint64_t forgotten = 0;  // An edition that one of them had before its restart, and lacks now.

@@ -164,8 +164,6 @@ struct Workspace {
                                      Added{4, &Workspace::editors}};
 };
 
-inline constexpr Format kEditorsFormat = 4;  // Also of messages.
-
 // What is absent stays as it is.
 struct Sharing {
   std::optional<std::set<std::string>> reviewers, editors;

@@ -6,9 +6,8 @@ namespace varde {
 
 std::string Database::format_session(const Session& session) {
   const Context& context = parts_->context;
-  const bool grown = context.catalog.has_grown() && context.catalog.format() >= 3;
   return sign_session(context.catalog.view().secret, session.token ? *session.token : context.clock.now(),
-                      grown ? Signer::grown : Signer::alone);
+                      context.catalog.has_grown() ? Signer::grown : Signer::alone);
 }
 
 void Database::catch_up(Session& session) { advance(session, parts_->context.clock.now()); }

@@ -15,12 +15,7 @@ Task<Result<Snapshot>> Database::pin_snapshot(Session& session, PinScope scope, 
   if (session.unkeyed) session.unkeyed->extend(more);
   Pin pin{.kind = Pin::Kind::snapshot, .owner = context.env.random().next(), .lifetime = lifetime};
   pin.rationed = session.role == Account::Role::reader;
-  if (pin.rationed && context.catalog.format() < kRightsFormat) {
-    CO_TRY(co_await context.catalog.refresh(deadline));
-    if (context.catalog.format() < kRightsFormat)
-      co_return Error{Errc::forbidden, "readers may pin once every node has been upgraded"};
-  }
-  if (context.catalog.format() >= kRightsFormat) pin.holder = session.user;
+  pin.holder = session.user;
   if (!retry_key.empty()) {
     pin.owner = hash128(retry_key + session.user)[0];
     CO_TRY(co_await context.catalog.refresh(deadline));

@@ -23,7 +23,7 @@ class Bulletin {
       : env_(env), wal_(wal), before_logging_(std::move(before_logging)) {}
 
   [[nodiscard]] const BulletinRecord& newest() const { return newest_; }
-  void post(const BulletinRecord& record);  // Unless it is old. Needs format 4.
+  void post(const BulletinRecord& record);  // Unless it is old.
   Future<Done> durable();                   // Set once newest() is.
 
   void recover(BulletinRecord record) { newest_ = std::move(record); }

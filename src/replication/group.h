@@ -9,8 +9,6 @@
 
 namespace varde {
 
-inline constexpr Format kHostCeilingFormat = 4;
-
 // It fits a JSON number, and is none of a cluster's first groups.
 inline GroupId new_group_id(Random& random) { return (random.next() >> 11) | (GroupId{1} << 52); }
 
@@ -103,7 +101,7 @@ class Group {
   // Whether this leader and the witness are a majority in one term, which makes confirm() needless.
   [[nodiscard]] virtual bool confirmed_by(const Witness& witness) const = 0;
   // Nothing if every later leader's clock will start above `at`. Otherwise it is set when asking again is
-  // worth while. Needs kHostCeilingFormat.
+  // worth while.
   virtual std::optional<Future<Done>> await_ceiling(Timestamp at) = 0;
 
   [[nodiscard]] virtual uint64_t applied_index() const = 0;

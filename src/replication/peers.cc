@@ -214,9 +214,9 @@ void Peers::send_ping(HostId to, const Peer& peer) {
       .your_last_life = peer.last_life,
       .brisk = peer.brisk,
       .echo = peer.ping ? std::optional(peer.ping->sent_at + (env_.now() - peer.pinged_at)) : std::nullopt,
-      .your_earlier_life = rpc_.cluster_format() >= 3 ? peer.earlier_life : std::nullopt,
-      .short_of_room = rpc_.cluster_format() >= 3 && short_of_room_};
-  if (rpc_.cluster_format() >= kMajorityTimeFormat) ping.clocks = rpc_.clock().reading();
+      .your_earlier_life = peer.earlier_life,
+      .short_of_room = short_of_room_};
+  ping.clocks = rpc_.clock().reading();
   ceilings_.add_to(ping, to);
   rpc_.send(to, ping);
 }

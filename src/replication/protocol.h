@@ -113,18 +113,6 @@ struct RollAnswer {
   static constexpr std::tuple kAdded{Added{3, &RollAnswer::lacking}};
 };
 
-// See replication/restart/survivors.h. The reply names the groups in which the host votes by a later
-// membership, and has a later log.
-struct LaterCopies {
-  static constexpr Verb kVerb = 14;
-  using Reply = std::set<GroupId>;
-  struct Copy {
-    uint64_t members_version = 0;
-    raft::EntryId last;
-  };
-  std::map<GroupId, Copy> copies;
-};
-
 // The sender's node has gone on alone from an old disk, and has stopped for good.
 struct Diverged {
   static constexpr Verb kVerb = 12;

@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include "replication/group/hub.h"
-#include "replication/restart/survivors.h"
 
 namespace varde {
 namespace {
@@ -14,9 +13,7 @@ constexpr Duration kRetirePoll = 10ms;
 }  // namespace
 
 Replicas::Replicas(Rpc& rpc, FilePool& files, ReplicaOptions options, Factory factory)
-    : hub_(std::make_unique<replica::Hub>(rpc, files, std::move(options), std::move(factory))) {
-  replica::serve_survivors(*hub_);
-}
+    : hub_(std::make_unique<replica::Hub>(rpc, files, std::move(options), std::move(factory))) {}
 
 Replicas::~Replicas() = default;
 
@@ -117,8 +114,6 @@ Task<> Replicas::retire() {
 }
 
 Task<> Replicas::seal() { return hub_->custody.seal(); }
-
-static_assert(kOverrideFormat == replica::TakeStock::kSince);
 
 Task<Result<uint64_t>> Replicas::overrule(NodeId node) { return hub_->overrides.overrule(node); }
 

@@ -15,8 +15,6 @@ class Bulletin;
 class Hub;
 }  // namespace replica
 
-inline constexpr Format kOverrideFormat = 5;
-
 // What a node keeps beside its hosts' disks. The calls may block, and are made off the loop.
 struct NodeRecords {
   uint64_t cluster = 0;                 // A digest of its name.
@@ -115,7 +113,7 @@ class Replicas {
   Task<> seal();
   // The operator's word that no disk was rolled back, or that the loss is accepted. Each group of that node
   // that cannot recover by itself goes on from its newest copy on any node. Returns how many do.
-  // Errc::conflict if some must go on waiting. Every running node's program must know kOverrideFormat.
+  // Errc::conflict if some must go on waiting.
   Task<Result<uint64_t>> overrule(NodeId node);
   // The nodes that an override would be refused without. Those that are `down` are not asked.
   Task<std::set<NodeId>> awaited_nodes(std::set<NodeId> down);

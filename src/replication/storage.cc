@@ -31,7 +31,7 @@ void Replica::write_ballot() {
 
 BallotRecord Replica::ballot_record() const {
   BallotRecord record{id_, core_.ballot(), sound_in_, replay_to_, overrides_};
-  if (hub_.rpc.cluster_format() >= 3) record.sponsors = sponsors();
+  record.sponsors = sponsors();
   return record;
 }
 
@@ -42,15 +42,13 @@ void Replica::write_entries(raft::Index first) {
   if (batches_.empty() || batches_.back().second != batch) batches_.emplace_back(first, batch);
   hub_.lives.note_format(hub_.rpc.cluster_format());
   if (core_.log().members_index() >= first) pledges_.log_clock();
-  const raft::Index commit =
-      hub_.rpc.cluster_format() >= kLoggedCommitFormat ? known_commit() : raft::Index{};
-  hub_.wal.append(EntriesRecord{id_, core_.log().id(first - 1), core_.log().read(first), commit});
+  hub_.wal.append(EntriesRecord{id_, core_.log().id(first - 1), core_.log().read(first), known_commit()});
 }
 
 void Replica::write_base() {
   VARDE_CHECK(base_.at >= raft::kGenesis && base_.at.index <= core_.commit());
   VARDE_CHECK(base_.checkpoint || base_.at == raft::kGenesis);
-  BaseRecord record{id_, base_.at, base_.members, std::nullopt, forks_, term_ends_to_tell()};
+  BaseRecord record{id_, base_.at, base_.members, std::nullopt, forks_, base_.term_ends};
   if (base_.checkpoint) {
     record.checkpoint = {base_.checkpoint->state};
     for (const FileHandle& file : base_.checkpoint->files) record.checkpoint->files.push_back(file->id);

@@ -122,8 +122,7 @@ Task<> Shard::prepare_handover() {
 Task<> Shard::go_if_replaced() {
   const bool dismissed = group_.is_dismissed();
   const Replaced replaced = co_await how_replaced(context_.rpc, context_.router, info(), dismissed);
-  if (replaced != Replaced::no && !dismissed && leader_ && leader_->superseded() &&
-      context_.catalog.format() >= replica::YieldToRivals::kSince) {
+  if (replaced != Replaced::no && !dismissed && leader_ && leader_->superseded()) {
     const Result<bool> may = co_await context_.rpc.call(context_.rpc.self(), replica::YieldToRivals{id_}, 1s);
     if (!may || !*may) co_return;
   }
@@ -134,8 +133,7 @@ Task<> Shard::go_if_replaced() {
 
 void Shard::tick(Timestamp long_ago) {
   if (group_.is_dismissed() && going_.size() == 0) going_.spawn(go_if_replaced());
-  if ((leader_ ? leader_->superseded() : group_.leader() == kNoHost) && going_.size() == 0 &&
-      context_.catalog.format() >= kSupersessionFormat) {
+  if ((leader_ ? leader_->superseded() : group_.leader() == kNoHost) && going_.size() == 0) {
     const ShardInfo& owner = context_.router.map().at(ledger().keys.begin).shard;
     if (owner.id != id_ && owner.epoch > ledger().epoch) going_.spawn(go_if_replaced());
   }

@@ -72,7 +72,7 @@ bool settles_a_commit(const Request& request) {
 template <class Request>
 bool goes_before_mending(const Request& request, const Catalog& catalog) {
   if (catalog.view().restoring()) return true;  // The mending waits for the restore, and so do clients.
-  if constexpr (std::is_same_v<Request, FetchRequest>) return request.for_mending || catalog.format() < 4;
+  if constexpr (std::is_same_v<Request, FetchRequest>) return request.for_mending;
   if constexpr (std::is_same_v<Request, RestoreRequest>) return request.is_for_mending();
   return boost::mp11::mp_contains<
       std::tuple<VoteRequest, TurnRequest, ClearanceRequest, FinishRequest, OldestPreparedRequest,
@@ -118,9 +118,7 @@ Task<Result<replica::AskOverrides::Reply>> ask_for_overrides(Env& env, Catalog& 
 
 // An override that gives up disks ends groups without a merge too, and the gate has its own rule for those.
 Task<Result<bool>> was_ousted(Rpc& rpc, Router& router, Catalog& catalog, replica::AskWhetherOusted request) {
-  if (request.first_key == 0 || catalog.format() < replica::AskWhetherAbsorbed::kSince ||
-      !overrides_in(catalog).names.empty())
-    co_return false;
+  if (request.first_key == 0 || !overrides_in(catalog).names.empty()) co_return false;
   const Key before = request.first_key - 1;
   const ShardInfo holder = CO_TRY(co_await router.call(OwnerRequest{before}, rpc.env().now() + 1s));
   const bool absorbed = CO_TRY(
@@ -366,11 +364,6 @@ void Shards::tick() {
   measure_load();
   if (const replica::OverridesKnown known = overrides_in(context_.catalog); !known.names.empty())
     context_.rpc.deliver(context_.rpc.self(), context_.rpc.frame_of(known));
-  // Raising them all shares a few packets and syncs, where each shard's first reader would wait for its own.
-  if (context_.catalog.format() < kHostCeilingFormat && context_.catalog.breadth() > 1 &&
-      vitals_.busy() > kIdleHost) {
-    for (const auto& [key, shard] : serving_) shard->leader()->keep_ceiling_ahead();
-  }
   tick_shards();
 }
 

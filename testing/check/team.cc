@@ -131,24 +131,16 @@ class Team {
   bool in_doubt_ = false;
 };
 
-Task<bool> has_format(User& user, uint64_t wanted) {
-  const Reply status = co_await user.ask(get("/cluster"), {200});
-  simdjson::dom::parser parser;
-  uint64_t format = 0;
-  co_return parser.parse(status.response.body)["format"].get(format) == simdjson::SUCCESS&& format >= wanted;
-}
-
 }  // namespace
 
 Task<> work_in_teams(User& owner) {
   const HttpRequest create = post("/collections", fmt::format(R"({{"id":"{}"}})", kCollection));
   LocalEditor local(owner);
   for (bool ready = false; !owner.recorder().stopping; co_await owner.think(ready ? 10 : 100)) {
-    ready = ready || (co_await has_format(owner, 4) && (co_await owner.ask(create, {201, 409})).status != 0);
+    ready = ready || (co_await owner.ask(create, {201, 409})).status != 0;
     if (ready) co_await Team(owner).run();
     if (ready && !owner.recorder().stopping) co_await local.step();
-    if (ready && !owner.recorder().stopping && owner.random().chance(0.3) && co_await has_format(owner, 5))
-      co_await share_the_credit(owner);
+    if (ready && !owner.recorder().stopping && owner.random().chance(0.3)) co_await share_the_credit(owner);
   }
 }
 

@@ -4,9 +4,7 @@
 #include <span>
 
 #include "base/numbers.h"
-#include "catalog/protocol.h"
 #include "formats/handwritten.h"
-#include "replication/protocol.h"
 
 // NOLINTNEXTLINE(bugprone-reserved-identifier,readability-identifier-naming,cert-*,*-avoid-c-arrays)
 extern "C" const varde::codec::Lister __start_varde_formats[], __stop_varde_formats[];
@@ -19,8 +17,5 @@ int main(int argc, char** argv) {
   codec::Listing listing(*as_of);
   for (const codec::Lister list : std::span(__start_varde_formats, __stop_varde_formats)) list(listing);
   list_handwritten(listing);
-  // Only its sender enrols a request's verb, and only earlier releases send these.
-  codec::list_whole<catalog::TrustDisk>(listing);
-  codec::list_whole<replica::LaterCopies>(listing);
   fmt::print("Format {} of Varde {}\n{}\n", kFormat, VARDE_VERSION, fmt::join(listing.facts(), "\n"));
 }

@@ -4,7 +4,6 @@
 
 #include "check/user.h"
 #include "sim/leaps.h"
-#include "sim/rolling_upgrade.h"
 
 namespace varde::sim {
 namespace {
@@ -95,8 +94,7 @@ Task<> Nemesis::trust_the_survivors() {
       emergencies_.push_back({world_.now(), world_.now() + 5s});
       const HttpRequest trust =
           check::post(fmt::format("/cluster/nodes/{}/trust-disk", id), R"({"acceptLoss":true})");
-      while (upgrade_as_told(cluster_, co_await cluster_.send(id - 1, trust, 5s)))
-        co_await cluster_.sleep(10ms);
+      std::ignore = co_await cluster_.send(id - 1, trust, 5s);
     }
   }
 }

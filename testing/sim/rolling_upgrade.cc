@@ -6,8 +6,7 @@
 namespace varde::sim {
 namespace {
 
-constexpr Format kFirstRollingFormat = 2;  // It came with a full stop, so its fields need not wait.
-constexpr Duration kTimeToRejoin = 2s;     // As an operator waits for `varde status`.
+constexpr Duration kTimeToRejoin = 2s;  // As an operator waits for `varde status`.
 
 }  // namespace
 
@@ -37,26 +36,11 @@ Format newest_format_in(BytesView message, Format last) {
 }
 
 void RollingUpgrade::check_sent(HostId from, BytesView message) {
-  const Format allowed = std::max(Decoder(message).read<FrameHead>().format, kFirstRollingFormat);
+  const Format allowed = Decoder(message).read<FrameHead>().format;
   if (const Format used = newest_format_in(message); used > allowed && violations_.empty())
     violations_.push_back(
         {"upgrade", fmt::format("node {} sent fields of format {} too early, with verb {}", node_of(from),
                                 used, Decoder(message).read<FrameHead>().verb)});
-}
-
-bool upgrade_as_told(Cluster& cluster, const Result<HttpResponse>& reply) {
-  for (NodeId id = 1; reply && id <= cluster.nodes(); ++id) {
-    if (reply->body.find(fmt::format("upgrade node {} ", id)) == Bytes::npos) continue;
-    SimNode& node = cluster.node(id);
-    node.install(kNewRelease);
-    cluster.world().after(0ns, [&node] {
-      if (!node.up()) return;
-      node.crash(Crash::process);
-      node.start();
-    });
-    return true;
-  }
-  return false;
 }
 
 RollingUpgrade::RollingUpgrade(Cluster& cluster, uint64_t seed, Duration duration, bool planned)
@@ -103,7 +87,6 @@ Task<std::optional<Versions>> RollingUpgrade::inspect() {
   std::optional<Versions> versions = co_await ask_versions(cluster_, 1 + random_.below(cluster_.nodes()));
   const Release& from = cluster_.options().release;
   for (const NodeId id : behind_) {
-    if (cluster_.node(id).installed() != from) continue;  // For the sake of an override.
     if (versions && versions->cluster > from.format && versions->nodes.contains(id))
       violations_.push_back({"upgrade", fmt::format("the format rose before node {} was upgraded", id)});
   }

@@ -7,9 +7,10 @@
 
 namespace varde::sim {
 
-inline const Release kOldRelease{"old", kOldestServedFormat}, kLastRelease{"last", kFormat - 1};
-inline const Release kNewRelease{"new", kFormat};
+inline const Release kOldRelease{"old", kFormat - 1}, kNewRelease{"new", kFormat};
+// Only the catalogue plays these, and their nodes can be upgraded only all at once.
 inline const Release kFirstRelease{"first", kFirstFormat}, kSecondRelease{"second", 2};
+inline const Release kThirdRelease{"third", 3}, kFourthRelease{"fourth", 4};
 
 // What /cluster says about versions.
 struct Versions {
@@ -21,9 +22,6 @@ Task<std::optional<Versions>> ask_versions(Cluster& cluster, NodeId asking);
 // The newest format whose fields a message holds, however deep in log entries or rows. No program writes one
 // beyond `last`, so that is damage in a data file, which is sent as it is and checked on arrival.
 Format newest_format_in(BytesView message, Format last = kFormat);
-
-// Restarts the node that a refused override names with the new program. False if it names none.
-bool upgrade_as_told(Cluster& cluster, const Result<HttpResponse>& reply);
 
 class RollingUpgrade {
  public:

@@ -57,19 +57,9 @@ bool has_a_large_catalogue(const Scenario& scenario) {
   return Random(hash64("catalogue", scenario.seed)).chance(changes ? 0.15 : 0.01);
 }
 
-bool has_the_old_format(Cluster& cluster) {
-  for (NodeId id = 1; id <= cluster.nodes(); ++id) {
-    const std::optional<Versions> versions = *cluster.run(ask_versions(cluster, id));
-    if (versions && versions->cluster > kOldRelease.format) return false;
-  }
-  return cluster.options().release == kOldRelease;
-}
-
 void inspect_archive(const Scenario& scenario, Cluster& cluster, const Future<Status>& starting,
                      const LinkWatch& links, const Nemesis& nemesis, check::History& history) {
   const Status started = cluster.world().run(starting).value_or(Error{Errc::unavailable, "it hangs"});
-  // An upgrade may not have reached every node, and has a verdict of its own.
-  if (!starting.ready() && has_the_old_format(cluster)) return;
   if (!started)
     return history.complaints.push_back({"progress", "starting the archive: " + started.error().detail});
   const std::vector<TimeSpan> spans = await_archive(cluster, history);
@@ -148,10 +138,8 @@ Scenario Scenario::draw(uint64_t seed) {
     scenario.workload.think_time = std::max<Duration>(scenario.workload.think_time, scenario.duration / 40);
     scenario.cluster.settings.shard_features = one_of(random, {2000U, 100'000U});
   }
-  if (random.chance(0.25))
+  if (random.chance(0.25) || Random(hash64("release", seed)).chance(0.2))
     scenario.cluster.release = kOldRelease;
-  else if (Random(hash64("release", seed)).chance(0.2))
-    scenario.cluster.release = kLastRelease;
   if (scenario.workload.ballast + scenario.workload.crowd > 0) {
     if (random.chance(0.3)) scenario.cluster.largest_commit = 200;
   } else if (random.chance(0.2)) {
@@ -235,9 +223,9 @@ Verdict play(const Scenario& scenario) {
   check::Workload workload(cluster, options);
   if (scenario.zoning) side_shows.push_back(check::make_zoning(cluster, options));
   if (scenario.succession) side_shows.push_back(check::make_succession(cluster, options));
-  if (scenario.indexes && !upgrades) side_shows.push_back(check::make_register(cluster, options));
+  if (scenario.indexes) side_shows.push_back(check::make_register(cluster, options));
   if (scenario.projection) side_shows.push_back(check::make_projection(cluster, options));
-  if (scenario.revival && !upgrades) side_shows.push_back(make_revival(cluster, options));
+  if (scenario.revival) side_shows.push_back(make_revival(cluster, options));
   std::vector<check::Violation> aside;
   Nemesis nemesis(cluster, world.random().next());
 
@@ -254,7 +242,7 @@ Verdict play(const Scenario& scenario) {
     const bool is_ready = !has_a_large_catalogue(scenario) || make_catalogue_large(cluster);
     if (!scenario.plan.loses_data()) copies.start();
     workload.start();
-    if (scenario.indexes && !upgrades) workload.start_viewer();
+    if (scenario.indexes) workload.start_viewer();
     for (const auto& show : side_shows) show->start();
     if (scenario.backup_after)
       backup = start(cluster.clients(), scope, back_up_after(cluster, *scenario.backup_after));

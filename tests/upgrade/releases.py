@@ -1,31 +1,30 @@
-"""The programs of earlier releases, which `make releases` builds."""
+"""This release, and the program of the one before, which `make releases` builds."""
 
 from collections.abc import Iterator
 from contextlib import contextmanager
-from dataclasses import dataclass
-from pathlib import Path
 
 import cluster as harness
 import pytest
+from cluster import ROOT, varde
+
+FORMAT = max(int(path.stem) for path in (ROOT / "tests/formats").glob("[0-9]*.txt"))
+LAST_VERSION, LAST_FORMAT = "0.5.0", 5
 
 
-@dataclass(frozen=True)
-class Release:
-    version: str
-    format: int
-
-    @property
-    def program(self) -> Path:
-        return harness.ROOT / f".cache/release-{self.version}/build/bin/varde"
-
-    @contextmanager
-    def installed(self) -> Iterator[None]:
-        """Commands and nodes that start within the block are of this release."""
-        with pytest.MonkeyPatch.context() as patch:
-            patch.setattr(harness, "VARDE", self.program)
-            yield
+@contextmanager
+def last_release() -> Iterator[None]:
+    """Commands and nodes that start within the block are of that release."""
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(harness, "VARDE", ROOT / f".cache/release-{LAST_VERSION}/build/bin/varde")
+        yield
 
 
-V020, V030, V040 = Release("0.2.0", 2), Release("0.3.0", 3), Release("0.4.0", 4)
-# Those that upgrade one node at a time.
-from_each_release = pytest.mark.parametrize("release", [V030, V040], ids=[V030.version, V040.version])
+def is_well_as_a_copy(url: str) -> bool:
+    """This machine may have run another copy of a kept folder, of which `varde status` then rightly warns."""
+    status = varde("status", "--url", url, check=False)
+    if status.returncode != 2:
+        return status.returncode == 0
+    *warnings, problem = status.stdout.strip().split("\n\n")[-1].splitlines()
+    return "have most of their replicas on nodes" in problem and all(
+        "runs from another copy of its folder" in warning for warning in warnings
+    )

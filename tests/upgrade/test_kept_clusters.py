@@ -19,7 +19,7 @@ from cluster import KEPT_PORTS, Cluster, varde, wait_until
 from conftest import clusters
 from service import Service, delete, insert, line, next_link, point, update
 
-from upgrade.test_kept_data import is_well_as_a_copy
+from upgrade.releases import is_well_as_a_copy
 
 KEPT = Path(__file__).parents[1] / "kept/clusters"
 ROADS, POLES = "/collections/roads/items", "/collections/poles/items"

@@ -14,21 +14,12 @@ import pytest
 import requests
 from api.test_api_schema import assert_schema_is_true
 from api.test_compact_pages import BINARY, read_pages
-from cluster import free_ports, lone_node, varde, wait_until
+from cluster import free_ports, lone_node, wait_until
 from service import Service, delete, insert, line, point, update
 
+from upgrade.releases import is_well_as_a_copy
+
 KEPT = Path(__file__).parents[1] / "kept"
-
-
-def is_well_as_a_copy(url):
-    """This machine may have run another copy of a kept folder, of which `varde status` then rightly warns."""
-    status = varde("status", "--url", url, check=False)
-    if status.returncode != 2:
-        return status.returncode == 0
-    *warnings, problem = status.stdout.strip().split("\n\n")[-1].splitlines()
-    return "have most of their replicas on nodes" in problem and all(
-        "runs from another copy of its folder" in warning for warning in warnings
-    )
 
 
 def post(url, body=None, **headers):

@@ -9,14 +9,15 @@ from contextlib import contextmanager, nullcontext, suppress
 
 import pytest
 import requests
+from backup.test_archive import archived, spans, start
+from backup.test_kept_moments import add_road, roads_in
 from cluster import varde, wait_until
 from failures.test_overrides import TEARABLE, searches_agree_with_reads, tear_and_overrule
 from faults import WINDOW, checked
 from service import Service, insert, point
-from staff import Staff
+from tablet import Tablet, by_name, client
 
-from upgrade.releases import V030, from_each_release
-from upgrade.test_versions import FORMAT
+from upgrade.releases import FORMAT, LAST_FORMAT, last_release
 
 PATIENCE = 180
 
@@ -102,13 +103,12 @@ def split_and_merge(node, place):
     wait_until(lambda: len(cuts()) <= 2, PATIENCE)
 
 
-@from_each_release
-def test_the_main_job_runs_through_a_rolling_upgrade(make_cluster, release, tmp_path):
-    with release.installed():
+def test_the_main_job_runs_through_a_rolling_upgrade(make_cluster, tmp_path):
+    with last_release():
         cluster = make_cluster(nodes=3, shard_features=1000, recent_window=WINDOW)
         varde("generate", "--url", cluster.url, "--features=20k")
     first, second, third = founders = cluster.nodes
-    assert wait_until(lambda: cluster.status()["format"] == release.format)
+    assert wait_until(lambda: cluster.status()["format"] == LAST_FORMAT)
 
     def upgrade(node):
         node.stop()
@@ -121,13 +121,13 @@ def test_the_main_job_runs_through_a_rolling_upgrade(make_cluster, release, tmp_
         upgrade(first)
         split_and_merge(first, 1)
         # Shards move to a node of the old version, and later away from it.
-        with release.installed():
+        with last_release():
             cluster.up(nodes=4)
         wait_until(lambda: cluster.status()["nodes"][-1]["replicas"] >= 5, PATIENCE)
         upgrade(second)
         split_and_merge(third, 2)
         upgrade(third)
-        assert cluster.status()["format"] == release.format
+        assert cluster.status()["format"] == LAST_FORMAT
         varde("admin", "drain", "--url", first.url, 4)
         upgrade(cluster.node(4))
         wait_until(lambda: cluster.status()["format"] == FORMAT, PATIENCE)
@@ -135,26 +135,21 @@ def test_the_main_job_runs_through_a_rolling_upgrade(make_cluster, release, tmp_
 
 
 @pytest.mark.parametrize("upgraded", [(1,), (2, 3), (1, 2, 3)])
-@from_each_release
-def test_an_override_during_the_upgrade_leaves_one_map(make_cluster, release, upgraded):
-    def start(node):
-        with nullcontext() if node.id in upgraded else release.installed():
+def test_an_override_during_the_upgrade_leaves_one_map(make_cluster, upgraded):
+    def start_as_due(node):
+        with nullcontext() if node.id in upgraded else last_release():
             node.start()
 
-    with release.installed():
-        cluster = make_cluster(**TEARABLE | {"nodes": 5})
-    # It votes nowhere, but only its upgrade lets it say so.
-    Service(cluster.url).call("PUT", "/cluster/nodes/5/drain", 204)
-    wait_until(lambda: all(5 not in shard["replicas"] for shard in cluster.status()["shards"]))
-    tear_and_overrule(cluster, start)
-    wait_until(lambda: cluster.status()["format"] == FORMAT, PATIENCE)  # Each was named in a refusal.
+    with last_release():
+        cluster = make_cluster(**TEARABLE)
+    tear_and_overrule(cluster, start_as_due)
+    assert cluster.status()["format"] == LAST_FORMAT
     for node in cluster.nodes:
         assert searches_agree_with_reads(node.url)
 
 
-@from_each_release
-def test_a_rebase_hides_no_deletion_from_a_workspace_of_the_last_release(make_cluster, release):
-    with release.installed():
+def test_a_rebase_hides_no_deletion_from_a_workspace_of_the_last_release(make_cluster):
+    with last_release():
         cluster = make_cluster(nodes=3)
     live = Service(cluster.url)
     edits = {}
@@ -165,43 +160,70 @@ def test_a_rebase_hides_no_deletion_from_a_workspace_of_the_last_release(make_cl
         if number < len(cluster.nodes):
             cluster.nodes[number].stop()
             cluster.nodes[number].start()
-        wanted = FORMAT if number >= len(cluster.nodes) - 1 else release.format
+        wanted = FORMAT if number >= len(cluster.nodes) - 1 else LAST_FORMAT
         wait_until(lambda: all(map(is_well, cluster.nodes)), PATIENCE)
         wait_until(lambda wanted=wanted: cluster.status()["format"] == wanted)
-        # Before format 4, only a node of the old release deletes.
-        deleter, rebaser = (0, 1 + number % 2) if wanted >= 4 else (2, 1)
-        Service(cluster.nodes[deleter].url).call("DELETE", f"/collections/{name}", 204)
-        elsewhere = Service(edit.url.replace(live.url, cluster.nodes[rebaser].url))
+        live.call("DELETE", f"/collections/{name}", 204)
+        elsewhere = Service(edit.url.replace(live.url, cluster.nodes[1 + number % 2].url))
         elsewhere.post("/rebase", {"upTo": edit.get("/conflicts")["upTo"]})
         edit.post("/commit", status=410)
 
 
-def test_accounts_keep_their_rights_and_get_no_limits_that_an_old_node_would_ignore(make_cluster):
-    with V030.installed():
-        staff = Staff(make_cluster(nodes=3, tls=True))
-    root, roads = staff.root, staff.root.collection()
-    old_pin = staff.kari.post("/snapshots", {}, 201)["id"]
-    limited = {"role": "editor", "collections": [roads], "area": [0, 0, 2, 2]}
-    for number, node in enumerate(staff.cluster.nodes):
-        for path, body in [
-            ("/accounts/local", limited),
-            ("/accounts/local", {"role": "admin", "seconds": 1}),
-            ("/groups/town", limited),
-        ] * bool(number):
-            assert "upgrade" in root.call("PUT", path, None, json=body).json()["detail"]
-        staff.bearer(staff.guest.secret, 0).post("/snapshots", {}, 403)
-        passing = staff.hire("passing", role="reader").secret
-        for person in [staff.bearer(passing, place) for place in range(3)]:
-            person.get("/cluster")
-        root.run("account", "revoke", "passing")
-        for place in range(3):
-            staff.bearer(passing, place).get("/cluster", 401)
+def test_the_last_release_reads_what_is_archived_and_backed_up_until_the_upgrade_ends(make_cluster, tmp_path):
+    with last_release():
+        cluster = make_cluster(nodes=3)
+    live, folder = Service(cluster.url), tmp_path / "archive"
+    live.collection(id="roads")
+    start(live, folder)
+    commits = [archived(live, add_road(live))]
+    for node in cluster.nodes:
+        varde("backup", "--url", live.url, backup := tmp_path / f"backup-{node.id}")
+        with last_release():
+            assert roads_in(folder, "--at", commits[-1]) == roads_in(backup) == len(commits)
         node.stop()
         node.start()
-        wait_until(lambda: root.run("status", check=False).returncode == 0, PATIENCE)
-        staff.bearer(staff.ola.secret, number).add(roads, point(50, 50))
-    wait_until(lambda: root.get("/cluster")["format"] == FORMAT, PATIENCE)
-    staff.hire("local", **limited).commit(insert(roads, point(50, 50)), status=403)
-    staff.guest.post("/snapshots", {}, 201)
-    staff.guest.call("DELETE", f"/snapshots/{old_pin}", 403)
-    staff.ola.call("DELETE", f"/snapshots/{old_pin}", 204)
+        wait_until(lambda: all(map(is_well, cluster.nodes)), PATIENCE)
+        commits.append(archived(live, add_road(live)))
+    wait_until(lambda: cluster.status()["format"] == FORMAT, PATIENCE)
+    commits.append(archived(live, add_road(live)))
+    assert len(spans(live)) == 1
+    assert [roads_in(folder, "--at", commit) for commit in commits] == [1, 2, 3, 4, 5]
+    with last_release():
+        restored = Service(make_cluster(nodes=1).url)
+        varde("restore", "--url", restored.url, backup)
+    assert len(restored.features("roads")) == 3
+
+
+def test_either_release_syncs_a_checkout(live, roads, tmp_path):
+    live.add(roads, point(1, 1, name="a", n=1))
+    tablet = Tablet(client.Client(live.url), tmp_path / "roads.gpkg", roads)
+    with last_release():
+        varde("checkout", "--url", live.url, "--collection", roads, tablet.path)
+    tablet.change("a", n=2)
+    assert tablet.sync().sent == 1
+    tablet.change(None, "POINT(2 2)", name="new")
+    with last_release():
+        assert "Sent 1 edit " in varde("sync", "--url", live.url, tablet.path).stdout
+    assert tablet.sync().sent == 0
+    assert {name: one["properties"].get("n") for name, one in by_name(live, roads).items()} == {
+        "a": 2,
+        "new": None,
+    }
+
+
+def test_a_new_node_of_the_last_release_joins_through_an_upgraded_one(make_cluster):
+    """Until it has heard the cluster's format, its messages are refused like those of an older release."""
+    with last_release():
+        cluster = make_cluster(nodes=3)
+    live = Service(cluster.url)
+    roads = live.collection()
+    made = live.add(roads, point(10, 60))
+    for node in cluster.nodes[:2]:
+        node.stop()
+        node.start()
+    cluster.nodes[2].wipe()
+    with last_release():
+        cluster.up()
+    wait_until(lambda: all(map(is_well, cluster.nodes)), PATIENCE)
+    assert Service(cluster.nodes[2].url).ids(roads) == made
+    assert not any("is refused" in node.log.read_text() for node in cluster.nodes)

@@ -7,10 +7,11 @@ from http.server import BaseHTTPRequestHandler, HTTPServer
 
 import pytest
 import requests
-from cluster import ROOT, free_ports, varde, wait_until
+from cluster import free_ports, varde, wait_until
+
+from upgrade.releases import FORMAT
 
 VERSION = varde("--version").stdout.split()[1]
-FORMAT = max(int(path.stem) for path in (ROOT / "tests/formats").glob("[0-9]*.txt"))
 
 
 @contextmanager

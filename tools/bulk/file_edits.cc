@@ -126,7 +126,7 @@ void FileEdits::survey(uint64_t number, Feature in_file, BytesView text) {
   renumbering_.survey(Feature(named), base_->find(id));
 }
 
-Status FileEdits::end_survey(std::optional<Timestamp> began) {
+Status FileEdits::end_survey(Timestamp began) {
   if (!base_) return Done{};
   if (was_given_geometry_ && !has_geometry_) {
     return Error{Errc::unprocessable,
@@ -172,7 +172,7 @@ Status FileEdits::settle_gone_addition() {
 }
 
 // Each feature that was added without an id accounts for one record with its content.
-void FileEdits::name_additions(std::optional<Timestamp> began) {
+void FileEdits::name_additions(Timestamp began) {
   const auto place_of = [](Feature feature) {
     return feature.has_geometry() ? feature.birthplace() : kOffMap;
   };
@@ -197,9 +197,8 @@ void FileEdits::name_additions(std::optional<Timestamp> began) {
     }
     uint64_t tag = 0;
     do {
-      tag = !began                 ? ++count
-            : options_.all_are_new ? hash64(feature, raw(*began) + ++count)
-                                   : content_ids.next(Feature(feature)).tag;
+      tag = options_.all_are_new ? hash64(feature, raw(began) + ++count)
+                                 : content_ids.next(Feature(feature)).tag;
     } while (base_->find(stand_in_id(tag)) != nullptr);
     feature = with_id(Feature(feature), stand_in_id(tag), {});
   }

@@ -58,9 +58,8 @@ class FileEdits {
       : base_(std::move(base)), options_(options), gone_(gone) {}
 
   void survey(uint64_t number, Feature in_file, BytesView text);
-  // `began` is the same in every run of this import and in no other. It is absent if the cluster takes no
-  // ids.
-  Status end_survey(std::optional<Timestamp> began);
+  // `began` is the same in every run of this import and in no other.
+  Status end_survey(Timestamp began);
   // After that: what earlier imports have added, if the file's lack of it would make some edit a clash. If
   // the map still has any of it, the file may be another copy of the export.
   [[nodiscard]] std::vector<Feature> telling_absences() const;
@@ -104,7 +103,7 @@ class FileEdits {
   [[nodiscard]] Bytes as_edited(const Row& row) const;
   [[nodiscard]] Bytes with_untouched(Feature saved, Feature given, SavedAs form) const;
   [[nodiscard]] bool has_more_than_undone() const;
-  void name_additions(std::optional<Timestamp> began);
+  void name_additions(Timestamp began);
   Status settle_gone_addition();
   void note_edit(uint64_t number, Feature in_file, Timestamp version);
 

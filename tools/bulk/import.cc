@@ -144,16 +144,13 @@ class Import {
                   "with --crs");
     }
     TRY(recognise_export(io, client, look));
-    takes_given_ids_ = TRY(block_on(io, takes_given_ids(client)));
-    TRY(check_can_give_ids(wanted));
     TRY(logbook_.emplace(cluster_).open(
         options_.resume, fmt::format("{} {} {}", options_.collection, workspace_, options_.upsert),
-        takes_given_ids_ && !options_.duplicates));
-    is_one_batch_ = TRY(logbook_->is_one_batch(takes_given_ids_));
+        !options_.duplicates));
+    is_one_batch_ = TRY(logbook_->is_one_batch());
     collection_ = TRY(block_on(io, options_.resume.empty() ? ensure_collection(client, wanted)
                                                            : describe_collection(client, wanted.name)));
     TRY(logbook_->check_collection(wanted.name));
-    TRY(check_can_give_ids(collection_));
     if (wanted.crs != collection_.crs) {
       return fail(Errc::unprocessable, "the collection is stored in {} but the file is in {}; {}",
                   spelled(collection_.crs), spelled(wanted.crs),
@@ -226,7 +223,7 @@ class Import {
     };
     visit_features(*first_chunk_, survey);
     TRY(visit_later_features(survey));
-    TRY(edits_->end_survey(takes_given_ids_ ? std::optional(logbook_->opened()) : std::nullopt));
+    TRY(edits_->end_survey(logbook_->opened()));
     return block_on(io, follow_absences(*edits_, client, options_.collection));
   }
 
@@ -349,12 +346,12 @@ class Import {
       if (edits_ && reason.code == Errc::stale) clashed_ = true;
       return refuse(number, reason);
     };
-    Loader loader(
-        cluster_, options_.collection, on_refusal, [&](uint64_t count) { progress_.add(count, share_read); },
-        {workspace_, options_.upsert, logbook_->earlier_runs(),
-         options_.upsert && !options_.resume.empty() ? &late_ : nullptr,
-         options_.overwrite ? OnClash::overwrite : OnClash::refuse, &passed_over_, takes_given_ids_, batch(),
-         logbook_->session(), edits_ ? &*edits_ : nullptr, options_.overwrite_all && takes_given_ids_});
+    Loader loader(cluster_, options_.collection, on_refusal,
+                  [&](uint64_t count) { progress_.add(count, share_read); },
+                  {workspace_, options_.upsert, logbook_->earlier_runs(),
+                   options_.upsert && !options_.resume.empty() ? &late_ : nullptr,
+                   options_.overwrite ? OnClash::overwrite : OnClash::refuse, &passed_over_, batch(),
+                   logbook_->session(), edits_ ? &*edits_ : nullptr, options_.overwrite_all});
     while (!stopped_) {
       const NumberedChunk taken = TRY(take_chunk());
       if (taken.chunk.records.empty()) break;
@@ -472,18 +469,6 @@ class Import {
                 options_.max_refused);
   }
 
-  // Given ids keep two imports from adding the same feature, and bring a deleted one back as itself.
-  [[nodiscard]] Status check_can_give_ids(const CollectionShape& collection) const {
-    if (takes_given_ids_ || collection.client_ids || !options_.resume.empty() ||
-        (options_.duplicates && !options_.overwrite))
-      return Done{};
-    return Error{
-        Errc::unavailable,
-        "this needs every node to be upgraded from 0.3.0, which cannot rule out duplicates or keep "
-        "features' ids; see `varde status`. Until then only --allow-duplicates, without --overwrite, "
-        "imports where the server makes the ids"};
-  }
-
   // A workspace is reverted as the one commit that it makes.
   [[nodiscard]] std::string batch() const {
     return workspace_.empty() && is_one_batch_ ? logbook_->name() : "";
@@ -508,7 +493,7 @@ class Import {
   CollectionShape collection_;
   std::string workspace_ = options_.workspace;
   ClientOptions cluster_;
-  bool takes_given_ids_ = false, is_one_batch_ = false;
+  bool is_one_batch_ = false;
   std::optional<Logbook> logbook_;
   Procession admission_, procession_;  // To the logbook, and to the cluster.
   LateUpserts late_;

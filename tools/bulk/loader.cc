@@ -49,7 +49,7 @@ binary::Write write_of(const LoadRecord& record, std::string_view collection, co
   if (has_new_id(record)) return {insert_as, collection, record.new_id, record.feature};
   if (record.origin && record.origin->version)
     return {replace, collection, id_named_by(feature), record.feature, {}, record.origin->version};
-  if (record.origin && feature.client_id().empty() && feature.id() != FeatureId{} && mode.takes_given_ids)
+  if (record.origin && feature.client_id().empty() && feature.id() != FeatureId{})
     return {insert_as, collection, feature.id(), record.feature};
   if (record.origin) return {insert, collection, {}, record.feature};
   if (mode.upsert && feature.id() != FeatureId{}) return {replace, collection, feature.id(), record.feature};

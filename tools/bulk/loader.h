@@ -35,12 +35,11 @@ struct LoadMode {
   LateUpserts* late = nullptr;  // Shared by all the loaders of a resumed upsert.
   OnClash on_clash = OnClash::refuse;
   std::atomic<uint64_t>* passed_over =
-      nullptr;                   // Counts the records with a `new_id` that others have stored.
-  bool takes_given_ids = false;  // Whether the cluster does.
-  std::string batch;             // Unless empty, the transactions' Varde-Batch,
-  std::string session;           // and a token from its beginning.
-  FileEdits* edits = nullptr;    // Is told what becomes of each record.
-  bool adds_missing = false;     // An upsert with a FeatureId that no feature has is added with that.
+      nullptr;                 // Counts the records with a `new_id` that others have stored.
+  std::string batch;           // Unless empty, the transactions' Varde-Batch,
+  std::string session;         // and a token from its beginning.
+  FileEdits* edits = nullptr;  // Is told what becomes of each record.
+  bool adds_missing = false;   // An upsert with a FeatureId that no feature has is added with that.
 };
 
 std::string name_of(Feature feature);  // Its id, as a URL has it.

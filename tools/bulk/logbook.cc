@@ -76,8 +76,8 @@ Status Logbook::check_age() {
 }
 
 // A cluster that takes ids from content takes batches too.
-Result<bool> Logbook::is_one_batch(bool can_mark) {
-  if (!can_mark || content_ids_) return can_mark;
+Result<bool> Logbook::is_one_batch() {
+  if (content_ids_) return true;
   const std::scoped_lock lock(mutex_);
   if (earlier_runs() > 0) return noted_by(0, "batch");
   TRY(note_in(0, "batch"));

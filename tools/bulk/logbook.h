@@ -28,8 +28,8 @@ class Logbook {
   }
   [[nodiscard]] size_t earlier_runs() const { return starts_.size() - 1; }
 
-  // Whether every run so far has marked its commits as one batch, given whether this one can.
-  Result<bool> is_one_batch(bool can_mark);
+  // Whether every run so far has marked its commits as one batch.
+  Result<bool> is_one_batch();
   // Fails if the collection of that name is no longer the one that any run first asked about.
   Status check_collection(std::string_view collection);
 

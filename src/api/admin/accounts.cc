@@ -57,7 +57,6 @@ Status check_has_accounts(const Call& call) {
 
 Reply change_access(Call& call, AccessChange change) {
   CO_TRY(check_has_accounts(call));
-  CO_TRY(co_await call.database.await_format(kRightsFormat, call.deadline()));
   CO_TRY(co_await call.admin.change_access(std::move(change), call.errand(call.deadline())));
   co_return no_content();
 }
@@ -106,9 +105,6 @@ Reply issue_token(Call& call) {
   CO_TRY(check_has_accounts(call));
   CO_TRY(check_account_name(call.id));
   Account account = CO_TRY(co_await look_up(call, [&] { return parse_account(call); }));
-  // An older node would know nothing of its limits.
-  if (account.holdings || account.expires)
-    CO_TRY(co_await call.database.await_format(kRightsFormat, call.deadline()));
   // Ids give the host's random numbers away. The entropy is what makes this unguessable.
   const std::string salt =
       call.earlier ? call.earlier->note.substr(0, call.earlier->note.find(' '))

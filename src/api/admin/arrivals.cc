@@ -3,10 +3,10 @@
 
 #include "api/admin/archive.h"
 #include "api/admin/manifest.h"
-#include "api/collection/damage.h"
 #include "api/collection/fixed_conversions.h"
 #include "api/http/json_object.h"
 #include "api/names.h"
+#include "api/old/damage.h"
 #include "api/read/binary.h"
 #include "api/read/dates.h"
 #include "catalog/state/known_dates.h"
@@ -126,11 +126,6 @@ std::vector<Tear> tears_of(const Manifest& manifest, CollectionId collection) {
   return tears;
 }
 
-Error too_old() {
-  return {Errc::unprocessable,
-          "this `varde` is older than the node: upgrade every node, and run the command of their release"};
-}
-
 // Only an override makes an original count as deleted again while its heir is there.
 JsonText overruled_heir(const CatalogView& view, const Shelved& shelved) {
   if (shelved.is_arriving() || catalog::heir_of(shelved) != 0 || view.history.overrides.empty()) return {};
@@ -160,7 +155,9 @@ Reply begin_arrival(Call& call) {
   const Instant deadline = call.deadline();
   const uint64_t run = CO_TRY(named_restore(call));
   Manifest manifest = CO_TRY(binary::read<Manifest>(call.request.body));
-  if (manifest.format < catalog::kArrivalsFormat) co_return too_old();
+  if (manifest.format < catalog::kArrivalsFormat)
+    co_return Error{Errc::unprocessable,
+                    "this `varde` is older than the node: run the command of the node's release"};
   if (manifest.collections.empty()) co_return Error{Errc::invalid, "the manifest must have a collection"};
   const std::vector lines(manifest.collections.begin() + 1, manifest.collections.end());
   manifest.collections.resize(1);
@@ -168,7 +165,7 @@ Reply begin_arrival(Call& call) {
   CO_TRY(check_collection_name(collection.name));
   CO_TRY(check_collection(collection));
   CO_TRY(check_times(manifest));
-  CO_TRY(co_await fix_conversions(call.env, call.catalog, manifest.collections));
+  CO_TRY(co_await fix_conversions(call.env, manifest.collections));
   CO_TRY(harmless(co_await call.catalog.refresh(deadline)));
   const auto name_of = [&](CollectionId id) {
     const auto found = std::ranges::find(lines, id, &Collection::id);
@@ -186,16 +183,6 @@ Reply begin_arrival(Call& call) {
 
 Reply finish_arrival(Call& call) {
   const uint64_t number = CO_TRY(named_restore(call));
-  // The command of 0.4.0 has begun it at a node that was not upgraded yet. Its copy cannot be counted.
-  if (call.request.body.empty()) {
-    CO_TRY(harmless(co_await call.catalog.refresh(call.deadline())));
-    if (const Shelved* copy = call.catalog.view().arrival_by(number);
-        copy != nullptr && copy->original == 0) {
-      const catalog::command::Purge purge{copy->collection.id};
-      CO_TRY(co_await call.catalog.safekeep({purge}, call.deadline()));
-    }
-    co_return too_old();
-  }
   const auto features = CO_TRY(binary::read<uint64_t>(call.request.body));
   CO_TRY(co_await arrivals_of(call).finish(number, features));
   co_return no_content();

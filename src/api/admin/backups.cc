@@ -71,7 +71,7 @@ Reply restore_collections(Call& call) {
   const uint64_t id = CO_TRY(named_backup(call));
   auto collections = CO_TRY(binary::read<std::vector<Collection>>(call.request.body));
   for (const Collection& collection : collections) CO_TRY(check_collection(collection));
-  CO_TRY(co_await fix_conversions(call.env, call.catalog, collections));
+  CO_TRY(co_await fix_conversions(call.env, collections));
   CO_TRY(co_await call.database.backups().restore_collections(id, std::move(collections)));
   co_return no_content();
 }
@@ -94,7 +94,7 @@ Reply finish_restore(Call& call) {
   // Otherwise nothing will come of the manifest, and the collections may have changed since.
   if (view.restoring()) {
     CO_TRY(check_manifest(manifest, std::move(ahead)));
-    CO_TRY(co_await fix_conversions(call.env, call.catalog, manifest.collections));
+    CO_TRY(co_await fix_conversions(call.env, manifest.collections));
   }
   CO_TRY(co_await call.database.backups().finish_restore(std::move(manifest)));
   co_return no_content();

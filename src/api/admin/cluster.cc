@@ -1,9 +1,9 @@
 // The cluster's state, and the operator's routes.
 #include "api/admin/archive.h"
-#include "api/collection/damage.h"
 #include "api/collection/dataset.h"
 #include "api/http/json_object.h"
 #include "api/http/json_stream.h"
+#include "api/old/damage.h"
 #include "api/routes.h"
 #include "catalog/admin.h"
 
@@ -273,12 +273,6 @@ Reply patch_settings(Call& call) {
   CO_TRY(co_await call.catalog.refresh(deadline));
   for (;;) {
     const Settings settings = CO_TRY(patched(call.catalog.view().settings, call.request.body));
-    if (settings.undo_window != Settings().undo_window)
-      CO_TRY(co_await call.database.await_format(kHistoryFormat, deadline));
-    // A leader of format 3 drops voters in a way that lets one old disk erase commits.
-    const bool drops_voters = settings.replicas < call.catalog.view().settings.replicas;
-    if (drops_voters || settings.awaits_restore || settings.undelete_window != Settings().undelete_window)
-      CO_TRY(co_await call.database.await_format(4, deadline));
     const Status changed =
         co_await call.admin.change_settings(settings, call.errand(deadline, describe(settings).text()));
     if (changed.is(Errc::stale)) continue;

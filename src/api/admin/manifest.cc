@@ -21,7 +21,7 @@ bool is_known(const Crs& crs) {
   return known && *known == crs;
 }
 
-// The two systems differ in a collection that is closed, and comes back so: see api/collection/damage.h.
+// The two systems differ in a collection that is closed, and comes back so: see api/old/damage.h.
 bool is_convertible(const Collection& collection, const Crs& storage) {
   const std::optional<FixedConversion>& fixed = collection.conversion;
   return is_known(storage) && (!fixed || (Crs::parse(fmt::format("EPSG:{}", fixed->epsg)) &&

@@ -101,7 +101,6 @@ Task<Status> SignOn::verify(std::string token) {
 
 // Errc::stale if the catalogue's keys have changed during the fetch.
 Task<Status> SignOn::renew_keys() {
-  constexpr Format kComparedKeysFormat = 5;
   Env& env = services_.env;
   follow_catalogue();
   const std::shared_ptr<const ReadyIssuer> issuer = issuer_;
@@ -112,7 +111,7 @@ Task<Status> SignOn::renew_keys() {
   if (issuer != issuer_) co_return Error{Errc::stale};
   if (set.keys == issuer->keys) co_return Done{};
   spdlog::info("the issuer's keys have changed");
-  if (services_.catalog.format() >= kComparedKeysFormat) set.replaces = hash64(issuer->keys);
+  set.replaces = hash64(issuer->keys);
   AccessChange change{std::move(set)};
   co_return co_await services_.admin.change_access(std::move(change), env.now() + kCatalogPatience);
 }

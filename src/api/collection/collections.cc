@@ -3,7 +3,6 @@
 
 #include "api/access.h"
 #include "api/collection/approval.h"
-#include "api/collection/damage.h"
 #include "api/collection/fixed_conversions.h"
 #include "api/collection/indexes.h"
 #include "api/collection/rules.h"
@@ -11,6 +10,7 @@
 #include "api/http/json_object.h"
 #include "api/http/json_stream.h"
 #include "api/names.h"
+#include "api/old/damage.h"
 #include "api/profile.h"
 #include "api/routes.h"
 #include "api/tiles/zoom_rules.h"
@@ -52,18 +52,17 @@ Result<Bytes> checked_encoding(const Description& description) {
 }
 
 // The result may point into `tiles`.
-Result<Description> retitled(const Call& call, Description description, const JsonObject& body,
-                             std::optional<Bytes>& tiles) {
-  tiles = TRY(zoom_rules_in(call, body, description.storage));
+Result<Description> retitled(Description description, const JsonObject& body, std::optional<Bytes>& tiles) {
+  tiles = TRY(zoom_rules_in(body, description.storage));
   if (tiles) description.tiles = *tiles;
   description.title = TRY(body.find<std::string_view>("title")).value_or(description.title);
   description.about = TRY(body.find<std::string_view>("description")).value_or(description.about);
   return description;
 }
 
-Result<Bytes> amended(const Call& call, Description description, const JsonObject& body) {
+Result<Bytes> amended(Description description, const JsonObject& body) {
   std::optional<Bytes> tiles;
-  description = TRY(retitled(call, description, body, tiles));
+  description = TRY(retitled(description, body, tiles));
   std::string properties, keywords;
   if (const auto schema = TRY(body.find<JsonElement>("schema"))) {
     description.properties = properties = TRY(declared_properties(*schema));
@@ -86,7 +85,7 @@ Result<std::optional<Crs>> storage_in(const JsonObject& body) {
   return std::optional(storage);
 }
 
-Result<Collection> parse_collection(const Call& call, const JsonObject& body) {
+Result<Collection> parse_collection(const JsonObject& body) {
   const auto name = TRY(body.require<std::string_view>("id"));
   TRY(check_collection_name(name));
   const std::string_view ids = TRY(body.find<std::string_view>("ids")).value_or("server");
@@ -96,7 +95,7 @@ Result<Collection> parse_collection(const Call& call, const JsonObject& body) {
   const Crs storage = TRY(storage_in(body)).value_or(Crs{});
   return Collection{.name = std::string(name),
                     .client_ids = ids == "client",
-                    .description = TRY(amended(call, {storage}, body)),
+                    .description = TRY(amended({storage}, body)),
                     .history = TRY(history_in(body, 0s))};
 }
 
@@ -199,7 +198,7 @@ Result<Terms> amended(const Call& call, const JsonObject& body, Terms terms,
     return Error{Errc::forbidden, "only an admin may shorten a collection's history"};
   const std::optional<bool> approval = TRY(wanted_approval(call, body, terms.needs_approval));
   std::optional<Bytes> tiles;
-  Description description = TRY(retitled(call, Description::of(terms.description.view()), body, tiles));
+  Description description = TRY(retitled(Description::of(terms.description.view()), body, tiles));
   if (schema)
     std::tie(description.properties, description.keywords) = std::pair(schema->properties, schema->keywords);
   return Terms{TRY(checked_encoding(description)), history, approval.value_or(terms.needs_approval)};
@@ -208,7 +207,7 @@ Result<Terms> amended(const Call& call, const JsonObject& body, Terms terms,
 // Every decision is made on `was`, and one command carries them all out, or fails with Errc::stale.
 Task<Result<Asked>> change(Call& call, const JsonObject& body, const Collection& was, Instant deadline) {
   const Collection base = CO_TRY(vouched_for(call, was, CO_TRY(storage_in(body))));
-  const Bytes described = CO_TRY(amended(call, Description::of(base), body));
+  const Bytes described = CO_TRY(amended(Description::of(base), body));
   const Description description = Description::of(BytesView(described));
   Collection wanted = base;
   const Asked asked = CO_TRY(co_await change_rules(call, body, wanted, description, deadline));
@@ -225,12 +224,6 @@ Task<Result<Asked>> change(Call& call, const JsonObject& body, const Collection&
 
   const bool ends =
       (was.rules && was.rules != wanted.rules) || (was.needs_approval && !wanted.needs_approval);
-  // A check may end them later.
-  if (ends || (asked.proposal != 0 && (was.rules || was.needs_approval))) {
-    if (const Status can = co_await call.database.await_format(kEndingsFormat, deadline); !can)
-      co_return fail(can.error().code, "at format {}, {}", call.catalog.format(), can.error().detail);
-  }
-
   if (call.keyed) call.keyed->proposal = asked.proposal;
   Errand errand = call.errand(deadline, format_hex(was.id));
   if (ends) wanted.ending = CO_TRY(co_await call.database.begin_ending(deadline));
@@ -248,7 +241,7 @@ Result<Collection> made_by(const Call& call, const Collection& wanted) {
 Task<Result<Collection>> make(Call& call, const JsonObject& body, Collection& wanted, Instant deadline) {
   wanted.needs_approval = CO_TRY(wanted_approval(call, body, false)) == true;
   CO_TRY(co_await add_rules(call, body, wanted));
-  CO_TRY(co_await fix_conversions(call.env, call.catalog, {&wanted, 1}));
+  CO_TRY(co_await fix_conversions(call.env, {&wanted, 1}));
   Result<Collection> made = co_await call.catalog.create_collection(wanted, call.errand(deadline));
   while (made.is(Errc::stale)) {
     if (!co_await call.database.fence(deadline) || call.env.now() >= deadline)
@@ -280,7 +273,7 @@ Reply create_collection(Call& call) {
       JsonObject::parse(parser, call.request.body,
                         {"id", "ids", "storageCrs", "title", "description", "schema", "enforce", "noOverlap",
                          "notCrossedBy", "historySeconds", "requireApproval", "tiles", "indexes"}));
-  Collection wanted = CO_TRY(parse_collection(call, body));
+  Collection wanted = CO_TRY(parse_collection(body));
   CO_TRY(require_role(call.session, Account::Role::editor, wanted.name));
   // Even without a key it must tell this collection from one that a restore has lost, and that had its
   // number.

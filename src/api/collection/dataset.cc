@@ -1,8 +1,8 @@
 #include "api/collection/dataset.h"
 
-#include "api/collection/damage.h"
 #include "api/collection/session_editions.h"
 #include "api/http/first_steps.h"
+#include "api/old/damage.h"
 #include "api/read/resume_token.h"
 #include "base/rules.h"
 

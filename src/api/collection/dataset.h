@@ -15,7 +15,7 @@ struct Description {
   std::string_view properties;  // The `properties` object of a JSON Schema, or empty if none was declared.
   std::string_view keywords;  // An object of its other keywords that constrain. Empty if they were not kept.
   std::string_view tiles;     // A JSON list, or empty. See api/tiles/zoom_rules.h.
-  // Whether `storage` only stands in for one that 0.3.0 erased. See api/collection/damage.h.
+  // Whether `storage` only stands in for one that 0.3.0 erased. See api/old/damage.h.
   enum class Doubt : uint8_t { none, erased, dispelled };
   Doubt doubt = Doubt::none;
   static constexpr Format kDoubtFormat = 5;

@@ -31,10 +31,6 @@ Reply delete_collection(Call& call) {
   bool recorded = call.earlier.has_value();
   if (!recorded && !was_tried(call.catalog.view(), call.collection, request)) {
     const Dataset dataset = CO_TRY(find_dataset(call, call.collection));
-    // An earlier format would not keep it. A node that plays 0.3.0 deletes it for good, as that release does.
-    if (call.catalog.release().format >= kArchiveFormat)
-      if (const Status ready = co_await call.database.await_format(kArchiveFormat, deadline); !ready)
-        co_return fail(ready.error().code, "at format {}, {}", call.catalog.format(), ready.error().detail);
     const Status deleted = co_await call.catalog.delete_collection(dataset.id, request, dataset.dialect(),
                                                                    call.errand(deadline));
     if (deleted.is(Errc::unprocessable) && !has_role(call.session, Account::Role::reader))

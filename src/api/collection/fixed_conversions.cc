@@ -15,8 +15,7 @@ bool lacks_conversion(const Collection& collection) {
 
 }  // namespace
 
-Task<Status> fix_conversions(Env& env, const Catalog& catalog, std::span<Collection> collections) {
-  if (catalog.format() < kFixedConversionFormat) co_return Done{};
+Task<Status> fix_conversions(Env& env, std::span<Collection> collections) {
   std::set<uint32_t> with_recipes;
   for (Collection& collection : collections) {
     if (!lacks_conversion(collection)) continue;
@@ -32,14 +31,13 @@ Task<Status> fix_conversions(Env& env, const Catalog& catalog, std::span<Collect
 Task<> fix_older_conversions(Env& env, Catalog& catalog) {
   while (true) {
     co_await sleep(env, 1s);
-    if (!catalog.leading() || catalog.format() < kFixedConversionFormat || catalog.view().restoring())
-      continue;
+    if (!catalog.leading() || catalog.view().restoring()) continue;
     std::vector<Collection> older;
     std::ranges::copy_if(catalog.view().collections | std::views::values, std::back_inserter(older),
                          lacks_conversion);
     for (const Collection& was : older) {
       Collection wanted = was;
-      if (co_await fix_conversions(env, catalog, {&wanted, 1}))
+      if (co_await fix_conversions(env, {&wanted, 1}))
         std::ignore = co_await catalog.redefine_collection(was, wanted, env.now() + kRequestTime);
     }
   }

@@ -8,7 +8,7 @@
 namespace varde::api {
 
 // Before they enter the catalogue. It does nothing until an upgrade has ended.
-Task<Status> fix_conversions(Env& env, const Catalog& catalog, std::span<Collection> collections);
+Task<Status> fix_conversions(Env& env, std::span<Collection> collections);
 
 // Runs for ever. While this host leads the catalogue, it does the same for the collections that are there
 // already.

@@ -90,7 +90,6 @@ Task<Result<std::optional<Rules>>> wanted_rules(Call& call, const JsonObject& bo
                                                 const Collection& collection, Description description) {
   std::optional<Rules> latest = latest_rules(collection);
   const std::vector<Index> indexes = CO_TRY(amended_indexes(body, latest.value_or(Rules{}).indexes));
-  if (!indexes.empty()) CO_TRY(co_await call.database.await_format(kIndexesFormat, call.deadline()));
   if (latest && latest->only_indexes) latest.reset();
   const auto no_overlap = CO_TRY(body.find<bool>("noOverlap"));
   const auto crossers = CO_TRY(body.find<std::vector<std::string>>("notCrossedBy"));

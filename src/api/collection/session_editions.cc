@@ -7,8 +7,6 @@
 namespace varde::api {
 namespace {
 
-constexpr Format kEditionsFormat = 4;  // Of session tokens, and of comparing copies for a list.
-
 // It rises when a collection is made, changed or deleted. The catalogue's own edition rises with every tick.
 uint64_t edition_of(const CatalogView& view) {
   return 2 * view.definitions.revision + view.collections.size();
@@ -26,7 +24,6 @@ uint64_t edition_of_client(const Call& call) {
 }  // namespace
 
 std::string edition_for_token(const Call& call) {
-  if (call.catalog.format() < kEditionsFormat) return {};
   return format_hex(std::max(edition_of(call.catalog.view()), edition_of_client(call)));
 }
 
@@ -37,8 +34,6 @@ bool client_knows_newer_collections(const Call& call) {
 bool shards_can_vouch_for_descriptions(const Call& call) {
   const CatalogView& view = call.catalog.view();
   if (client_knows_newer_collections(call)) return false;
-  if (call.catalog.format() < kEditionsFormat && (call.session.token || call.collection.empty()))
-    return false;
   // GIS clients keep no token, and need the list to open any layer.
   if (call.session.token || !call.profile->is_plain()) return true;
   const auto named = view.collections.find(call.collection);

@@ -7,7 +7,7 @@
 
 namespace varde::api {
 
-std::string edition_for_token(const Call& call);  // Empty while a node of 0.3.0 may get the token.
+std::string edition_for_token(const Call& call);
 
 bool client_knows_newer_collections(const Call& call);
 

@@ -28,7 +28,6 @@ Reply get_queryables_for_gdal(Call& call) {
 // GDAL finds a layer's fields in these two steps. If either fails, it goes on without those fields and
 // reports success. So each is recorded, and features follow only on both.
 constexpr std::string_view kSchema = "schema", kSample = "first page";
-constexpr Format kStepsFormat = 4;  // From here on every node records them.
 
 std::string name_of_step(const Call& call, std::string_view step) {
   return fmt::format("{} {} gave its {}", call.opening->token, call.collection, step);
@@ -163,9 +162,7 @@ class Gdal final : public Profile {
     bool has_schema = call.opening && !call.profile_root.empty() && call.parameter("cursor");
     if (call.opening && !has_schema) has_schema = CO_TRY(co_await end_of_step(call, kSchema)).has_value();
     // A client without a name shows that it is GDAL by fetching the schema that only GDAL reads.
-    if (!has_schema && call.profile_root.empty() && name_of_client(call).empty() &&
-        call.catalog.format() >= kStepsFormat)
-      co_return Done{};
+    if (!has_schema && call.profile_root.empty() && name_of_client(call).empty()) co_return Done{};
     if (is_sample_for_gdal(call)) CO_TRY(co_await widen_sample_for_gdal(call, dataset.id, page));
     if (!call.opening && !call.id.empty()) co_return Done{};
     CO_TRY(co_await spell_for_gdal(call, dataset, page));
@@ -177,7 +174,6 @@ class Gdal final : public Profile {
       CO_TRY(co_await keep_ids_out_of_numbers(call, page));
       co_return co_await keep_text_for_gdal(call, page);
     }
-    if (call.catalog.format() < kStepsFormat) co_return Done{};
     co_return co_await finish_sample_for_gdal(call, dataset.id, page);
   }
 };

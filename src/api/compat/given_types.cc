@@ -9,11 +9,7 @@
 namespace varde::api {
 namespace {
 
-constexpr Format kGivenTypesFormat = 5;
-
-bool has_record(const Call& call) {
-  return call.opening && !is_in_an_outage(call) && call.catalog.format() >= kGivenTypesFormat;
-}
+bool has_record(const Call& call) { return call.opening && !is_in_an_outage(call); }
 
 std::string name_of_record(const Call& call) {
   return fmt::format("{} {} has these types", call.opening->token, call.collection);

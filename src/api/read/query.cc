@@ -70,9 +70,6 @@ Result<Query> parse_query(const Call& call, const Dataset& dataset) {
     const Frame frame = dataset.frame_for(TRY(crs_for(call, dataset, call.parameter("filter-crs"), binary)));
     query.filter = *filter;
     if (!filter->empty()) query.filter_frame = FilterFrame{.coordinates = frame};
-    if (call.catalog.format() < kAccentsFormat && boost::icontains(*filter, "ACCENTI") &&
-        TRY(Filter::parse(*filter, query.filter_frame)).strips_accents())
-      return Error{Errc::unavailable, "ACCENTI needs every node to be upgraded; see `varde status`"};
   }
   if (const auto bbox = call.parameter("bbox")) {
     const Frame frame = dataset.frame_for(TRY(crs_for(call, dataset, call.parameter("bbox-crs"), binary)));

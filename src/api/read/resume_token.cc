@@ -6,7 +6,6 @@
 namespace varde::api {
 namespace {
 
-constexpr Format kResumeTokenFormat = 4;
 constexpr char kTag = 'm';
 
 std::string origin_text(const Catalog& catalog) { return std::to_string(origin_of(catalog.view())); }
@@ -16,7 +15,6 @@ size_t overrides_in(const Catalog& catalog) { return catalog.view().history.over
 }  // namespace
 
 JsonText resume_token(const Catalog& catalog, Timestamp at) {
-  if (catalog.format() < kResumeTokenFormat) return {};
   return format_timestamp(at) + '.' + origin_text(catalog) + '.' +
          sign_bytes(catalog.view().secret, kTag, encode(at) + encode(overrides_in(catalog)));
 }

@@ -7,7 +7,6 @@
 
 namespace varde::api {
 
-// Nothing until an upgrade has ended, since an older node could not read it.
 JsonText resume_token(const Catalog& catalog, Timestamp at);
 
 struct Resumed {

@@ -78,8 +78,7 @@ Reply create_snapshot(Call& call) {
   const Snapshot snapshot = CO_TRY(
       co_await call.database.pin_snapshot(call.session, scope, lifetime, key, call.keyed, call.earlier));
   co_return created(call.origin() + "/snapshots/" + format_hex(snapshot.id),
-                    describe(call.catalog, snapshot.id, snapshot.at, lifetime,
-                             call.catalog.format() >= kRightsFormat ? call.session.user : ""));
+                    describe(call.catalog, snapshot.id, snapshot.at, lifetime, call.session.user));
 }
 
 Reply get_snapshot(Call& call) {

@@ -11,7 +11,6 @@
 namespace varde::api {
 namespace {
 
-constexpr Format kSyncFormat = 4;
 constexpr size_t kMostHeld = 2'000'000;  // One request must read them all.
 
 constexpr const char* kOtherCluster = "this copy was taken from another cluster";
@@ -94,7 +93,6 @@ HttpResponse refuse_foreign_copy(const Call& call, const OfflineCopy& copy) {
 
 Reply exchange(Call& call) {
   const Instant deadline = call.deadline();
-  CO_TRY(co_await call.database.await_format(kSyncFormat, deadline));
   Result<OfflineCopy> parsed = co_await look_up(call, [&call] { return parse_copy(call); });
   if (parsed.is(Errc::deleted)) {  // The copy may be newer than this host's catalogue.
     CO_TRY(harmless(co_await call.catalog.refresh(deadline)));

@@ -29,12 +29,10 @@ struct ZoomRule {
 
 }  // namespace
 
-Result<std::optional<Bytes>> zoom_rules_in(const Call& call, const JsonObject& body, Crs storage) {
+Result<std::optional<Bytes>> zoom_rules_in(const JsonObject& body, Crs storage) {
   const std::optional<JsonArray> rules = TRY(body.find<JsonArray>("tiles"));
   if (!rules) return std::nullopt;
   if (rules->size() == 0) return Bytes();
-  if (call.catalog.format() < kTilesFormat)
-    return Error{Errc::unavailable, R"("tiles" needs every node to be upgraded; see `varde status`)"};
   if (rules->size() > kMostRules)
     return fail(Errc::too_large, R"("tiles" may have {} rules at most)", kMostRules);
   std::bitset<kMaxZoom + 1> ruled;

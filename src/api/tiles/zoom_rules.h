@@ -8,7 +8,7 @@
 namespace varde::api {
 
 // What Description::tiles is to hold, if the body changes it.
-Result<std::optional<Bytes>> zoom_rules_in(const Call& call, const JsonObject& body, Crs storage);
+Result<std::optional<Bytes>> zoom_rules_in(const JsonObject& body, Crs storage);
 
 Look look_at(const Collection& collection, uint32_t zoom);
 

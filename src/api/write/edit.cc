@@ -1,8 +1,8 @@
 #include "api/write/edit.h"
 
+#include "api/old/keys.h"
 #include "api/profile.h"
 #include "api/write/keys.h"
-#include "api/write/old_keys.h"
 #include "api/write/write_keys.h"
 
 namespace varde::api {
@@ -144,8 +144,7 @@ Task<Status> Edit::reconsider(FeatureId record, Status was_read, Read read) {
     was_read = missing_->second;
   }
   if (was_read) co_return record_at(record);
-  if (!is_final(was_read.error()) || was_read.is(Errc::deleted) || call.catalog.format() < 4)
-    co_return was_read.error();
+  if (!is_final(was_read.error()) || was_read.is(Errc::deleted)) co_return was_read.error();
   const std::optional<Error> withdrawn = CO_TRY(withdrawal_of(call));
   const Error why = withdrawn && !has_old_keys ? *withdrawn : was_read.error();
   *this = CO_TRY(co_await refusing.refuse(why, read));

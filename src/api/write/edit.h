@@ -70,7 +70,7 @@ class Edit {
   std::optional<std::pair<std::string, Error>> missing_;  // The last collection that was not found.
   Dialects former_dialects_;                              // In place of the collections' own.
 
-  // Only for old_keys.h.
+  // Only for api/old/keys.h.
   Dialects dialects_;                   // Of a keyed request's successors and free names.
   std::set<uint16_t> topics_;           // Of those that a keyed request names.
   std::optional<CollectionId> misfit_;  // The one that refused a write as it was read.

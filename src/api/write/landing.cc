@@ -1,8 +1,8 @@
 // The routes that bring a workspace to the live map: its changes and clashes, rebase, hold and commit.
-#include "api/collection/damage.h"
 #include "api/http/first_steps.h"
 #include "api/http/json_object.h"
 #include "api/names.h"
+#include "api/old/damage.h"
 #include "api/routes.h"
 #include "api/write/conflicts.h"
 #include "coordinator/context.h"

@@ -205,7 +205,7 @@ Reply open_workspace(Call& call) {
   Result<Workspace> parsed = parse_workspace(call);
   // The collections of this moment decide for good what it tracks, and where its history is kept.
   if (!parsed || parsed->bbox || parsed->tracking.collections || parsed->tracking.area ||
-      !parsed->reviewers.empty() || !parsed->editors.empty() || call.catalog.format() < kEditorsFormat) {
+      !parsed->reviewers.empty() || !parsed->editors.empty()) {
     const Instant began = call.env.now();
     const Status fresh = co_await call.catalog.refresh(began + kRefreshPatience);
     call.session.spent += call.env.now() - began;

@@ -36,8 +36,7 @@ void ClusterClock::set_terms(Terms terms) {
 
 ClockReading ClusterClock::reading() {
   const std::optional<Duration> agreed = lead();
-  return {last_, Duration(raw(last_) - raw(env_.wall_clock())), agreed,
-          terms_.tells_of_guesses ? guess_since_ : std::nullopt};
+  return {last_, Duration(raw(last_) - raw(env_.wall_clock())), agreed, guess_since_};
 }
 
 std::optional<Duration> ClusterClock::lead() {

@@ -18,7 +18,7 @@
 
 namespace varde {
 
-inline constexpr Format kMajorityTimeFormat = 4, kToldGuessFormat = 5;
+inline constexpr Format kToldGuessFormat = 5;
 
 // What one host tells another of its clocks.
 struct ClockReading {
@@ -40,9 +40,8 @@ class ClusterClock {
   // From the catalogue.
   struct Terms {
     size_t nodes = 1;
-    Duration lead{};                // It runs slow while it is further ahead of the wall clocks,
-    Duration least_lead{};          // and jumps when it is less far.
-    bool tells_of_guesses = false;  // All nodes can read that.
+    Duration lead{};        // It runs slow while it is further ahead of the wall clocks,
+    Duration least_lead{};  // and jumps when it is less far.
     bool operator==(const Terms&) const = default;
   };
   struct Leap {

@@ -11,6 +11,8 @@ Rpc::Rpc(Env& env, HostId self, Format own_format)
       self_(self),
       clock_(env, node_of(self)),
       own_format_(own_format),
+      oldest_heard_(std::min(own_format, kOldestServedFormat)),
+      cluster_format_(oldest_heard_),
       next_call_(env.random().next() >> 1) {
   handlers_[kReply] = [this](HostId from, BytesView body) {
     Decoder decoder(body);
@@ -69,10 +71,23 @@ void Rpc::receive(HostId from, BytesView message) {
   Decoder decoder(message);
   const auto [verb, sent_at, format] = decoder.read<FrameHead>();
   if (!decoder.ok()) return;
+  if (format < oldest_heard_) return refuse(from);
+  complain_at_.erase(from);
   if (format > cluster_format_) learn_format(format);
   if (format > own_format_ || !handlers_[verb] || (admits_ && !admits_(from, verb))) return;
   clock_.observe(sent_at);
   handlers_[verb](from, decoder.rest());
+}
+
+// The sender may only be new, and have yet to learn the format. Any message teaches it, and one that is too
+// old then says so.
+void Rpc::refuse(HostId from) {
+  constexpr Duration kTimeToLearn = 3s, kComplaintGap = 1min;
+  send(from, Cancel{});
+  Instant& due = complain_at_.try_emplace(from, env_.now() + kTimeToLearn).first->second;
+  if (env_.now() < due) return;
+  due = env_.now() + kComplaintGap;
+  spdlog::error("node {} is refused: {}", node_of(from), kNeedsEveryNodeUpgraded);
 }
 
 void Rpc::give_up(HostId peer) {

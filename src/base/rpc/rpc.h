@@ -34,6 +34,9 @@ class Rpc : Network::Receiver {
 
   // The cluster uses this format or a later one. The news travels with every message, so it is never behind
   // data of that format, and a host that does not know the format drops the message unread.
+  //
+  // Messages name kOldestServedFormat at least, even while the catalogue has an earlier one. So an older node
+  // reads none of this host's, and its own are known by their format.
   void learn_format(Format format);
   [[nodiscard]] Format cluster_format() const { return cluster_format_; }
   // Empty unless this host has heard of a format that it does not know.
@@ -167,13 +170,15 @@ class Rpc : Network::Receiver {
 
   Bytes start_frame(Verb verb);
   void receive(HostId from, BytesView message) override;
+  void refuse(HostId from);
   void closed(HostId peer) override;
 
   Env& env_;
   HostId self_;
   ClusterClock clock_;
-  Format own_format_, cluster_format_ = kFirstFormat;
+  Format own_format_, oldest_heard_, cluster_format_;
   std::string why_too_old_;
+  std::map<HostId, Instant> complain_at_;  // Of hosts that have been refused since they were last heard.
   // Starts at random, so that a reply to an earlier life matches nothing, and no call looks like its repeat.
   uint64_t next_call_;
   std::map<uint64_t, const Pending*> pending_;

@@ -9,8 +9,6 @@
 
 namespace varde {
 
-inline constexpr Format kLapsingFormat = 3;
-
 inline Error client_has_gone() {
   return {Errc::unavailable, "nothing was done, because the client had closed its connection"};
 }

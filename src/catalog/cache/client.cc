@@ -5,7 +5,7 @@
 #include "base/rules.h"
 #include "catalog/cache/clock_terms.h"
 #include "catalog/cache/refetch.h"
-#include "catalog/state/mending.h"
+#include "catalog/old/mending.h"
 #include "catalog/state/resumption.h"
 #include "map/geo/fixed_conversion.h"
 
@@ -106,13 +106,11 @@ Task<CompareCopies::Reply> CatalogClient::answer(CompareCopies request) {
   if (lane_of(rpc_.self()) == 0 && request.offered.edition <= view().edition)
     co_await file_.mark_edition(env_.now() + HostTree::kTimeToAnswer / 2);
   CompareCopies::Reply reply{{rpc_.self(), has_view() ? view().edition : 0}};
-  if (!has_answered() && format() >= CompareCopies::Reply::kForgottenFormat)
-    reply.forgotten = file_.forgotten_edition();
+  if (!has_answered()) reply.forgotten = file_.forgotten_edition();
   co_return reply;
 }
 
 Task<Status> CatalogClient::compare_copies(Instant deadline) {
-  if (format() < CompareCopies::kSince) co_return Done{};
   const auto heard = co_await router_.hosts().ask(CompareCopies{{rpc_.self(), view().edition}}, hosts());
   const Backlog newest = heard.merged.newest;
   if (newest.edition > view().edition && !co_await accept_in_full({.backlog = newest}, deadline))
@@ -192,7 +190,7 @@ Task<bool> CatalogClient::accept_in_full(const CatalogUpdate& update, Instant de
 void CatalogClient::set_clock() {
   // A node that is not listed yet cannot tell what a majority is.
   if (!state().nodes.contains(node_.id)) return rpc_.clock().set_terms({.nodes = SIZE_MAX});
-  set_clock_by(state(), rpc_.clock(), /*at_start=*/!reporter_);
+  set_clock_by(state(), rpc_.clock());
 }
 
 void CatalogClient::act_on(const Result<Editions::News>& update) {
@@ -291,12 +289,11 @@ Task<> CatalogClient::beat(bool urgent) {
                       .waiting = waiting(),
                       .clock = rpc_.clock().now(),
                       .host = host_,
-                      .warning = format() >= kRollCallFormat ? warning_of(replicas_) : ""};
+                      .warning = warning_of(replicas_)};
   if (!editions_.soundness()) heartbeat.trouble = why_no_view();
   const ClockReading clocks = rpc_.clock().reading();
-  if (format() >= kMajorityTimeFormat) heartbeat.clocks = clocks;
-  if (format() < 4) heartbeat.host.overhead = 0;
-  heartbeat.shards = reporter_->take_news(state().nodes.size(), format());
+  heartbeat.clocks = clocks;
+  heartbeat.shards = reporter_->take_news(state().nodes.size());
   active_ = !heartbeat.shards.empty();
   const bool quiet = !active_ && heartbeat.trouble.empty() && heartbeat.waiting.empty() &&
                      host_.busy < kIdleHost && host_.lag < kNoticeableLag && clocks.agreed_lead &&
@@ -359,13 +356,6 @@ Task<const CatalogState*> CatalogClient::gather_caches() {
   co_return editions_.soundness() || replica == nullptr ? &state() : &replica->state();
 }
 
-Task<bool> CatalogClient::all_know(Format format) {
-  std::vector<Task<Result<WhatWaits::Reply>>> calls;
-  for (const HostId host : hosts()) calls.push_back(rpc_.call(host, WhatWaits{}, kRelayTime));
-  co_return std::ranges::all_of(co_await all(env_, std::move(calls)),
-                                [&](const auto& told) { return told && told->format >= format; });
-}
-
 Task<bool> CatalogClient::take_cache_of(HostId host) {
   const Result<CatalogUpdate> update = co_await rpc_.call(host, Relay{view().edition}, kRelayTime);
   co_return !update || co_await accept_in_full(*update, env_.now() + kHeartbeatTime);
@@ -406,13 +396,11 @@ Task<Result<Duration>> CatalogClient::await_present_lead(Instant deadline) {
     const std::optional<Duration> lead = rpc_.clock().lead();
     return lead && view().history.last_era().fits(*lead);
   };
-  // In format 3 it goes by its own wall clock, which may be the wrong one.
-  const Instant enough = format() < kMajorityTimeFormat ? env_.now() + 6 * kRetryOfDates : Instant::max();
   while (!fits()) {
     if (const Status refreshed = co_await refresh(deadline); !refreshed)
       co_return fail(Errc::unavailable, "dates need the catalogue just now, and {}",
                      refreshed.error().detail);
-    if (fits() || env_.now() >= enough) break;
+    if (fits()) break;
     if (env_.now() + kRetryOfDates >= deadline)
       co_return Error{Errc::unavailable, "the nodes' clocks keep changing"};
     co_await sleep(env_, kRetryOfDates);
@@ -458,7 +446,7 @@ Task<Result<Submit::Reply>> CatalogClient::send_while_awaited(Submit request, Un
     const Result<Duration> allowance = change.allowance(env_.now());
     if (!allowance)
       co_return in_doubt ? Error{Errc::outcome_unknown, link_.why_unreachable()} : allowance.error();
-    if (format() >= kLapsingFormat) request.expiry = rpc_.clock().now() + *allowance;
+    request.expiry = rpc_.clock().now() + *allowance;
     Result<Submit::Reply> reply = co_await link_.call(request, deadline);
     if (reply) co_return std::move(reply);
     in_doubt |= reply.is(Errc::outcome_unknown);
@@ -537,10 +525,7 @@ Task<Status> CatalogClient::finish_restore(command::FinishRestore finish, Instan
 }
 
 Task<Status> CatalogClient::safekeep(command::Safekeep command, Errand errand) {
-  if (format() < kArchiveFormat) CO_TRY(co_await refresh(errand.deadline));
-  if (format() < kArchiveFormat)
-    co_return Error{Errc::unavailable, "this needs every node to be upgraded; see `varde status`"};
-  co_return co_await change(std::move(command), std::move(errand));
+  return change(std::move(command), std::move(errand));
 }
 
 Task<Status> CatalogClient::release_pins(Pin::Kind kind, uint64_t owner, Timestamp below, Errand errand) {

@@ -45,9 +45,8 @@ class CatalogClient final : public Catalog {
   [[nodiscard]] bool too_old() const {
     return !rpc_.why_too_old().empty() && (!has_answered() || !trouble_.empty());
   }
-  // These two are as in CatalogServer.
+  // As in CatalogServer.
   Task<const CatalogState*> gather_caches();
-  Task<bool> all_know(Format format);
   LeaderLink& link() { return link_; }
   // Applies the command once, however often it has to be sent. On success, state() shows it.
   Task<Result<uint64_t>> submit(Command command, Errand errand);
@@ -60,7 +59,7 @@ class CatalogClient final : public Catalog {
   Task<Status> compare_copies(Instant deadline) override;
   [[nodiscard]] bool has_answered() const override { return roll_call_ != 0; }
   [[nodiscard]] const Release& release() const override { return node_.release; }
-  [[nodiscard]] bool leading() const override { return server_.leading(); }
+  [[nodiscard]] bool leading() const override { return server_.leading() && format() >= kOldestServedFormat; }
   [[nodiscard]] ClusterLoad cluster_load() const override { return cluster_load_; }
   [[nodiscard]] bool has_other_hosts() const override { return state().nodes.size() > 1 || node_.lanes > 1; }
   [[nodiscard]] bool has_grown() const override {
@@ -69,7 +68,7 @@ class CatalogClient final : public Catalog {
   [[nodiscard]] std::vector<HostId> hosts() const override { return hosts_; }
   [[nodiscard]] size_t breadth() const override {
     const auto& nodes = state().nodes;
-    const bool only_nodes_count = format() < 4 || nodes.size() >= grain::kHostsOfTheBroadest;
+    const bool only_nodes_count = nodes.size() >= grain::kHostsOfTheBroadest;
     return grain::breadth(only_nodes_count ? nodes.size() : grain::hosts_to_cut_for(nodes));
   }
   void report_soon() override;

@@ -18,9 +18,7 @@ Courier::Courier(Rpc& rpc, LeaderLink& link, const Editions& cache, Accept accep
       [this](HostId /*from*/, PassParcel request) { return serve(std::move(request.parcel)); });
 }
 
-bool Courier::is_in_use() const {
-  return has_relay() || (rpc_.cluster_format() >= 4 && cache_.state().nodes.size() > kFewNodes);
-}
+bool Courier::is_in_use() const { return has_relay() || cache_.state().nodes.size() > kFewNodes; }
 
 // Only upwards, so that no two leaders' advice can make a circle.
 bool Courier::has_relay() const {

@@ -1,8 +1,8 @@
 #include "catalog/cache/editions.h"
 
 #include "base/codec.h"
+#include "catalog/old/mending.h"
 #include "catalog/state/conversions.h"
-#include "catalog/state/mending.h"
 
 namespace varde::catalog {
 namespace {

@@ -1,7 +1,7 @@
 #include "catalog/cache/refetch.h"
 
 #include "catalog/cache/catch_up.h"
-#include "catalog/state/mending.h"
+#include "catalog/old/mending.h"
 
 namespace varde::catalog {
 namespace {

@@ -31,17 +31,17 @@ void Reporter::start_over() {
   reported_.clear();
 }
 
-std::optional<LedShard> Reporter::describe(GroupId id, Format format) const {
+std::optional<LedShard> Reporter::describe(GroupId id) const {
   std::optional<ShardReport> report = shards_.report(id);
   const Group* group = report ? replicas_.find(id) : nullptr;
   if (group == nullptr) return std::nullopt;
   report->info.replicas = group->members().listed_by(rpc_.self());
-  if (format >= kResumeFormat) report->overrides = group->overrides();
+  report->overrides = group->overrides();
   return LedShard{*std::move(report), group->members().changing() || regrouping_(id),
                   group->members().standbys};
 }
 
-std::vector<LedShard> Reporter::take_news(size_t nodes, Format format) {
+std::vector<LedShard> Reporter::take_news(size_t nodes) {
   std::vector<GroupId> due = shards_.take_stirred(std::exchange(starts_over_, false));
   std::ranges::copy(std::exchange(unfinished_, {}), std::back_inserter(due));
   std::ranges::sort(due);
@@ -52,7 +52,7 @@ std::vector<LedShard> Reporter::take_news(size_t nodes, Format format) {
 
   std::vector<LedShard> news;
   for (const GroupId id : due) {
-    std::optional<LedShard> led = describe(id, format);
+    std::optional<LedShard> led = describe(id);
     if (!led) {
       reported_.erase(id);
       continue;

@@ -20,7 +20,7 @@ class Reporter {
   Reporter(Rpc& rpc, Router& router, Replicas& replicas, LedShards shards, Regrouping regrouping);
 
   // The reports that the catalogue's leader lacks. They count as delivered until start_over().
-  std::vector<LedShard> take_news(size_t nodes, Format format);
+  std::vector<LedShard> take_news(size_t nodes);
   void start_over();
 
  private:
@@ -28,7 +28,7 @@ class Reporter {
     uint64_t urgent = 0, whole = 0;
   };
 
-  [[nodiscard]] std::optional<LedShard> describe(GroupId id, Format format) const;
+  [[nodiscard]] std::optional<LedShard> describe(GroupId id) const;
 
   Rpc& rpc_;
   Router& router_;

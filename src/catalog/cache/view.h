@@ -66,7 +66,7 @@ struct Collection {
     history = terms.history;
     needs_approval = terms.needs_approval;
   }
-  // See catalog/state/mending.h.
+  // See catalog/old/mending.h.
   [[nodiscard]] bool has_lost_terms() const {
     return proposal && proposal->terms && proposal->terms->description.size() == 0 && description.size() > 0;
   }

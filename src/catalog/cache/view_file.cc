@@ -155,13 +155,7 @@ bool ViewFile::would_strand() const {
          });
 }
 
-bool ViewFile::would_revive_a_token() const {
-  if (state_.view.rights_edition > durable_edition_) return true;
-  return std::ranges::any_of(tokens_, [&](const auto& saved) {
-    const auto account = state_.view.accounts.find(saved.first);
-    return account == state_.view.accounts.end() || account->second.digest != saved.second;
-  });
-}
+bool ViewFile::would_revive_a_token() const { return state_.view.rights_edition > durable_edition_; }
 
 Task<> ViewFile::keep() {
   for (;;) {
@@ -169,15 +163,9 @@ Task<> ViewFile::keep() {
     due_.reset();
     Duration rest = kLeastRest;
     const uint64_t edition = state_.view.edition;
-    Tokens tokens;
-    if (state_.view.format < kRightsFormat) {
-      for (const auto& [name, account] : state_.view.accounts) tokens.emplace(name, account.digest);
-    }
-    tokens_.insert(tokens.begin(), tokens.end());
     if (co_await save(rest)) {
       durable_edition_ = edition;
       durable_barred_ = barred_;
-      tokens_ = std::move(tokens);
       written_.notify();
     } else {
       save_within(10s);

@@ -31,8 +31,6 @@ class ViewFile {
     std::vector<SharedBytes::Identity> descriptions;
   };
 
-  using Tokens = std::set<std::pair<std::string, decltype(Account::digest)>>;  // With their accounts' names.
-
   Result<CatalogState> read();  // Errc::invalid if it is damaged.
   [[nodiscard]] bool lags_far() const;
   [[nodiscard]] bool would_strand() const;
@@ -48,7 +46,6 @@ class ViewFile {
   Barred barred_;
   uint64_t durable_edition_ = 0;       // Of the last save that succeeded.
   Barred durable_barred_;              // Likewise.
-  Tokens tokens_;                      // Of that save and of all that have begun since, before kRightsFormat.
   uint64_t marked_ = 0, marking_ = 0;  // The last edition whose mark is durable, and whose mark was begun.
   std::optional<Instant> due_;
   Signal wanted_, written_;

@@ -222,7 +222,7 @@ ClusterStatus describe_cluster(const CatalogState& state, const ShardMap& map, c
       node.free_bytes = host->second.free_bytes;
       if (node.trouble.empty()) node.trouble = host->second.trouble;
       const std::string& warning = host->second.warning;
-      if (state.view.format >= 3 && node.warning.find(warning) == std::string::npos)
+      if (node.warning.find(warning) == std::string::npos)
         node.warning += (node.warning.empty() ? "" : "; ") + warning;
     }
   }

@@ -23,15 +23,6 @@ Duration tick_period(const CatalogState& state) {
   return std::min(kLongestTick, state.view.settings.recent_window / 5);
 }
 
-// It lacks Era::after. So a span in which the lead rose unwatched first gets an era of its own, which
-// LongHistory::time_of knows by a lead that is one nanosecond longer.
-Era in_format_3(const Era& era, const Era& last) {
-  const Duration rise = era.lead - last.lead;
-  if (rise > 1s && era.after > last.from && era.after + rise + 2s < era.from)
-    return {era.after, last.lead + 1ns};
-  return {era.from, era.lead};
-}
-
 // Clocks that a new leader finds set back were so at any moment since its predecessors have `watched`.
 // One that has just started may have nothing but the span since the last tick to doubt.
 Era after_an_outage(Era era, const Era& last, Timestamp watched, ClusterClock::Leap leap) {
@@ -100,9 +91,9 @@ Result<Heartbeat::Reply> Controller::record(HostId from, Heartbeat& heartbeat) {
                          .load = census_.load()};
   if (heartbeat.clocks) reply.clocks = rpc_.clock().reading();
   reply.clocks_of_a_majority = reply.clocks && rpc_.clock().hears_a_majority();
-  if (census_.hosts().size() > kMostDirectHosts && state_.view.format >= 2 && from != rpc_.self())
+  if (census_.hosts().size() > kMostDirectHosts && from != rpc_.self())
     reply.parent = census_.relay_for(from);
-  if (state_.view.format >= 4) reply.relay = reply.parent;
+  reply.relay = reply.parent;
   return reply;
 }
 
@@ -133,7 +124,7 @@ Result<Heartbeat::Reply> Controller::hear(HostId from, Heartbeat heartbeat) {
 
 Status Controller::vet(Command& command) {
   if (auto* drain = std::get_if<command::DrainNode>(&command); drain != nullptr && drain->drain) {
-    drain->down = state_.view.format >= 3 && census_.is_down(drain->node) && !keeps_five(state_);
+    drain->down = census_.is_down(drain->node) && !keeps_five(state_);
     return is_draining(state_, drain->node) ? Done{} : check_successors(state_, census_, drain->node);
   }
   const auto* remove = std::get_if<command::RemoveNode>(&command);
@@ -229,8 +220,6 @@ std::optional<Era> Controller::next_era() {
   if (state_.view.format < kHistoryFormat) return std::nullopt;
   set_clock_by(state_, rpc_.clock());
   std::optional<Era> era = state_.view.history.next_era(rpc_.clock(), state_.recent.newest());
-  if (era && rpc_.cluster_format() < kMajorityTimeFormat)
-    return in_format_3(*era, state_.view.history.last_era());
   // The first one says when the cluster began, or it would seem to have seen all earlier dates.
   if (era && era->after != kNever && state_.view.history.eras.empty()) {
     // Its age does not count an outage since the last tick.

@@ -1,4 +1,4 @@
-// From the catalogue's leader to a shard's, for cutter.h. They need format 4.
+// From the catalogue's leader to a shard's, for cutter.h.
 #pragma once
 
 #include "base/rpc/rpc.h"

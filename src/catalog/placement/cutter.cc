@@ -31,8 +31,7 @@ Cutter::Cutter(Rpc& rpc, const CatalogState& state, const Census& census)
 Task<> Cutter::run() {
   for (;;) {
     co_await sleep(env_, std::clamp<Duration>(state_.view.settings.recent_window / 10, 5s, 30s));
-    if (state_.view.format >= 4 && grain::breadth(grain::hosts_to_cut_for(state_.nodes)) > 1 &&
-        !state_.view.restoring())
+    if (grain::breadth(grain::hosts_to_cut_for(state_.nodes)) > 1 && !state_.view.restoring())
       std::ignore = co_await make_a_round();
   }
 }

@@ -64,7 +64,6 @@ Task<> Dispatcher::run(bool changed) {
   for (auto& [index, move, reason] : planned.moves) {
     const placement::Group& group = cluster->groups[index];
     if (adds_a_leaver(state_, move, group.replicas)) continue;  // Drained while the plan was made.
-    if (state_.view.format < kJointFormat) move.standbys.clear();
     log.begun(group, move, reason);
     const Duration time =
         move.replicas == group.replicas
@@ -86,8 +85,8 @@ std::vector<placement::Host> Dispatcher::survey_hosts() const {
     if (node == state_.nodes.end()) continue;
     const bool dead = !record.up && record.silence >= state_.view.settings.repair_after;
     const bool draining = node->second.state == NodeInfo::State::draining;
-    const bool awaited = dead && !draining && state_.view.format >= kJointFormat &&
-                         record.silence - state_.view.settings.repair_after < kLongestStandby;
+    const bool awaited =
+        dead && !draining && record.silence - state_.view.settings.repair_after < kLongestStandby;
     hosts.push_back({.id = id,
                      .zone = node->second.zone,
                      .up = is_up(id),

@@ -5,7 +5,6 @@
 namespace varde {
 namespace {
 
-constexpr Format kDetourFormat = 4;
 constexpr Duration kShunTime = 1s;
 // Each hedge lengthens the delay, and time shortens it. They balance at about three hedges a second.
 constexpr Duration kLeastHedgeDelay = 8ms, kLongestHedgeDelay = 2s, kHalfLife = 1s;
@@ -65,9 +64,7 @@ Duration Detours::hedge_delay() const {
 // All callers prefer the same few followers of a leader, so that those have more reads to gather.
 HostId Detours::follower_for(const ShardInfo& shard) {
   const NodeId here = node_of(rpc_.self());
-  if (rpc_.cluster_format() < kDetourFormat || shard.replicas.size() > kMostReplicas ||
-      node_of(shard.leader) == here)
-    return kNoHost;
+  if (shard.replicas.size() > kMostReplicas || node_of(shard.leader) == here) return kNoHost;
   const auto rank = [&](HostId host) {
     return Random(static_cast<uint64_t>(shard.leader) << 32 | static_cast<uint32_t>(host)).next();
   };

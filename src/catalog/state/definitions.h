@@ -22,7 +22,7 @@ struct Definitions {
   std::map<CollectionId, CollectionId> deleted;  // Runs of ids, first to last. No id is ever used again.
   // The timestamp of a later commit names its first collection: see residue_of() in shard/protocol/kept.h.
   std::optional<Timestamp> residues_from;
-  // Earlier keyed writes may have only the records of 0.3.0: see api/write/old_keys.h.
+  // Earlier keyed writes may have only the records of 0.3.0: see api/old/keys.h.
   std::optional<Timestamp> old_keys_until;
   static constexpr std::tuple kAdded{Added{3, &Definitions::residues_from},
                                      Added{4, &Definitions::old_keys_until}};

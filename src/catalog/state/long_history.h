@@ -14,7 +14,7 @@
 
 namespace varde {
 
-inline constexpr Format kHistoryFormat = 2, kOriginFormat = 4;
+inline constexpr Format kHistoryFormat = 2;
 
 // From this timestamp on, cluster time was so far ahead of the wall clocks of a majority. One begins where
 // cluster time has leapt, as over a restore or a stop, and where those clocks were set back.

@@ -197,20 +197,8 @@ class CatalogMachine final : public Machine {
   }
 
   Task<> resume() {
-    Env& env = server_.rpc_.env();
-    for (bool told = false;; co_await sleep(env, kOverridePoll)) {
-      const CatalogState& cache = *co_await server_.hosts_.gather_caches();
-      if (std::max(cache.view.format, editions_.state().view.format) < kResumeFormat) {
-        if (cache.view.edition <= editions_.edition()) break;
-        if (!co_await server_.hosts_.all_know(kResumeFormat)) {
-          if (!std::exchange(told, true))
-            spdlog::error("after the override, the catalogue waits until every node runs and is upgraded");
-          continue;
-        }
-      }
-      co_await insist_on(plan_resumption(group_.overrides(), editions_.state(), cache));
-      break;
-    }
+    const CatalogState& cache = *co_await server_.hosts_.gather_caches();
+    co_await insist_on(plan_resumption(group_.overrides(), editions_.state(), cache));
     take_office();
   }
 
@@ -218,8 +206,7 @@ class CatalogMachine final : public Machine {
   Task<> settle_later_overrides() {
     for (;;) {
       co_await sleep(server_.rpc_.env(), kOverridePoll);
-      if (editions_.state().view.format >= kResumeFormat && !group_.overrides().empty())
-        std::ignore = co_await propose(command::Resume{group_.overrides()});
+      if (!group_.overrides().empty()) std::ignore = co_await propose(command::Resume{group_.overrides()});
     }
   }
 

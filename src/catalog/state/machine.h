@@ -14,7 +14,6 @@ class CatalogServer {
   struct Hosts {
     // Brings this host's cache up to the newest of any host that answers, and returns it.
     std::function<Task<const CatalogState*>()> gather_caches;
-    std::function<Task<bool>(Format)> all_know;  // Every one has answered, from a program with that format.
   };
   CatalogServer(Rpc& rpc, FilePool& files, Hosts hosts);
 

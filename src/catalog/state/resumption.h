@@ -5,8 +5,7 @@
 // is down may know more still, every counter then leaps, so that no number means two things and every cache
 // is replaced.
 //
-// That takes kResumeFormat. Before it, a leader that some cache is ahead of waits until every node's program
-// knows the format, and then raises it. Any other goes on, and leaps once the format has risen.
+// That takes kResumeFormat, so it raises an earlier format to that. No node of an earlier one is heard.
 #pragma once
 
 #include "catalog/state/state.h"

@@ -13,8 +13,6 @@
 
 namespace varde {
 
-inline constexpr Format kIndexesFormat = 4;
-
 struct Index {
   std::vector<std::string> fields;
   bool unique = false;
@@ -28,7 +26,7 @@ struct Rules {
   std::set<CollectionId> not_crossed_by;
   std::vector<Index> indexes;
   bool only_indexes = false;  // The members before those are then empty.
-  static constexpr std::tuple kAdded{Added{kIndexesFormat, &Rules::indexes}};
+  static constexpr std::tuple kAdded{Added{4, &Rules::indexes}};
   bool operator==(const Rules&) const = default;
 };
 

@@ -2,11 +2,11 @@
 
 #include <algorithm>
 
+#include "catalog/old/mending.h"
 #include "catalog/state/access_commands.h"
 #include "catalog/state/collections.h"
 #include "catalog/state/conversions.h"
 #include "catalog/state/history_horizons.h"
-#include "catalog/state/mending.h"
 #include "catalog/state/node_commands.h"
 #include "catalog/state/pin_commands.h"
 #include "catalog/state/restore_commands.h"

@@ -147,7 +147,7 @@ struct RememberUnlessRevised {
 };
 // From kDigestFormat. A host went by a copy that differed, so no number that came from it may be met again.
 struct DisownCopy {
-  std::set<CollectionId> confused;  // See mending.h.
+  std::set<CollectionId> confused;  // See catalog/old/mending.h.
 };
 }  // namespace command
 

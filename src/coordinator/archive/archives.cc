@@ -71,12 +71,10 @@ Archives::Archives(const Context& context)
 Task<Status> Archives::start(Wishes wishes, Errand errand) {
   const Instant deadline = errand.deadline;
   CO_TRY(harmless(co_await context_.catalog.refresh(deadline)));
-  CO_TRY(co_await await_format(context_, kArchiveFormat, deadline));
   const CatalogView& view = context_.catalog.view();
   const uint64_t id = context_.env.random().next();
   const bool goes_on = view.archive.has_value();
-  ArchiveTerms terms =
-      goes_on ? view.archive->terms : ArchiveTerms{.mark = view.format >= kDatedArchiveFormat ? id : 0};
+  ArchiveTerms terms = goes_on ? view.archive->terms : ArchiveTerms{.mark = id};
   if (goes_on && terms.destination.location != wishes.destination.location)
     co_return catalog::archived_elsewhere(terms);
   if (!goes_on) CO_TRY(check_is_plain(wishes.destination));

@@ -49,8 +49,7 @@ Arrivals::Arrivals(const Context& context, archive::Scribe& scribe) : context_(c
 uint64_t Arrivals::undeletion(CollectionId id, std::string_view name) { return hash64(name, id) | 1; }
 
 Task<Status> Arrivals::prepare(Instant deadline) {
-  CO_TRY(harmless(co_await context_.catalog.refresh(deadline)));
-  co_return co_await await_format(context_, catalog::kArrivalsFormat, deadline);
+  co_return harmless(co_await context_.catalog.refresh(deadline));
 }
 
 Task<Status> Arrivals::begin(Shelved copy, Timestamp whole_from, std::vector<Tear> tears, Errand errand) {
@@ -163,9 +162,7 @@ Task<> Arrivals::keep_undeleting() {
   for (std::map<CollectionId, Copying> copies;;) {
     co_await sleep(context_.env, catalog.leading() ? 250ms : 2s);
     std::map<CollectionId, Copying> earlier = std::exchange(copies, {});
-    if (!catalog.leading() || catalog.format() < catalog::kArrivalsFormat ||
-        !catalog.view().history.unmended().empty())
-      continue;
+    if (!catalog.leading() || !catalog.view().history.unmended().empty()) continue;
     for (const auto& [id, shelved] : catalog.view().shelved) {
       if (!shelved.is_arriving() || shelved.original == 0) continue;
       copies[id] = earlier.contains(id) ? std::move(earlier[id]) : Copying{};

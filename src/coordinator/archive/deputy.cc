@@ -81,7 +81,7 @@ Task<> Deputy::keep_appointing() {
   while (true) {
     co_await sleep(context_.env, catalog.leading() ? kRenewal : 2 * kRenewal);
     const std::optional<ArchiveState>& archive = catalog.view().archive;
-    if (!catalog.leading() || !archive || catalog.format() < AppointDeputy::kSince) {
+    if (!catalog.leading() || !archive) {
       deputy_ = kNoHost;
       continue;
     }

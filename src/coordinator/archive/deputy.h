@@ -11,7 +11,6 @@ namespace varde::archive {
 // Makes a host the deputy for some seconds, unless it cannot reach the archive either.
 struct AppointDeputy {
   static constexpr Verb kVerb = 172;
-  static constexpr Format kSince = kDatedArchiveFormat;
   using Reply = bool;
   uint64_t archive = 0;          // Its id.
   static constexpr Key key = 0;  // It goes to a host, and not to a shard.

@@ -125,8 +125,7 @@ Task<Result<Haul>> Scribe::ask(HostId host, WritePart request, Instant deadline)
   Scope scope;
   const Future<Result<Haul>> reply =
       start(context_.env, scope, context_.router.call_at(host, request, deadline));
-  if (context_.catalog.format() >= StillWriting::kSince)
-    scope.spawn(watch(host, hash64(encode(request)), reply));
+  scope.spawn(watch(host, hash64(encode(request)), reply));
   co_return co_await within(context_.env, deadline - context_.env.now(), reply,
                             Error{Errc::unavailable, "it or its destination does not answer"});
 }

@@ -33,7 +33,6 @@ struct WritePart {
 // Whether the host is still at work on a WritePart.
 struct StillWriting {
   static constexpr Verb kVerb = 171;
-  static constexpr Format kSince = kDatedArchiveFormat;
   using Reply = bool;
   uint64_t digest = 0;  // Of its encoding.
   static constexpr Key key = 0;

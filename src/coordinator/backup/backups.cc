@@ -128,21 +128,19 @@ void add_catalogue_to(Manifest& manifest, const Context& context) {
   manifest.history = view.history;
   manifest.history.overrides.clear();
   manifest.history.compared.clear();
-  if (view.format >= kOriginFormat) manifest.history.origin = origin_of(view);
+  manifest.history.origin = origin_of(view);
   std::erase_if(manifest.history.eras, std::not_fn(is_possible));  // Only a wrong clock makes others.
-  if (view.format >= kLineageFormat) {
-    manifest.tombstones = view.tombstones;
-    manifest.requests = view.requests;
-    if (view.restore) {
-      manifest.gaps = view.restore->earlier;
-      manifest.gaps.push_back({view.restore->at, view.restore->resumed});
-    }
+  manifest.tombstones = view.tombstones;
+  manifest.requests = view.requests;
+  if (view.restore) {
+    manifest.gaps = view.restore->earlier;
+    manifest.gaps.push_back({view.restore->at, view.restore->resumed});
   }
   manifest.lead = present_lead(context);
   for (const auto& [name, collection] : view.collections) manifest.collections.push_back(collection);
   manifest.accounts.insert(view.accounts.begin(), view.accounts.end());
   manifest.access = view.access;
-  if (view.format >= kRevocationsFormat) manifest.revoked = view.barred.certificates;
+  manifest.revoked = view.barred.certificates;
 }
 
 Status check_not_far_ahead(const Manifest& manifest, Timestamp now) {
@@ -302,14 +300,12 @@ Task<Status> Backups::restore(uint64_t backup, BytesView page) {
 
 Task<Status> Backups::restore_collections(uint64_t backup, std::vector<Collection> collections) {
   const Instant deadline = context_.deadline();
-  CO_TRY(co_await await_format(context_, kLineageFormat, deadline));
   catalog::command::FinishRestore some{.backup = backup, .collections = std::move(collections), .more = true};
   co_return co_await context_.catalog.finish_restore(std::move(some), deadline);
 }
 
 Task<Status> Backups::restore_instalment(Manifest some) {
   const Instant deadline = context_.deadline();
-  CO_TRY(co_await await_format(context_, kDatedArchiveFormat, deadline));
   const RestoreRequest way = CO_TRY(co_await way_into(context_, some.id));
   if (way.arriving != 0 || way.at != some.at)
     co_return Error{Errc::conflict, "another time is being restored"};
@@ -337,7 +333,7 @@ Task<Status> Backups::finish_restore(Manifest manifest) {
   CO_TRY(co_await context_.catalog.refresh(deadline));
   CO_TRY(check_not_overridden(context_.catalog.view()));
   if (const std::optional<Restore>& restore = context_.catalog.view().restore;
-      restore && restore->resumed != kNever && context_.catalog.format() >= kHistoryFormat) {
+      restore && restore->resumed != kNever) {
     // Every host will keep this far ahead of the wall clocks.
     const Duration lead = CO_TRY(co_await context_.catalog.await_present_lead(deadline));
     manifest.history.begin({restore->resumed, std::min(lead, manifest.lead + kLongestLeap)});

@@ -15,7 +15,6 @@ namespace varde {
 namespace {
 
 constexpr Duration kPause = 200ms;
-constexpr Format kMendsDeletedFormat = 5;
 constexpr uint32_t kLargestPage = 512;
 constexpr size_t kFinders = 8;  // Unlike the present, the past can be compared in any order.
 // An operator overrules several nodes in a row. A pass this young begins again, rather than need a second.
@@ -108,7 +107,7 @@ class Pass {
     }
   }
 
-  // A shard records a loss as it takes on the keys. Those from before kTearsFormat fall to the first pass
+  // A shard records a loss as it takes on the keys. Those from before format 4 fall to the first pass
   // that compares the past.
   [[nodiscard]] bool is_recorded(CollectionId collection, KeyRange lost) const {
     const LongHistory& history = context_.catalog.view().history;
@@ -152,8 +151,7 @@ class Pass {
   [[nodiscard]] bool may_be_undeleted() const {
     const auto& shelved = context_.catalog.view().shelved;
     const auto found = shelved.find(layer_.collection);
-    return layer_.space == kLiveMap && found != shelved.end() && !found->second.is_arriving() &&
-           context_.catalog.format() >= kMendsDeletedFormat;
+    return layer_.space == kLiveMap && found != shelved.end() && !found->second.is_arriving();
   }
 
   Task<Status> put_back(const std::vector<Torn>& torn) {
@@ -217,8 +215,7 @@ class Pass {
     std::vector<Torn> torn;
     torn.reserve(differing.size());
     for (const auto& [id, i] : differing) torn.emplace_back(page.rows[i], homes[i]);
-    if (layer_.space == kLiveMap && context_.catalog.format() >= kTearsFormat)
-      CO_TRY(co_await find_fates(torn, at));
+    if (layer_.space == kLiveMap) CO_TRY(co_await find_fates(torn, at));
     co_return torn;
   }
 
@@ -377,10 +374,7 @@ class Pass {
   size_t rewritten_ = 0;
 };
 
-std::set<uint64_t> awaiting_a_pass(const Catalog& catalog) {
-  const LongHistory& history = catalog.view().history;
-  return catalog.format() >= kTearsFormat ? history.uncompared() : history.unmended();
-}
+std::set<uint64_t> awaiting_a_pass(const Catalog& catalog) { return catalog.view().history.uncompared(); }
 
 // False if it was no longer due.
 template <class Steps>
@@ -436,14 +430,11 @@ Task<> mend_after_overrides(const Context& context, Committer& committer) {
     if (!context.catalog.leading() || !is_due()) continue;
     Pass pass(context, committer);
     if (!co_await complete(context.env, pass, is_due)) continue;
-    std::optional<std::vector<Tear>> tears;
-    if (context.catalog.format() >= kTearsFormat) {
-      tears = co_await find_tears(context, committer, pass, is_due);
-      if (!tears) continue;
-      if (!tears->empty())
-        spdlog::warn("after an override, the past is torn in {} places, and cannot be read there",
-                     tears->size());
-    }
+    std::optional<std::vector<Tear>> tears = co_await find_tears(context, committer, pass, is_due);
+    if (!tears) continue;
+    if (!tears->empty())
+      spdlog::warn("after an override, the past is torn in {} places, and cannot be read there",
+                   tears->size());
     if (pass.rewritten() > 0)
       spdlog::warn("after an override, {} rows disagreed with other shards, and were mended",
                    pass.rewritten());

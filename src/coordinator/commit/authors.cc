@@ -62,7 +62,6 @@ void AuthorNote::add_to(Part& part, Random& random) const {
 }
 
 std::shared_ptr<const Signature> signature_of(const Context& context, const Plan& plan) {
-  if (context.catalog.format() < kHistoryFormat) return nullptr;
   const auto& histories = context.catalog.view().history.horizons;
   const auto is_feature = [](const Change& change) {
     return change.row.layer == live_layer(change.row.layer.collection);

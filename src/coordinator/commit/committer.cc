@@ -19,7 +19,6 @@ constexpr int kAbortsBeforeAskingAll = 3;
 constexpr size_t kPartsThatFillAHost = 64;
 constexpr size_t kMostShardsToProbe = 8;
 constexpr Duration kTimeToExplain = 100ms;
-constexpr Format kQueuesFormat = 4;
 constexpr Duration kLookAtClient = 1100ms;  // Just after the whole seconds at which clients give up.
 
 Error too_many_writers() { return {Errc::overloaded, "too many commits are waiting for the same feature"}; }
@@ -219,7 +218,7 @@ Task<Result<Vote>> Committer::attempt(const Planner& planner, std::optional<Vote
     co_return standing.give_up();
 
   const Duration margin = hurried ? kTimeToSettle : 0s;
-  Ballot::Terms terms{.has_a_queue = standing.ticket && context_.catalog.format() >= kQueuesFormat,
+  Ballot::Terms terms{.has_a_queue = static_cast<bool>(standing.ticket),
                       .last_vote = deadline - margin,
                       .deadline = deadline + margin};
   if (standing.unkeyed) {

@@ -45,13 +45,13 @@ bool rests_on_deleted(const Plan& plan, const Definitions& definitions) {
          (std::ranges::any_of(plan.premises, reads) || std::ranges::any_of(plan.changes, writes));
 }
 
-uint16_t residue_for(const Context& context, const Plan& plan) {
+uint16_t residue_for(const Plan& plan) {
   CollectionId first = plan.first_collection;
   for (const Change& change : plan.changes) {
     const CollectionId collection = change.row.layer.collection;
     if (change.row.layer == live_layer(collection) && (first == 0 || collection < first)) first = collection;
   }
-  if (first == 0 || context.catalog.format() < 3) return 0;
+  if (first == 0) return 0;
   return residue_of(first, plan.landing && !is_staging(plan.landing->space));
 }
 
@@ -63,7 +63,7 @@ class Divider {
         first_tried_(first_tried),
         revision_(revision),
         signature_(signature_of(context, plan)),
-        residue_(residue_for(context, plan)) {}
+        residue_(residue_for(plan)) {}
 
   Task<Result<Parts>> run() {
     Plan& plan = plan_;

@@ -31,7 +31,7 @@ struct Plan {
   std::string author;                 // Empty if there is none to record.
   uint64_t holder = 0;                // As in Part.
   bool insists = false;               // It waits out an overload, since much work would be lost with it.
-  std::string approver;               // Empty if there is none. It needs an author, and format 2.
+  std::string approver;               // Empty if there is none. It needs an author.
   CollectionId first_collection = 0;  // Of those that its overlays write, if that is known.
   Credits credits;
   bool may_canvass = false;  // For its wide premises, instead of giving all their shards a part.

@@ -50,7 +50,7 @@ Task<Status> StagedWrites::add_to(Plan& plan) {
   plan.landing = Landing{staging_->space(), read_at_};
   // Or else any collection's new definition would refuse it, and its hold would keep others waiting
   // meanwhile.
-  if (context_.catalog.format() >= kNamedLandingsFormat) plan.landing->written = rewriter_.collections();
+  plan.landing->written = rewriter_.collections();
   co_return Done{};
 }
 

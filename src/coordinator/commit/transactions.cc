@@ -231,7 +231,7 @@ class ShortTransaction {
     const Instant deadline = last_look_deadline(context_.env, deadline_, *error_);
     if ((transaction_.retry.refusal || !invites_a_retry(*error_)) && enforced("final-refusals")) {
       for (const Change& own : retry_records_) CO_TRY(co_await await_home_of(own, deadline));
-      const bool is_unread = transaction_.size() == 0 && context_.catalog.format() >= 4;
+      const bool is_unread = transaction_.size() == 0;
       const Bytes result = encode(Refusal{0, *error_, outcome_.refused, is_unread});
       Plan plan{.after = transaction_.successors.since};
       for (const Change& own : retry_records_) plan.changes.push_back(make_retry_record(own.row.id, result));
@@ -426,8 +426,7 @@ class ShortTransaction {
     for (const Receipt& receipt : receipts_) reads.push_back(receipt.query);
     CO_TRY(co_await draft.depend_on(reader_, std::move(reads)));
 
-    if (transaction_.size() > 0 && !session_.user.empty() && context_.catalog.format() >= kEditorsFormat)
-      draft.record.about.authors.insert(session_.user);
+    if (transaction_.size() > 0 && !session_.user.empty()) draft.record.about.authors.insert(session_.user);
     if (staged_draft_ && staged_edition_ == draft.record.edition && !staged_draft_->staging()->lapsed()) {
       draft.resume(*staged_draft_);
       co_return Done{};
@@ -436,7 +435,7 @@ class ShortTransaction {
     staged_edition_ = draft.record.edition;
     const auto write = [&](std::vector<Rewrite> rewrites) -> Task<Status> {
       for (Rewrite& feature : rewrites) {
-        const Authorship authorship(context_, draft.record, session_.user, feature.was, feature.image);
+        const Authorship authorship(draft.record, session_.user, feature.was, feature.image);
         if (const Status spares = authorship.check_spares_colleagues();
             !spares && !feature.deliberate && !CO_TRY(co_await has_receipt_for(feature)))
           co_return fail(Errc::stale, "write {}: {}", feature.write, spares.error().detail);

@@ -18,7 +18,6 @@ namespace {
 constexpr size_t kBytesPerChange = 256;  // Its marks here and at the leaders, before any feature is read.
 constexpr size_t kMarksAhead = 64 << 10, kMarksAheadInAShard = 16 << 10;
 constexpr Duration kTimeToLookAhead = 300ms;
-constexpr Format kWholeCommitsFormat = 5;
 
 using Reads = std::map<CollectionId, std::shared_ptr<const Predicate>>;
 using Marks = std::span<const ChangeMarks::value_type>;
@@ -32,7 +31,7 @@ struct FeedCursor {
   std::optional<Timestamp> pinned;    // When its times were last pinned.
   std::optional<GridBox> with_homes;  // The feed's area and the homes of all later changes, once known.
   Duration lifetime{};                // Of the last pins.
-  bool between_commits = false;       // The last page cut none. From kWholeCommitsFormat.
+  bool between_commits = false;       // The last page cut none.
   static constexpr std::tuple kAdded{Added{3, &FeedCursor::pinned}, Added{5, &FeedCursor::between_commits}};
 };
 
@@ -315,9 +314,8 @@ Task<Result<FeedPage>> read_feed(const Context& context, Session& session, Feed 
 
   // Only a commit that fills a page by itself is cut.
   const Timestamp unfinished = marks[page.changes.size()].first.at;
-  cursor.between_commits =
-      page.changes.front().commit != unfinished && context.catalog.format() >= kWholeCommitsFormat;
-  if (page.changes.front().commit != unfinished) {
+  cursor.between_commits = page.changes.front().commit != unfinished;
+  if (cursor.between_commits) {
     std::erase_if(page.changes, [&](const FeedEntry& change) { return change.commit == unfinished; });
   }
   cursor.from = marks[page.changes.size()].first;

@@ -168,7 +168,6 @@ class Reverter {
 
   // Gives the candidates if the client must choose.
   Task<Result<std::map<uint64_t, CommitTrace>>> choose(std::optional<uint64_t> pick) {
-    if (batch_ != 0) CO_TRY(co_await await_format(context_, kWholeBatchesFormat, deadline_));
     CO_TRY(co_await await_snapshot(context_, at_));
     if (batch_ != 0) {
       pick = batch_;
@@ -206,7 +205,7 @@ class Reverter {
     }
     if (batch_ != 0) CO_TRY(check_recorded_whole(view, trace_, at_));
     homes_ = std::move(traces.homes);
-    if (context_.catalog.format() >= kArchiveFormat) holding_.spawn(hold_the_horizon(context_));
+    holding_.spawn(hold_the_horizon(context_));
     co_return std::map<uint64_t, CommitTrace>();
   }
 
@@ -272,7 +271,7 @@ class Reverter {
     if (!present.base) extend(revived_[key.collection], box_of(key.id.home));
     std::optional<Edit::Older> older;
     if (change.interrupted || !holds(change.after)) older = Edit::Older{std::move(change.after)};
-    const Authorship authorship(context_, draft.record, session_.user, present, change.before);
+    const Authorship authorship(draft.record, session_.user, present, change.before);
     if (!authorship.writers().empty()) draft.record.about.authors.insert(session_.user);
     draft.write_back(key, present, std::move(change.before), std::move(older), authorship.writers());
   }

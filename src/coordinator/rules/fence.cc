@@ -72,7 +72,6 @@ Task<Status> fence_shards(const Context& context, Instant deadline) {
 }
 
 Task<Result<Ending>> begin_ending(const Context& context, Instant deadline) {
-  CO_TRY(co_await await_format(context, kEndingsFormat, deadline));
   const Timestamp at = CO_TRY(harmless(co_await Reader(context, deadline).settled_time()));
   co_return Ending{at, /*fenced=*/false};
 }

@@ -11,8 +11,6 @@ namespace varde {
 Task<Status> fence_shards(const Context& context, Instant deadline);
 
 // Before a collection's rules or its need of approval may end. The result belongs in its new definition.
-// Errc::unavailable until the catalogue can store it, since a new leader would commit beneath that moment.
-inline constexpr Format kEndingsFormat = 4;
 Task<Result<Ending>> begin_ending(const Context& context, Instant deadline);
 const Collection* first_with_unfenced_ending(const CatalogView& view);
 

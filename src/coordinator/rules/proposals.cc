@@ -134,19 +134,11 @@ Collection concluded(Collection collection, const Violations& violations) {
   return collection;
 }
 
-// As that of a new collection does.
-bool only_adds_crossers(const Collection& collection) {
-  Rules wanted = collection.proposal->rules;
-  wanted.not_crossed_by.clear();
-  return !collection.proposal->terms && collection.rules == wanted;
-}
-
 // Errc::stale if the collection has changed meanwhile.
 Task<Status> conclude(const Context& context, Collection was, const Violations& violations) {
   Collection wanted = concluded(was, violations);
   // Only now, since what may end has stood throughout the audit.
-  const bool would_wait_in_vain = context.catalog.format() < kEndingsFormat && only_adds_crossers(was);
-  if (violations.empty() && (was.rules || was.needs_approval) && !would_wait_in_vain)
+  if (violations.empty() && (was.rules || was.needs_approval))
     wanted.ending = CO_TRY(co_await begin_ending(context, context.deadline()));
   // Either way, fewer rules bind the writers than before, so the rules themselves need no fence.
   const bool needs_fence = was.proposal->terms || !wanted.ending.fenced;
@@ -155,10 +147,8 @@ Task<Status> conclude(const Context& context, Collection was, const Violations& 
   co_return Done{};
 }
 
-// Its rules must not take effect without what came with them. Before copies of the catalogue are compared,
-// others may still have that, and would refuse this command while some replicas took it.
+// Its rules must not take effect without what came with them.
 Task<Status> call_off(const Context& context, Collection was) {
-  if (context.catalog.format() < kDigestFormat) co_return Error{Errc::unavailable};
   Collection wanted = was;
   wanted.proposal.reset();
   co_return co_await context.catalog.redefine_collection(std::move(was), std::move(wanted),

@@ -20,9 +20,7 @@ std::vector<KeyRange> joined(std::vector<KeyRange> ranges) {
 }
 
 bool is_worth_a_canvass(const Context& context, const GridBox& area, Key from) {
-  if (context.catalog.format() < kCanvassFormat ||
-      context.router.cell_of(first_key(area)).contains(last_key(area)))
-    return false;
+  if (context.router.cell_of(first_key(area)).contains(last_key(area))) return false;
   size_t cells = 0;
   const size_t hosts = context.catalog.hosts().size();
   for_each_cell(context.router, area, {from, kEndKey},
@@ -36,7 +34,6 @@ Task<Canvassed> canvass(const Context& context, Question question) {
 }
 
 Task<Canvassed> canvass_anyway(const Context& context, Question question) {
-  if (context.catalog.format() < kCanvassFormat) co_return nobody_canvassed();
   HostTree& tree = context.router.hosts();
   Canvassed answer = (co_await tree.ask(question, context.catalog.hosts())).merged;
   if (!answer.coverage.is_whole() && enforced("canvass-coverage")) {

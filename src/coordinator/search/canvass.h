@@ -10,7 +10,7 @@ namespace varde {
 bool is_worth_a_canvass(const Context& context, const GridBox& area, Key from = 0);
 
 // Canvassed::rest is sorted and disjoint. It has every key that no host has answered for, so this cannot
-// fail. That is all of them before format 4, and where the area has too few shards for a canvass to pay.
+// fail. That is all of them where the area has too few shards for a canvass to pay.
 Task<Canvassed> canvass(const Context& context, Question question);
 
 // Also where asking each shard would be cheaper, since only this shows which hosts are silent.

@@ -8,8 +8,7 @@
 namespace varde {
 namespace {
 
-constexpr size_t kMostAtOnce = 64;         // Shards.
-constexpr Format kPilesInPartsFormat = 5;  // Earlier leaders count all the rows on a key at once.
+constexpr size_t kMostAtOnce = 64;  // Shards.
 
 class Counter {
  public:
@@ -63,7 +62,7 @@ class Counter {
                             .time = view_.time,
                             .overlay = view_.overlay,
                             .limit = kRowsToFetchAhead,
-                            .ordered = context_.catalog.format() >= kPilesInPartsFormat,
+                            .ordered = true,
                             .compact = true,
                             .tally = true};
       SearchReply reply =

@@ -27,15 +27,7 @@ struct HostClockRequest {
   static constexpr std::tuple kAdded{Added{kRosterFormat, &HostClockRequest::roster}};
 };
 
-// Only nodes of format 3 ask.
-struct WallClockRequest {
-  static constexpr Verb kVerb = 117;
-  using Reply = Timestamp;
-};
-
 namespace {
-
-Task<Result<Timestamp>> tell_wall_clock(Env& env) { co_return env.wall_clock(); }
 
 uint64_t roster_of(const std::vector<HostId>& hosts) {
   return hash64(BytesView(reinterpret_cast<const char*>(hosts.data()), hosts.size() * sizeof(HostId)));
@@ -71,16 +63,11 @@ HostClocks::HostClocks(Rpc& rpc, Router& router, Catalog& catalog)
     : rpc_(rpc), router_(router), catalog_(catalog), round_(rpc.env()) {
   router.hosts().serve<HostClockRequest>(
       [&](const HostClockRequest& request) { return tell_clock(rpc, catalog, request); });
-  // What its callers send and read is a part of format 3.
-  codec::enrol<WallClockRequest>();
-  codec::enrol<std::variant<WallClockRequest::Reply, Error>>();
-  rpc.serve<WallClockRequest>(
-      [&](HostId /*from*/, WallClockRequest /*request*/) { return tell_wall_clock(rpc.env()); });
 }
 
 Task<Result<Timestamp>> HostClocks::fresh_time(Instant deadline) {
   // The hosts that an old disk lists may all be as far behind as this one.
-  if (catalog_.format() < kRosterFormat || !catalog_.has_answered()) co_return Error{Errc::unavailable};
+  if (!catalog_.has_answered()) co_return Error{Errc::unavailable};
   const auto round = [this] { return ask_all(); };
   co_return co_await round_.join(deadline, round);
 }

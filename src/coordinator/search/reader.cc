@@ -37,7 +37,7 @@ bool is_bulky(const Answer& answer) {
 // A fresh search of a few shards need not ask them for the time first. This host's clock nearly always does.
 bool may_guess_the_time(const Context& context, const GridBox& area, const View& view, size_t most_shards) {
   if (view.time.mode != ReadTime::Mode::fresh || view.overlay || view.from == ReadFrom::here ||
-      !context.catalog.has_answered() || context.catalog.format() < ReadTime::kGuessFormat)
+      !context.catalog.has_answered())
     return false;
   size_t shards = 0;
   for_each_cell(context.router, area, {},
@@ -333,7 +333,7 @@ Task<Result<Timestamp>> Reader::for_each(const Predicate& read, View view,
 
 Reader Reader::for_mending() const {
   Reader reader = *this;
-  reader.for_mending_ = context_.catalog.format() >= 4;
+  reader.for_mending_ = true;
   return reader;
 }
 
@@ -344,9 +344,8 @@ Task<Result<FetchRequest::Reply>> Reader::fetch(std::vector<FetchRequest::Wanted
   std::iota(missing.begin(), missing.end(), 0);
   std::ranges::sort(missing, {}, [&](size_t index) { return std::pair(home_of(index), index); });
 
-  constexpr Format kWithheldRowsFormat = 5;
   constexpr uint32_t kUnannouncedBytes = 256 << 10;
-  uint32_t largest = make_room_ && context_.catalog.format() >= kWithheldRowsFormat ? kUnannouncedBytes : 0;
+  uint32_t largest = make_room_ ? kUnannouncedBytes : 0;
   for (size_t bytes = 0; !missing.empty();) {
     Wave<std::span<const size_t>> batches;
     Wave<Task<Result<FetchRequest::Reply>>> calls;

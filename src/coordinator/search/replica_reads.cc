@@ -53,7 +53,7 @@ Task<Timestamp> ReplicaReads::common_time(GridBox area, Timestamp floor, ReadFro
     const ShardInfo& shard = router_.map().at(key).shard;
     if (may_spill(shard, from)) at = std::min(at, std::max(floor, now - kGrantAge));
     if (!has_choice(shard, from) || std::ranges::count(shard.replicas, self_) == 0 ||
-        keys.size() == kFewShards || catalog_.format() < kStandingGrantsFormat)
+        keys.size() == kFewShards)
       continue;
     const CoverRequest request{key, shard.id, area};
     const Result<Timestamp> until = co_await router_.call_at(self_, request, Instant::max());

@@ -165,7 +165,7 @@ Pin cursor_pin(const Context& context, uint64_t owner, Timestamp at, GridBox are
 }
 
 Task<Status> add_cursor_pin(const Context& context, const Session& session, Pin pin) {
-  if (context.catalog.format() >= kRightsFormat) pin.holder = session.user;
+  pin.holder = session.user;
   if (!has_room_for_cursor(context.catalog.view(), pin))
     co_return Error{Errc::overloaded, "too many searches are keeping old snapshots"};
   co_return co_await context.catalog.add_pin(std::move(pin), context.env.now() + 1s);

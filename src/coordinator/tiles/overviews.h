@@ -16,8 +16,6 @@
 
 namespace varde {
 
-inline constexpr Format kTilesFormat = 4;
-
 struct SheetRequest {
   static constexpr Verb kVerb = 180;
   enum class Purpose : uint8_t {

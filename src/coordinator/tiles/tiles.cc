@@ -16,8 +16,7 @@ Task<Result<Tile>> Tiles::make(Session& session, WorkspaceId workspace, const Lo
                                TileRoom& room, Instant deadline) {
   const bool is_wide = id.zoom < kFirstDetailedZoom;
   std::optional<Drawing> picture;
-  if (is_wide && context_.catalog.format() >= kTilesFormat)
-    picture = CO_TRY(co_await overviews_.tile(look, id, /*makes=*/false, deadline));
+  if (is_wide) picture = CO_TRY(co_await overviews_.tile(look, id, /*makes=*/false, deadline));
   if (!picture) {
     Result<std::optional<Drawing>> drawn =
         co_await (is_wide ? draughtsman_.light_tile(session, workspace, look, id, room)
@@ -28,7 +27,6 @@ Task<Result<Tile>> Tiles::make(Session& session, WorkspaceId workspace, const Lo
       co_return drawn.error();
     session.reserved = nullptr;  // Its rows have gone, and the overview may take seconds.
     room.shrink_to(tile::kMostPictureBytes);
-    CO_TRY(co_await await_format(context_, kTilesFormat, deadline));
   }
   if (workspace != kLiveMap) CO_TRY(co_await database_.workspace(session, workspace));
   if (is_wide) overviews_.keep_up(look);

@@ -8,10 +8,9 @@ namespace varde {
 void note_unknown_authors(WorkspaceRecord& record, const CatalogView& view) {
   if (record.content() == 0) return;
   // Format 2 may since have written in it and moved its base, so it is enough that the cluster is so old.
-  if (view.format >= 2 && !record.written_is_whole &&
-      (record.newest_collection == 0 || view.history.stamped_from != kNever))
+  if (!record.written_is_whole && (record.newest_collection == 0 || view.history.stamped_from != kNever))
     record.co_authors.insert(kEveryAccount);
-  if (view.format >= kEditorsFormat && record.about.authors.empty() && !record.unnamed_writer().empty())
+  if (record.about.authors.empty() && !record.unnamed_writer().empty())
     record.about.authors.insert(record.unnamed_writer());
 }
 

@@ -18,10 +18,10 @@ void remove(FieldSet& fields, const FieldSet& taken) {
 
 }  // namespace
 
-Authorship::Authorship(const Context& context, const WorkspaceRecord& workspace, const std::string& account,
-                       const Lookup& was, const std::optional<Bytes>& image) {
+Authorship::Authorship(const WorkspaceRecord& workspace, const std::string& account, const Lookup& was,
+                       const std::optional<Bytes>& image) {
   if (was.edit) writers_ = decode_trusted<Edit>(was.edit->feature().payload()).writers;
-  if (account.empty() || context.catalog.format() < kEditorsFormat) return;
+  if (account.empty()) return;
   if (was.edit && writers_.empty() && !workspace.unnamed_writer().empty()) {
     const auto own = was.image ? std::optional<BytesView>(was.image->bytes) : std::nullopt;
     if (FieldSet fields = difference(was.base, own); !fields.empty())
@@ -30,9 +30,8 @@ Authorship::Authorship(const Context& context, const WorkspaceRecord& workspace,
 
   const FieldSet changed = difference(was.visible(), image);
   // A save that changes nothing still lands as a version. It is the saver's, until someone makes a change.
-  // A node of 0.4.0 would keep the saver beside that writer.
   if (changed.empty()) {
-    if (writers_.empty() && context.catalog.format() >= kCreditsFormat) writers_.push_back({account});
+    if (writers_.empty()) writers_.push_back({account});
     return;
   }
   if (writers_.size() == 1 && writers_.front().fields.empty()) writers_.clear();

@@ -8,8 +8,8 @@ namespace varde {
 class Authorship {
  public:
   // `image` is absent for a deletion.
-  Authorship(const Context& context, const WorkspaceRecord& workspace, const std::string& account,
-             const Lookup& was, const std::optional<Bytes>& image);
+  Authorship(const WorkspaceRecord& workspace, const std::string& account, const Lookup& was,
+             const std::optional<Bytes>& image);
 
   // Errc::stale if the workspace has editors, and the write replaces what another of them wrote.
   [[nodiscard]] Status check_spares_colleagues() const;

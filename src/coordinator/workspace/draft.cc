@@ -9,7 +9,6 @@
 namespace varde {
 namespace {
 
-constexpr Format kPlacesFormat = 4;
 constexpr size_t kMostEarlierStates = 32, kMostEarlierBytes = 256 << 10;
 constexpr size_t kMostWideReads = 64, kMostWideReadBytes = 16 << 10;  // Each change rewrites them all.
 
@@ -88,8 +87,7 @@ WorkspaceRecord read_record(Feature note, const CatalogView& view) {
   auto record = decode_trusted<WorkspaceRecord>(note.payload());
   // Earlier releases took any list. To track every field instead is safe.
   if (Tracking& tracking = record.about.tracking; tracking.has_too_many_fields()) tracking.fields.reset();
-  if (view.format >= kCreditsFormat && !record.approval_is_vetted &&
-      may_have_lost_changes(record, view.definitions))
+  if (!record.approval_is_vetted && may_have_lost_changes(record, view.definitions))
     record.about.approver.clear();
   return record;
 }
@@ -360,15 +358,9 @@ Task<Result<Plan>> Draft::finish(const Context& context, Committer& committer, I
     CO_TRY(harmless(pinned));
   }
   if (record.content() != old.content()) record.about.approver.clear();
-  if (context.catalog.format() >= kCreditsFormat) {
-    record.approval_is_vetted = !record.about.approver.empty();
-    if (record.about.owner != old.about.owner) record.first_owner = old.unnamed_writer();
-  }
-  if (context.catalog.format() < kPlacesFormat) {
-    record.places.clear();
-  } else if (record.content() != old.content()) {
-    record.last_write = context.clock.now();
-  }
+  record.approval_is_vetted = !record.about.approver.empty();
+  if (record.about.owner != old.about.owner) record.first_owner = old.unnamed_writer();
+  if (record.content() != old.content()) record.last_write = context.clock.now();
   for (const CollectionId id : written_) {
     record.newest_collection = std::max(record.newest_collection, id);
     // Otherwise the votes refuse the plan. Staged rows are in no plan.

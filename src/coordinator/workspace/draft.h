@@ -13,9 +13,6 @@
 
 namespace varde {
 
-// Of the last fields of a record, of a landing's Plan::unnamed_writer, and of refusals by key and body.
-inline constexpr Format kCreditsFormat = 5;
-
 struct WorkspaceRecord {
   uint32_t format = 1;
   Workspace about;

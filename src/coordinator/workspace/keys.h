@@ -35,7 +35,7 @@ class Keys {
   // Of a write of features, which makes its record in coordinator/commit/transactions.h.
   Task<Result<std::optional<Row>>> find(FeatureId record, Instant deadline);
 
-  // For api/write/old_keys.h: 0.3.0's record of a write that does not fit its collection's kind of ids or
+  // For api/old/keys.h: 0.3.0's record of a write that does not fit its collection's kind of ids or
   // CRS. It is recorded before any successor exists, or else fails with Errc::deleted.
   Task<Status> refuse_misfit(RequestDigest request, CollectionId collection, Error why, Instant deadline);
   Task<Status> check_no_misfit(RequestDigest request, Instant deadline);  // Fails with that refusal.

@@ -117,11 +117,9 @@ void Lander::credit(WorkspaceRecord record, Plan& plan) const {
   // An admin may both approve and commit, and the record must still name two people.
   plan.author = plan.approver.empty() || record.about.owner.empty() ? session_.user : record.about.owner;
   plan.credits = {record.about.authors, request_.message};
-  if (!session_.user.empty() && session_.user != plan.approver && context_.catalog.format() >= kEditorsFormat)
-    plan.credits.co_authors.insert(session_.user);
+  if (!session_.user.empty() && session_.user != plan.approver) plan.credits.co_authors.insert(session_.user);
   plan.credits.co_authors.erase(plan.author);
-  if (!plan.credits.co_authors.empty() && context_.catalog.format() >= kCreditsFormat)
-    plan.unnamed_writer = record.unnamed_writer();
+  if (!plan.credits.co_authors.empty()) plan.unnamed_writer = record.unnamed_writer();
 }
 
 // Its owner's clients still show the old base, so a refusal must leave that. The commit therefore takes each
@@ -210,7 +208,7 @@ Task<Result<Plan>> Lander::plan_landing() {
         {{live_layer(merge.key.collection), merge.key.id}, std::move(merge.theirs), std::move(merge.image)});
   }
   plan.landing = Landing{id_, reviewed_};
-  if (record.written_is_whole && context_.catalog.format() >= kNamedLandingsFormat)
+  if (record.written_is_whole)
     std::ranges::copy(std::views::keys(record.written), std::back_inserter(plan.landing->written.emplace()));
   plan.premises = std::move(ruled.premises);
   for (const auto& [row, search] : record.wide_reads) {
@@ -231,7 +229,6 @@ Task<Result<Plan>> Lander::plan_landing() {
 }
 
 Task<Result<Outcome>> Lander::land(LandingRequest request) {
-  if (!request.message.empty()) CO_TRY(co_await await_format(context_, kEditorsFormat, deadline_));
   if (!request.shown.empty()) shown_ = CO_TRY(verify<Shown>(context_, request.shown));
   request_ = std::move(request);
   Result<Outcome> outcome = co_await try_to_land();

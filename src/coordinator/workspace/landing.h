@@ -77,8 +77,7 @@ class Lander {
   Task<Status> spread_hold(const WorkspaceRecord& record, const Plan& plan);
 
   // refusals.cc
-  [[nodiscard]] Change refusal_record(BytesView result, bool by_key_alone) const;
-  [[nodiscard]] Change refusal_record(BytesView result) const;
+  [[nodiscard]] Change refusal_record(BytesView result, bool by_key_alone = false) const;
   Task<Result<std::optional<Row>>> find_refusal();
   Task<Result<Outcome>> answer_for_a_discarded_one(Error missing);
   Task<Status> heed_refusal();

@@ -13,7 +13,6 @@ constexpr size_t kFirstWave = 2, kWidestWave = 64, kMarksPerWave = 32'768;
 // Writes that changed nothing are passed over. So many of them end a page, so that it comes in time.
 constexpr size_t kMostUnchanged = 20'000, kMostUnchangedBytes = 64 << 20;
 constexpr uint32_t kMarksAfterUnchanged = 2048;
-constexpr Format kPartialListingsFormat = 5;
 
 struct ChangesCursor {
   static constexpr char kTag = 'o';
@@ -56,8 +55,6 @@ class Lister {
     behind_ = earlier && earlier->shown.content != now.shown.content;
     cursor_ = behind_ ? *earlier : now;
     cursor_.shown.partial = earlier && earlier->shown.partial;
-    may_lack_mark_ =
-        earlier && context_.catalog.format() < kPartialListingsFormat && has_hidden_collection(draft.record);
     if (cursor_.base != now.base) co_return outdated();
     // An approver must see all that will land. And before format 3, a revert could not mark its edits.
     shows_spelling_ = is_second_person(draft.record, session_) || !draft.record.written_is_whole;
@@ -78,9 +75,6 @@ class Lister {
   [[nodiscard]] bool is_hidden(CollectionId id) const {
     const CatalogView& view = context_.catalog.view();
     return !session_.may_read(view, id) && !view.definitions.is_deleted(id);
-  }
-  [[nodiscard]] bool has_hidden_collection(const WorkspaceRecord& record) const {
-    return std::ranges::any_of(record.written, [&](const auto& each) { return is_hidden(each.first); });
   }
 
   // Whether this pass lists a write that keeps the feature.
@@ -141,26 +135,13 @@ class Lister {
         cursor_.from = *cursor_.put_off;
         cursor_.in_second_pass = true;
       } else {
-        if (may_lack_mark_) CO_TRY(co_await look_for_hidden_changes());
         page.shown = sign(context_, cursor_.shown);
         co_return page;
       }
       if (full) break;
     }
-    // The next page may be asked of an older node, which could not read the mark.
-    if (context_.catalog.format() < kPartialListingsFormat) cursor_.shown.partial = false;
     page.next = sign(context_, cursor_);
     co_return page;
-  }
-
-  // Which earlier pages have passed over, and their cursors could not record.
-  Task<Status> look_for_hidden_changes() {
-    for (cursor_.from = {}; !cursor_.shown.partial;) {
-      const std::vector<EditMark> marks = CO_TRY(co_await find_readable_marks(kMarksAfterUnchanged));
-      if (marks.size() < kMarksAfterUnchanged) break;
-      cursor_.from = following(marks.back());
-    }
-    co_return Done{};
   }
 
   // A cursor tells where its feature lies, so it must not come to rest on a hidden one.
@@ -225,7 +206,7 @@ class Lister {
   Reader reader_;
   std::vector<GridBox> extent_;
   ChangesCursor cursor_;
-  bool behind_ = false, shows_spelling_ = false, may_lack_mark_ = false;
+  bool behind_ = false, shows_spelling_ = false;
 };
 
 }  // namespace

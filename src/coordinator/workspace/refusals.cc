@@ -18,11 +18,7 @@ Change Lander::refusal_record(BytesView result, bool by_key_alone) const {
   return record;
 }
 
-// Nodes of earlier releases look for it by the key alone.
-Change Lander::refusal_record(BytesView result) const {
-  return refusal_record(result, /*by_key_alone=*/context_.catalog.format() < kCreditsFormat);
-}
-
+// Before format 5, one was recorded by the key alone.
 Task<Result<std::optional<Row>>> Lander::find_refusal() {
   if (request_.retry_key.empty()) co_return std::nullopt;
   std::vector<FetchRequest::Wanted> wanted{{refusal_record({}, true).row}, {refusal_record({}, false).row}};

@@ -165,7 +165,7 @@ Task<Result<Findings>> review_changes(const Context& context, const Draft& draft
                                       bool while_wanted) {
   ReviewRequest request{0,     draft.id(), draft.at(),
                         since, up_to,      draft.record.older_edits && since == draft.record.about.base};
-  request.in_parts = context.catalog.format() >= ReviewRequest::kPartsFormat;
+  request.in_parts = true;
   Reader reader(context, leeway, while_wanted ? &session : nullptr);
   // Its length depends on the workspace, and the router does not time a leader on this host.
   ShardReviews reviews(reader);

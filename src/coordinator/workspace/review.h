@@ -5,8 +5,6 @@
 
 namespace varde {
 
-inline constexpr Format kNamedLandingsFormat = 5;  // See Landing::written.
-
 using Findings = std::vector<Finding>;  // In order, each feature once.
 
 // The shards compare what they can see whole. What takes rows from several shards is decided here.

@@ -3,8 +3,6 @@
 namespace varde {
 namespace {
 
-constexpr Format kTwoProjectionsFormat = 5;  // Earlier nodes take such a feature for one in degrees.
-
 // Either may cross the antimeridian.
 bool encloses(const Box& outer, const Box& inner) {
   return std::ranges::all_of(boxes_of(inner), [&](const Box& part) {
@@ -55,8 +53,7 @@ std::optional<Query> tracked_part(const Catalog& catalog, const Workspace& works
   if (!exact->is_in_storage()) within = degrees;
   if (const auto& given = workspace.projected_area; given && given->second == storage) {
     area = given->first;
-  } else if (given &&
-             (storage == kWgs84 || storage == kWebMercator || catalog.format() >= kTwoProjectionsFormat)) {
+  } else if (given) {
     within = FramedBox{given->first, {.epsg = given->second, .storage = storage}};
   }
   const std::optional<Box> around = within && within->frame.epsg != kWgs84 ? tracking.area : std::nullopt;
@@ -75,7 +72,7 @@ std::optional<Query> tracked_part(const Catalog& catalog, const Workspace& works
 
   if (!exact->is_in_storage() && gives_way(query.foreign_bbox, degrees.box)) query.foreign_bbox = degrees;
   if (within != query.foreign_bbox) query.tracked_area = within;
-  if (catalog.format() >= 4 && query.tracked_area) query.around_tracked_area = around;
+  if (query.tracked_area) query.around_tracked_area = around;
   if (query.bbox && encloses(area, *query.bbox)) return query;
   // Positions belong to a search's own box, so one that is partly read keeps that.
   const bool covers_area = query.bbox

@@ -31,7 +31,6 @@ Workspaces::Workspaces(const Context& context, Committer& committer)
 
 Task<Result<Workspace>> Workspaces::open(Session& session, Workspace workspace, PinScope scope,
                                          std::string retry_key, Instant deadline, Edit first) {
-  if (!workspace.editors.empty()) CO_TRY(co_await await_format(context_, kEditorsFormat, deadline));
   workspace.editors.erase(session.user);
   workspace.id = context_.env.random().next() | 1;
   workspace.owner = session.user;
@@ -141,8 +140,6 @@ Task<Result<std::vector<Workspace>>> Workspaces::list(Session& session) {
 }
 
 Task<Result<Workspace>> Workspaces::share(Session& session, WorkspaceId id, Sharing sharing) {
-  if (sharing.editors || sharing.owner)
-    CO_TRY(co_await await_format(context_, kEditorsFormat, context_.deadline()));
   co_return co_await revise_record(session, id, [&](WorkspaceRecord& record) {
     // Whoever hands it over may have written, and so must not approve.
     if (sharing.owner && *sharing.owner != record.about.owner && record.content() > 0)

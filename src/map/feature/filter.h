@@ -14,7 +14,6 @@ class Dictionary;
 struct KnownProbes;
 
 inline constexpr size_t kMaxFilterBytes = 256 << 10;
-inline constexpr Format kAccentsFormat = 4;
 
 // The boxes of a bbox: two if its west edge is east of its east edge, as across the antimeridian.
 std::vector<Box> boxes_of(const Box& bbox);
@@ -70,7 +69,6 @@ class Filter {
   // coded.
   [[nodiscard]] bool accepts(Feature feature, const Dictionary* dictionary = nullptr) const;
   [[nodiscard]] bool has_places() const { return has_places_; }
-  [[nodiscard]] bool strips_accents() const { return strips_accents_; }
   // A box that every accepted feature's geometry intersects, if the filter implies one.
   [[nodiscard]] std::optional<Box> required_box() const;
   [[nodiscard]] Duration cost() const { return cost_; }  // Of accepts(), for a feature of ordinary size.
@@ -93,7 +91,7 @@ class Filter {
   size_t bytes_ = 0;
   cql::Dialect dialect_{};
   size_t slots_ = 0;
-  bool has_places_ = false, strips_accents_ = false;
+  bool has_places_ = false;
   std::vector<Box> covers_;
   std::set<std::string> properties_;
 };

@@ -73,7 +73,6 @@ class Parser {
   size_t slots = 0;
   std::set<std::string> properties;
   std::vector<Box> covers;
-  bool strips_accents = false;
 
  private:
   Status count_pass() {
@@ -217,7 +216,6 @@ class Parser {
     if (strip) TRY(expect(")"));
     found.fold_case = fold;
     found.strip_accents = strip;
-    strips_accents |= strip;
     if (auto* text = std::get_if<std::string>(&found.literal)) {
       if (fold) *text = fold_case(*text, dialect);
       if (strip) *text = strip_accents(*text);
@@ -487,7 +485,6 @@ Result<Filter> Filter::parse(std::string_view text, const std::optional<FilterFr
     filter.cost_ += per_kilobyte(1us, text.size());
   filter.dialect_ = parser.dialect;
   filter.slots_ = parser.slots;
-  filter.strips_accents_ = parser.strips_accents;
   filter.properties_ = std::move(parser.properties);
   filter.covers_ = std::move(parser.covers);
   return filter;

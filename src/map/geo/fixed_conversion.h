@@ -10,8 +10,6 @@
 
 namespace varde {
 
-inline constexpr Format kFixedConversionFormat = 4;
-
 struct FixedConversion {
   uint32_t epsg = 0;
   Bytes recipe;  // Encoded: see recipe.h.

@@ -69,8 +69,7 @@ void Replica::steer_move(Leading& leading) {
   const auto keeps_up = [&](HostId host) {
     return host == hub_.self || core_.lag(host).value_or(UINT64_MAX) <= kCaughtUpBytes;
   };
-  const auto [next, awaited] =
-      raft::next_step(members_, target, hub_.self, keeps_up, hub_.rpc.cluster_format());
+  const auto [next, awaited] = raft::next_step(members_, target, hub_.self, keeps_up);
   if (awaited.empty() && next.voters == members_.voters && !next.joint()) return take_step(leading, next);
   // A child starts with the voters of its fork, and a majority of them must get to apply it.
   if (applied_ < leading.fork_proposed || has_dependants()) return;
@@ -233,7 +232,7 @@ void Replica::learn(const Membership& roster) {
       dismissed_in_step_ = has_kept_up || core_.leading();
       owners_version_.reset();
     }
-    if (id_ == kCatalogGroup && machine_ && !has_kept_up && hub_.rpc.cluster_format() >= AskLeader::kSince) {
+    if (id_ == kCatalogGroup && machine_ && !has_kept_up) {
       if (seeking_proof_.size() == 0) {
         const Membership newest = hub_.listed_after(id_, {}, dismissal_->version).value_or(*dismissal_);
         seeking_proof_.spawn(leave_once_led_by_one_of(newest.others(hub_.self)));

@@ -412,10 +412,8 @@ void Replica::check_invariants() const {
 void Replica::send(HostId to, uint64_t members_version, uint64_t incarnation, raft::Message message) {
   const bool campaigns = std::holds_alternative<raft::RequestVote>(message.body);
   RaftMessage sent{id_, members_version, std::move(message), campaigns ? claim() : std::nullopt};
-  if (hub_.rpc.cluster_format() >= 3) {
-    sent.incarnation = incarnation;
-    sent.overrides = overrides_;
-  }
+  sent.incarnation = incarnation;
+  sent.overrides = overrides_;
   pledges_.add_to(sent, to);
   hub_.rpc.send(to, sent);
 }

@@ -159,7 +159,7 @@ class Replica final : public Group {
   [[nodiscard]] bool skips_a_fork(raft::EntryId snapshot) const;  // And so would lose keys.
   void recall_commit(raft::EntryId logged) { logged_commit_ = logged; }
   [[nodiscard]] bool has_unlogged_commit() const;  // A restart would forget that some entry is committed.
-  [[nodiscard]] std::vector<raft::EntryId> term_ends_to_tell() const;  // Of its base.
+  [[nodiscard]] const std::vector<raft::EntryId>& term_ends_of_base() const { return base_.term_ends; }
 
   // The hub's lists that it is on.
   bool to_advance = false, to_flush = false, ticking = false, deferring = false, hedging = false;

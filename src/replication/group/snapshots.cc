@@ -96,7 +96,7 @@ Task<Result<OpenSnapshot::Reply>> Snapshots::open(HostId from, OpenSnapshot requ
       outgoing.at = base.at.index;
       outgoing.files = base.checkpoint->files;
       OpenSnapshot::Reply reply{base.at, base.members, base.checkpoint->state, {}, replica->core().term()};
-      reply.term_ends = replica->term_ends_to_tell();
+      reply.term_ends = replica->term_ends_of_base();
       for (const FileHandle& each : base.checkpoint->files)
         reply.files.push_back({each->id, each->file->size()});
       ++hub_.stats.snapshots_sent;

@@ -22,7 +22,7 @@ Hosts without(Hosts hosts, const Hosts& others) {
 }
 
 Step next_step(const Membership& members, const Lineup& target, HostId leader,
-               FunctionRef<bool(HostId)> keeps_up, Format format) {
+               FunctionRef<bool(HostId)> keeps_up) {
   const Hosts joining = without(target.voters, members.voters),
               leaving = without(members.voters, target.voters);
   Membership next{.version = members.version + 1,
@@ -40,8 +40,7 @@ Step next_step(const Membership& members, const Lineup& target, HostId leader,
   // must not pass for all the voters.
   const bool drops_a_tiebreaker = !leaving.empty() && members.voters.size() % 2 == 1;
   // One voter more or fewer is one step anyway, and two voters need each other as a joint membership would.
-  const bool jointly = format >= kJointFormat &&
-                       (joining.size() + leaving.size() > 1 || drops_a_tiebreaker) &&
+  const bool jointly = (joining.size() + leaving.size() > 1 || drops_a_tiebreaker) &&
                        members.voters.size() + joining.size() > 2;
   if (jointly) {
     if (!std::ranges::all_of(joining, keeps_up)) return {next, lagging(joining)};

@@ -15,10 +15,9 @@ struct Step {
   std::vector<HostId> awaited;  // Unless this is empty, it is too early: some of these must catch up first.
 };
 
-// `members` is not joint, and has yet to reach `target`. Before kJointFormat, voters change
-// one at a time.
+// `members` is not joint, and has yet to reach `target`.
 [[nodiscard]] Step next_step(const Membership& members, const Lineup& target, HostId leader,
-                             FunctionRef<bool(HostId)> keeps_up, Format format);
+                             FunctionRef<bool(HostId)> keeps_up);
 
 [[nodiscard]] Membership after_joint(const Membership& joint);
 

@@ -19,7 +19,6 @@ class Replica;
 // To a member of a group. The reply is its membership, once it has confirmed that it leads.
 struct AskLeader {
   static constexpr Verb kVerb = 27;
-  static constexpr Format kSince = TakeStock::kSince;
   using Reply = Membership;
   GroupId group = 0;
 };

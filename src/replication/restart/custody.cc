@@ -8,7 +8,6 @@
 namespace varde::replica {
 namespace {
 
-constexpr Format kSealFormat = 4;
 constexpr Duration kSealingTime = 3s, kSealingPoll = 2ms, kAnswerTime = 1s, kQuietTime = 2s;
 constexpr Duration kSettlingTime = 2s;
 // Nodes that stop within this time are taken to stop together, and any majority of them may be the first
@@ -71,7 +70,6 @@ std::vector<HostId> Custody::custodians_for(const Replica& replica) const {
 }
 
 Task<> Custody::seal() {
-  if (hub_.rpc.cluster_format() < kSealFormat) co_return;
   co_await settle(hub_, [this](const Replica& replica) { return !custodians_for(replica).empty(); });
   if (hub_.wal.failure()) co_return;
   std::map<GroupId, SealedGroup> groups;

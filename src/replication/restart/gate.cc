@@ -40,13 +40,9 @@ void Replica::note_end_of_term() {
   term_ends_.push_back(core_.log().id(applied_));
 }
 
-std::vector<raft::EntryId> Replica::term_ends_to_tell() const {
-  return hub_.rpc.cluster_format() >= kLoggedCommitFormat ? base_.term_ends : std::vector<raft::EntryId>{};
-}
-
 // Nobody can outvote a lone voter.
 bool Replica::has_unlogged_commit() const {
-  return core_.commit() > base_.at.index && hub_.rpc.cluster_format() >= kLoggedCommitFormat &&
+  return core_.commit() > base_.at.index &&
          !(core_.log().holds(logged_commit_) && logged_commit_.index >= core_.commit()) && !lone();
 }
 

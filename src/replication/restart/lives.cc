@@ -116,7 +116,7 @@ void Lives::write_records() {
 }
 
 void Lives::note_format(Format format) {
-  if (format < 3 || format <= current_.format) return;
+  if (format <= current_.format) return;
   current_.format = format;
   wal_.append(current_);
 }

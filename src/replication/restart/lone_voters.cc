@@ -234,8 +234,7 @@ void LoneVoters::receive(HostId from, const RollCall& call) {
     } else {
       continue;
     }
-    if ((!is_later || hub_.tombstone(group) != nullptr) && hub_.rpc.cluster_format() >= 3)
-      answer.lacking.insert(group);
+    if (!is_later || hub_.tombstone(group) != nullptr) answer.lacking.insert(group);
   }
   hub_.rpc.send(from, answer);
 }

@@ -5,7 +5,8 @@
 namespace varde::replica {
 namespace {
 
-constexpr const char* kSeenMark = "overridden";
+constexpr Format kMarksFormat = 5;
+constexpr const char *kSeenMark = "overridden", *kUninformedMark = "uninformed";
 constexpr std::string_view kLaterMark = "after-override-", kMissedMark = "missed-override-";
 constexpr Duration kAnswerTime = 1s, kCataloguePatience = 10s;
 constexpr Duration kLongestUninformed = 3s;  // The catalogue may need this very host to get a leader.
@@ -25,10 +26,14 @@ Marks::Marks(Hub& hub) : hub_(hub) {
 Status Marks::read(Format last_run) {
   for (std::string& name : TRY(hub_.env.disk().list())) {
     seen_ |= name == kSeenMark;
+    must_ask_ |= name == kUninformedMark;
     if (name.starts_with(kLaterMark) || name.starts_with(kMissedMark)) files_.insert(std::move(name));
   }
-  must_ask_ = !seen_ && kFirstFormat < last_run && last_run < TakeStock::kSince;
-  return Done{};
+  if (must_ask_ || seen_ || last_run <= kFirstFormat || last_run >= kMarksFormat) return Done{};
+  // The log is about to name a later format, and the catalogue may not answer before the next start.
+  must_ask_ = true;
+  TRY(hub_.env.disk().create(kUninformedMark));
+  return hub_.env.disk().sync();
 }
 
 bool Marks::is_informed() {
@@ -39,7 +44,9 @@ bool Marks::is_informed() {
 }
 
 Task<> Marks::inform() {
-  if (co_await refresh()) must_ask_ = false;
+  if (!co_await refresh()) co_return;
+  must_ask_ = false;
+  std::ignore = hub_.env.disk().remove(kUninformedMark);
 }
 
 Task<Status> Marks::refresh() {
@@ -79,8 +86,7 @@ void Marks::hear(const OverridesKnown& known) {
 // Such a copy may outrank the shard that went on without it. No leader would then call, and bring it to the
 // gate.
 void Marks::secure_leaderless_copies() {
-  if (hub_.rpc.cluster_format() < TakeStock::kSince || hub_.env.now() < heard_at_ + kLongestLeaderless)
-    return;
+  if (hub_.env.now() < heard_at_ + kLongestLeaderless) return;
   for (const auto& [id, replica] : hub_.replicas()) {
     if (missed_an_earlier_override(id) && replica->leader() == kNoHost && replica->machine() != nullptr &&
         !replica->core().lost_data())

@@ -15,7 +15,6 @@ class Hub;
 // To every host whose stock an override has taken, before that gives up any disk.
 struct NoteOverride {
   static constexpr Verb kVerb = 26;
-  static constexpr Format kSince = TakeStock::kSince;
   using Reply = Done;
 };
 

@@ -13,7 +13,6 @@ class Hub;
 // From a host to itself, once later leaders have all the group's keys and the catalogue has been refreshed.
 struct AskWhetherOusted {
   static constexpr Verb kVerb = 49;
-  static constexpr Format kSince = 5;
   using Reply = bool;  // Neither a merge nor an override accounts for its end.
   GroupId group = 0;
   uint64_t first_key = 0;
@@ -22,7 +21,6 @@ struct AskWhetherOusted {
 // To the leader of `holder`, which confirms that it leads and has the key.
 struct AskWhetherAbsorbed {
   static constexpr Verb kVerb = 50;
-  static constexpr Format kSince = 5;
   using Reply = bool;
   GroupId holder = 0;
   uint64_t key = 0;

@@ -18,7 +18,6 @@ constexpr bool is_of_an_earlier_release(uint64_t override_name) { return overrid
 // From a host to itself, again and again, if its copy of the catalogue has any.
 struct OverridesKnown {
   static constexpr Verb kVerb = 29;
-  static constexpr Format kSince = 5;
   std::set<uint64_t> names;
   bool at_start = false;  // They are as the disk had them.
 };
@@ -26,7 +25,6 @@ struct OverridesKnown {
 // From a host to itself. The reply is as of the catalogue's leader.
 struct AskOverrides {
   static constexpr Verb kVerb = 30;
-  static constexpr Format kSince = 5;
   using Reply = std::set<uint64_t>;
 };
 

@@ -16,10 +16,9 @@ namespace varde::replica {
 // leap too.
 inline constexpr uint64_t kLostVersions = 1 << 16;
 
-// To any host whose own program knows it, so that it also works before the cluster's format has risen.
+// To any host.
 struct TakeStock {
   static constexpr Verb kVerb = 17;
-  static constexpr Format kSince = 5;
   struct Copy {
     raft::EntryId last;
     Membership members;  // The latest in its log. A blank replica has no voters.

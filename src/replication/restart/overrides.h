@@ -14,7 +14,6 @@ class Hub;
 // To each elector. The reply names the groups in which it has become the heir.
 struct GiveMandates {
   static constexpr Verb kVerb = 18;
-  static constexpr Format kSince = TakeStock::kSince;
   using Reply = std::set<GroupId>;
   uint64_t name = 0;  // As in Group::overrides().
   std::map<GroupId, Mandate> mandates;

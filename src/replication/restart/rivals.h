@@ -9,7 +9,6 @@ namespace varde::replica {
 // From a leader that is about to give up keys to later leaders. Only ever sent to the host itself.
 struct YieldToRivals {
   static constexpr Verb kVerb = 24;
-  static constexpr Format kSince = 5;
   using Reply = bool;  // False while its copy has yet to be set aside.
   GroupId group = 0;
 };
@@ -18,7 +17,6 @@ struct YieldToRivals {
 // The group's fork is therefore in no committed log. It may need to be told again.
 struct Disown {
   static constexpr Verb kVerb = 31;
-  static constexpr Format kSince = 5;
   using Reply = Done;
   GroupId group = 0;
 };

@@ -12,7 +12,6 @@ inline constexpr std::string_view kHasSetAside = "it has set aside";
 // Who has these keys now, which `group` had at that epoch? Only ever sent to the host itself.
 struct AskSuccessors {
   static constexpr Verb kVerb = 25;
-  static constexpr Format kSince = 5;
   // If confirmed leaders have them all, the version of its membership, or kDissolved if it is not among them.
   using Reply = std::optional<uint64_t>;
   GroupId group = 0;
@@ -23,7 +22,6 @@ struct AskSuccessors {
 // To any host: does it keep a copy of some of these keys that an override could go on from?
 struct AskAside {
   static constexpr Verb kVerb = 28;
-  static constexpr Format kSince = 5;
   using Reply = bool;
   uint64_t begin = 0, end = 0;
 };

@@ -9,9 +9,9 @@ constexpr size_t kMostGroups = 8;
 
 class Chaos {
  public:
-  Chaos(uint64_t seed, NodeId replicas, Format format = kFirstFormat)
+  Chaos(uint64_t seed, NodeId replicas, bool with_standbys = false)
       : replicas_(replicas),
-        format_(format),
+        with_standbys_(with_standbys),
         cluster_(replicas_, kNodes, seed),
         random_(cluster_.world.random()) {
     if (random_.chance(0.6)) {
@@ -59,9 +59,8 @@ class Chaos {
       if (choice < 2) {
         std::set<HostId> voters;
         while (voters.size() < replicas_) voters.insert(host(any_node()));
-        cluster_.rpc(node).learn_format(format_);
         Lineup target{{voters.begin(), voters.end()}};
-        if (format_ >= kJointFormat) target.standbys = {host(any_node()), host(any_node()), host(any_node())};
+        if (with_standbys_) target.standbys = {host(any_node()), host(any_node()), host(any_node())};
         machine->group().move_to(std::move(target));
       } else if (choice < 4) {
         machine->group().hand_over(host(any_node()));
@@ -143,7 +142,7 @@ class Chaos {
   }
 
   NodeId replicas_;
-  Format format_;
+  bool with_standbys_;
   Cluster cluster_;
   Random& random_;
   NodeId unlucky_ = any_node();
@@ -163,7 +162,7 @@ TEST(Chaos, HistoriesAgreeAndEveryGroupRecovers) {
     SCOPED_TRACE(fmt::format("VARDE_SEEDS={}", seed));
     Chaos(seed, seed % 4 == 0 ? 5 : 3).run();
     Chaos(seed, 1).run();
-    Chaos(seed, std::array{3, 1, 3, 5}[seed % 4], kJointFormat).run();
+    Chaos(seed, std::array{3, 1, 3, 5}[seed % 4], /*with_standbys=*/true).run();
   }
 }
 

@@ -16,9 +16,8 @@ class Seal : public testing::Test {
     EXPECT_TRUE(cluster_.write());
   }
 
-  sim::SimDisk::Image stop(NodeId node, Crash how = Crash::power, Format format = kFormat) {
+  sim::SimDisk::Image stop(NodeId node, Crash how = Crash::power) {
     world_.run_for(2s);
-    cluster_.rpc(node).learn_format(format);
     const auto in_order = [&]() -> Task<Done> {
       co_await cluster_.replicas(node).retire();
       co_await cluster_.replicas(node).seal();
@@ -93,12 +92,6 @@ TEST_F(Seal, IsMadeBesideANodeThatWasStoppedLongAgo) {
   stop(2);
   cluster_.start(2);
   EXPECT_TRUE(takes_writes());
-}
-
-TEST_F(Seal, IsNotMadeDuringAnUpgrade) {
-  stop(2, Crash::power, 3);
-  cluster_.start(2);
-  EXPECT_FALSE(takes_writes());
 }
 
 TEST_F(Seal, DoesNotSpeakForALaterPowerCut) {

@@ -73,7 +73,10 @@ TEST(FullDisk, OfBothFollowersStillTakesSmallEntries) {
   for (const NodeId id : {2, 3})
     cluster.disk(id).faults.capacity = cluster.disk(id).used_bytes() + (12 << 20);
   cluster.world.run_for(2s);
-  EXPECT_TRUE(cluster.write()) << cluster.describe(kGroup);
+  EXPECT_TRUE(cluster.write().is(Errc::disk_full));
+  Group& group = *cluster.replicas(cluster.leader()).find(kGroup);
+  EXPECT_TRUE(cluster.finish(group.propose(encode(cluster.command()), /*urgent=*/true)))
+      << cluster.describe(kGroup);
 }
 
 TEST(FullDisks, KeepRaisingTheirCeilingsAndRememberThem) {

@@ -12,7 +12,6 @@ class Joint : public testing::Test {
     ASSERT_TRUE(cluster_.write());
     cluster_.world.run_for(1s);
     ASSERT_EQ(cluster_.await_leader(), 1);
-    cluster_.rpc(1).learn_format(kJointFormat);
   }
 
   Group& group(NodeId node) { return *cluster_.replicas(node).find(kGroup); }

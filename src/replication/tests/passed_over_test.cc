@@ -10,7 +10,6 @@ namespace {
 class PassedOver : public testing::Test {
  protected:
   void SetUp() override {
-    for (const NodeId node : {1, 2, 3}) cluster_.rpc(node).learn_format(kLoggedCommitFormat - 1);
     ASSERT_TRUE(cluster_.write());
     cluster_.crash(1);  // So that it does not lead, and knows the term of the lost commit.
     ASSERT_TRUE(cluster_.write());
@@ -32,6 +31,10 @@ class PassedOver : public testing::Test {
           [](Group& group, Machine* /*machine*/) { dynamic_cast<Replica&>(group).trust(); });
     }
     ASSERT_TRUE(cluster_.write());
+    cluster_.format = kFormat;
+    for (const NodeId node : {1, 2}) cluster_.crash(node);
+    for (const NodeId node : {1, 2}) cluster_.start(node);
+    ASSERT_TRUE(cluster_.write());
   }
 
   bool keeps_its_copy(Duration catalogue_takes) {
@@ -50,7 +53,7 @@ class PassedOver : public testing::Test {
     co_return AskOverrides::Reply{1};
   }
 
-  Cluster cluster_;
+  Cluster cluster_{3, 3, 1, Cluster::small_limits(), kOldestServedFormat - 1};
 };
 
 TEST_F(PassedOver, KeepsItsCopyIfTheCatalogueAnswers) { EXPECT_TRUE(keeps_its_copy(1s)); }

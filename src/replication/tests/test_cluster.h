@@ -134,8 +134,8 @@ class Cluster {
 
   // Nodes 1 to `voters` found kGroup.
   explicit Cluster(NodeId voters = 3, NodeId nodes = 3, uint64_t seed = 1,
-                   ReplicaOptions options = small_limits())
-      : world(seed), options_(std::move(options)) {
+                   ReplicaOptions options = small_limits(), Format format = kFormat)
+      : world(seed), format(format), options_(std::move(options)) {
     spdlog::set_level(std::getenv("VARDE_LOG") != nullptr ? spdlog::level::debug : spdlog::level::off);
     options_.verify_file = [](const File& file) -> Status {
       TRY(ListMachine::load(file));
@@ -165,7 +165,7 @@ class Cluster {
     ReplicaOptions options = options_;
     options.replaces_a_disk = replaced_.erase(node) > 0;
     options.node.precedence = precedences[node];
-    programs_[node] = std::make_unique<Program>(env(node), oracle, options);
+    programs_[node] = std::make_unique<Program>(env(node), oracle, options, format);
     return replicas(node).recover();
   }
 
@@ -249,13 +249,14 @@ class Cluster {
   }
 
   sim::World world;
+  Format format;                           // The newest that the nodes know when they next start.
   std::map<NodeId, uint64_t> precedences;  // Of the folders that the nodes next start from.
   Oracle oracle;
 
  private:
   struct Program {
-    Program(sim::SimEnv& env, Oracle& oracle, const ReplicaOptions& options)
-        : rpc(env, env.id()),
+    Program(sim::SimEnv& env, Oracle& oracle, const ReplicaOptions& options, Format format)
+        : rpc(env, env.id(), format),
           files(env),
           replicas(rpc, files, options,
                    [&](Group& group, const Checkpoint* from) -> Result<std::unique_ptr<Machine>> {

@@ -23,7 +23,6 @@ void Ceilings::recover(CeilingRecord record) {
   if (const Timestamp spare = spare_.start(); spare > record.ceiling)
     record = {spare, std::max(record.clock, spare - kLogged)};
   if (record.clock == kNever || !enforced("durable-ceiling")) return;
-  rpc_.learn_format(kHostCeilingFormat);
   logged_ = record;
   inherited_ = record.ceiling;
   rpc_.clock().observe(record.clock);
@@ -34,7 +33,6 @@ void Ceilings::write_record() {
 }
 
 void Ceilings::log(Timestamp floor) {
-  if (rpc_.cluster_format() < kHostCeilingFormat) return;
   lives_.note_format(rpc_.cluster_format());
   logged_ = {std::max(logged_.ceiling, floor), rpc_.clock().now()};
   write_record();

@@ -46,8 +46,7 @@ void Pledges::add_to(RaftMessage& message, HostId to) {
     // It may have forgotten what it promised.
     message.floor = std::max(own_floor, hub_.ceilings.most_asked());
   } else if (is_any_of<raft::Appended, raft::Rejected, raft::Confirmed>(inner) &&
-             inner.term == core_.term() && core_.sound() && !core_.blank() &&
-             hub_.rpc.cluster_format() >= kHostCeilingFormat) {
+             inner.term == core_.term() && core_.sound() && !core_.blank()) {
     given_to_ = to;
     given_ = {core_.term(), hub_.ceilings.pledge_to(to)};
     message.pledge = given_.name;

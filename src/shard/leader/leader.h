@@ -84,7 +84,6 @@ class Leader {
   // About twice a second. `long_ago` is cluster time from before any request that can still be running.
   void tick(Timestamp long_ago);
   [[nodiscard]] ShardReport report() const;
-  void keep_ceiling_ahead() { tenure_.under_ceiling(clock_.now()); }
   Demand& demand() { return demand_; }
 
   // For its host's overview.

@@ -80,13 +80,8 @@ Task<Result<RestoreRequest::Reply>> Leader::serve(const RestoreRequest& request)
   const Restoring progress = request.arriving != 0 ? Restoring::never
                              : is_last             ? Restoring::ended
                                                    : Restoring::under_way;
-  const command::Restore restore{request.key,
-                                 request.versions,
-                                 request.at,
-                                 request.edition,
-                                 request.copy_bytes,
-                                 catalog_.format() >= kHistoryFormat ? progress : Restoring::never,
-                                 catalog_.format() >= 4};
+  const command::Restore restore{request.key,        request.versions, request.at, request.edition,
+                                 request.copy_bytes, progress,         true};
   CO_TRY(co_await tenure_.await(group_.propose(tenure_.entry_for(restore))));
   if (ledger().epoch != epoch || ledger().frozen) co_return Error{Errc::moved, "it split or merged"};
   co_return RestoreRequest::Reply{ledger().keys.end};

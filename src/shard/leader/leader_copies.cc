@@ -20,7 +20,7 @@ Task<Result<InventoryRequest::Reply>> Leader::serve(const InventoryRequest& requ
   CO_TRY(co_await admit(request.key, at, any, [&] { return state_.fold_some(); }));
   InventoryRequest::Reply reply{
       .begin = ledger().keys.begin, .end = ledger().keys.end, .lost = ledger().lost, .at = at};
-  if (catalog_.format() >= 5) reply.newest = ledger().newest;
+  reply.newest = ledger().newest;
   for (const auto& [layer, info] : state_.store().layers()) {
     if (layer.space != kLiveMap && !is_staging(layer.space) && info.rows > 0) reply.layers.push_back(layer);
   }

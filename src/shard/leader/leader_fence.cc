@@ -28,16 +28,14 @@ Task<Result<RevisionRequest::Reply>> Leader::serve(const RevisionRequest& reques
       (!request.collection || fence.changed_since(*request.collection, request.revision))};
 }
 
-// Its replicas must agree on which rows to drop, and on when a copy has had its last page. Before format 4,
-// whoever changed the catalogue may also have died before telling the shards.
+// Its replicas must agree on which rows to drop, and on when a copy has had its last page.
 void Leader::keep_fence_current() {
   const Definitions& known = catalog_.view().definitions;
   if (ledger().fence.revision >= known.revision || !tenure_.serving()) return;
   const auto is_deleted = [&](const auto& layer) {
     return layer.first.is_of_a_collection() && known.is_deleted(layer.first.collection);
   };
-  if (catalog_.format() < kHostFenceFormat || std::ranges::any_of(state_.store().layers(), is_deleted) ||
-      !open_to_pages(known, state_).empty())
+  if (std::ranges::any_of(state_.store().layers(), is_deleted) || !open_to_pages(known, state_).empty())
     group_.propose(tenure_.entry_for(command::Fence{known}), /*urgent=*/true);
 }
 

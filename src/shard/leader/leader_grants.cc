@@ -61,7 +61,7 @@ void Leader::grant_now_and_then() {
   if (searches_since_grant_ < kSearchesToAGrant || env_.now() < next_unasked_grant_) return;
   searches_since_grant_ = 0;
   next_unasked_grant_ = env_.now() + kUnaskedGap;
-  if (catalog_.format() < kGrantsFormat || group_.members().voters.size() == 1) return;
+  if (group_.members().voters.size() == 1) return;
   std::optional<Grant> given = grant();
   if (!given) return;
   const Granted message{*std::move(given)};

@@ -32,9 +32,6 @@ Task<Result<VersionsRequest::Reply>> Leader::serve(const VersionsRequest& reques
     VersionList::Step step;
     if (evaluator.attempt(state_.store(), [&] { step = list.look(state_.store(), list.reply.since); })) {
       if (step.stubs) co_return no_longer_whole();
-      if (catalog_.format() < 4) {
-        for (PastVersion& version : step.versions) version.pick.reset();
-      }
       if (list.take(std::move(step))) co_return std::move(list.reply);
     }
     if (evaluator.missed() || evaluator.meter().spent()) CO_TRY(co_await next_slice(request.key, evaluator));
@@ -42,8 +39,6 @@ Task<Result<VersionsRequest::Reply>> Leader::serve(const VersionsRequest& reques
 }
 
 Task<Result<CommitRequest::Reply>> Leader::serve(const CommitRequest& request) {
-  if (request.batch != 0 && catalog_.format() < kWholeBatchesFormat)
-    co_return Error{Errc::moved, "a batch cannot be reverted until every node has been upgraded"};
   const uint64_t epoch = ledger().epoch;
   clock_.observe(request.at);
   concurrency_.lock_all(request.at);
@@ -67,7 +62,6 @@ Task<Result<CommitRequest::Reply>> Leader::serve(const CommitRequest& request) {
     CO_TRY(co_await next_slice(request.key, evaluator));
   }
   if (scan.stubs) co_return no_longer_whole();
-  if (catalog_.format() < 4) scan.reply.replaced_bytes = 0;
   co_return std::move(scan.reply);
 }
 

@@ -16,7 +16,6 @@ namespace {
 constexpr Duration kReadPatience = 1s;   // Then the router looks for another leader, or asks again.
 constexpr size_t kFetchBytes = 1 << 20;  // The row that passes this is a reply's last.
 constexpr size_t kFetchAhead = 32;
-constexpr Duration kRecentTime = 1s;
 // A review ends early after both. One that was only held up has few slices, and so earns no time.
 constexpr Duration kPartOfAReview = 1s;
 constexpr int kSlicesInAPart = 2;
@@ -44,9 +43,7 @@ Timestamp beneath_unacknowledged(const Concurrency& concurrency, const Region& r
 
 Soon<Result<Timestamp>> Leader::choose_time(Key key, ReadTime time, const Blocks& blocks,
                                             const std::optional<Witness>& witness) {
-  if (time.mode == ReadTime::Mode::exact ||
-      (time.mode == ReadTime::Mode::current && tenure_.was_lately_confirmed()))
-    return take_time(time);
+  if (time.mode == ReadTime::Mode::exact || time.mode == ReadTime::Mode::current) return take_time(time);
   return confirm_time(key, time, blocks, witness);
 }
 
@@ -145,10 +142,6 @@ Task<Result<SearchReply>> Leader::serve(const SearchRequest& request) {
   const Predicate& read = *CO_TRY(co_await compiler_.predicate_of(request, compiled));
   if (request.bulky) co_await give_way(env_);
   CO_TRY(tenure_.owns(request.key));
-  // A coordinator's exact time may be what it takes for the present.
-  if (request.time.mode == ReadTime::Mode::exact && clock_.now() < request.time.at + kRecentTime &&
-      !tenure_.was_lately_confirmed())
-    CO_TRY(co_await tenure_.confirm());
   const CollectionId collection = request.query.collection;
   const Region map = Region::of({kLiveMap, request.kind, collection}, read);
   const Blocks writes_map(map);

@@ -37,7 +37,7 @@ void Leader::tick(Timestamp long_ago) {
 
 Task<> Leader::recover(TxnId txn) {
   concurrency_.find(txn)->recovering = true;
-  const Status outcome = co_await resolver_.recover(txn, *ledger().prepared.at(txn), catalog_.format());
+  const Status outcome = co_await resolver_.recover(txn, *ledger().prepared.at(txn));
   if (Pending* pending = concurrency_.find(txn)) {
     pending->recovering = false;
     if (!outcome) concurrency_.set_trouble(*pending, outcome.error().detail);

@@ -186,7 +186,7 @@ Leader::Cast Leader::accept(VoteKey key, Vote vote, Pending& pending, std::share
   demand_.note_commit(pending.bounds ? first_key(*pending.bounds) : key.key, part.writes.size());
   Future<Status> applied = group_.propose(tenure_.entry_for(command::Accept{
       key.txn, vote.window, for_the_log(std::move(logged)), std::exchange(pending.replaced, {}),
-      retries_horizon_of(catalog_.view(), catalog_.format(), state_.store())}));
+      retries_horizon_of(catalog_.view(), state_.store())}));
   if (applied.ready()) return {std::move(vote), std::move(applied)};
   if (pending.alone()) vote.kind = committed;
   if (part.landing) group_.hurry();  // It is in many people's way, in all of its shards.

@@ -6,15 +6,6 @@ namespace varde {
 namespace {
 
 constexpr Duration kReplicationPatience = 2s;
-constexpr Duration kStalest = 2s;
-
-// Before format 4, a leader logs a ceiling so far ahead of its reads. Cluster time leaps by up to this at a
-// failover. Where places are cut finely, most shards are read only now and then, and each such read would
-// wait for the log.
-Duration ceiling_lead(const Catalog& catalog) {
-  const Duration longest = std::max<Duration>(2s, catalog.view().settings.recent_window / 10);
-  return std::min<Duration>(2s * static_cast<int64_t>(catalog.breadth()), longest);
-}
 
 bool may_follow(Phase now, Phase next) {
   using enum Phase;
@@ -109,35 +100,11 @@ void Tenure::report_damage(const Damaged& damage) {
   if (phase_ != Phase::resigned) group_.report_damage(damage.what());
 }
 
-Task<Status> Tenure::confirm() {
-  const Instant began = env_.now();
-  const Timestamp began_on_the_wall = env_.wall_clock();
-  CO_TRY(co_await await(group_.confirm()));
-  if (began >= confirmed_at_) {
-    confirmed_at_ = began;
-    confirmed_on_the_wall_ = began_on_the_wall;
-  }
-  co_return Done{};
-}
-
-// A ceiling that is no further ahead says as much, since a majority raised it. While reads keep coming, none
-// waits.
-bool Tenure::was_lately_confirmed() {
-  if (catalog_.format() >= kHostCeilingFormat) return true;
-  if (ceiling_lead(catalog_) <= kStalest && state_.ledger().ceiling <= clock_.now() + kStalest) return true;
-  if (env_.now() > confirmed_at_ + kStalest || env_.wall_clock() > confirmed_on_the_wall_ + kStalest)
-    return false;
-  if (env_.now() > std::max(confirmed_at_ + kStalest / 2, next_confirmation_)) {
-    next_confirmation_ = env_.now() + kStalest / 2;
-    spawn([](Tenure& tenure) -> Task<> { std::ignore = co_await tenure.confirm(); }(*this));
-  }
-  return true;
-}
+Task<Status> Tenure::confirm() { co_return co_await await(group_.confirm()); }
 
 bool Tenure::under_ceiling(Timestamp at) {
   if (!enforced("ceiling")) return true;
   if (lowering_ceiling()) return false;
-  if (catalog_.format() < kHostCeilingFormat) return under_logged_ceiling(at);
   // The heirs of its keys know only the ceiling that it has just logged.
   if (phase_ == Phase::changing) return false;
   std::optional<Future<Done>> change = group_.await_ceiling(at);
@@ -151,21 +118,10 @@ Task<> Tenure::wake_at(Future<Done> change) {
   waiters_.wake(kProgress);
 }
 
-bool Tenure::under_logged_ceiling(Timestamp at) {
-  const Timestamp ceiling = state_.ledger().ceiling;
-  const Duration lead = ceiling_lead(catalog_);
-  if (serving() && at + lead / 2 > std::max(ceiling, ceiling_asked_)) {
-    const Timestamp wanted = clock_.now() + lead;
-    if (!group_.propose_lazily(entry_for(command::RaiseCeiling{wanted})).ready()) ceiling_asked_ = wanted;
-  }
-  return at <= ceiling;
-}
-
 bool Tenure::lower_ceiling() {
   VARDE_CHECK(phase_ == Phase::changing || phase_ == Phase::handing_over);
   if (group_.propose(entry_for(command::LowerCeiling{clock_.now()}), /*urgent=*/true).ready()) return false;
   ++lowerings_;
-  ceiling_asked_ = kNever;
   return true;
 }
 

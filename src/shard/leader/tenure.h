@@ -52,8 +52,6 @@ class Tenure {
   void report_damage(const Damaged& damage);
 
   Task<Status> confirm();  // As Group::confirm().
-  // Whether a read of the present may do without that, and still miss the commits of a few seconds at most.
-  bool was_lately_confirmed();
 
   // Whether a read at `at` may be served. Keeps the ceiling ahead of it.
   bool under_ceiling(Timestamp at);
@@ -65,7 +63,6 @@ class Tenure {
  private:
   Task<> guarded(Task<> task);
   Task<> wake_at(Future<Done> change);
-  bool under_logged_ceiling(Timestamp at);
 
   Env& env_;
   ClusterClock& clock_;
@@ -77,11 +74,6 @@ class Tenure {
   Phase phase_ = Phase::serving;
   WaitQueue waiters_{env_};
   bool awaits_ceiling_ = false;
-  Timestamp ceiling_asked_{};
-  // When the last confirmation began. Only the wall clock may have run while the machine was suspended.
-  Instant confirmed_at_ = env_.now();
-  Timestamp confirmed_on_the_wall_ = env_.wall_clock();
-  Instant next_confirmation_;
   int lowerings_ = 0;  // On their way into the log.
   std::optional<Scope> scope_{std::in_place};
 };

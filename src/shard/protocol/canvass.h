@@ -6,8 +6,6 @@
 
 namespace varde {
 
-inline constexpr Format kCanvassFormat = 4;
-
 // Tells whether some ranges cover every key exactly once, without listing them. Each adds the hash of its end
 // and subtracts that of its beginning, so that neighbours cancel.
 struct Coverage {

@@ -5,8 +5,6 @@
 
 namespace varde {
 
-inline constexpr Format kHostFenceFormat = 4;
-
 // Answered once the host has these definitions or newer ones on its disk, as the fence of all its shards.
 struct HostFenceRequest {
   static constexpr Verb kVerbOfTree = 140;

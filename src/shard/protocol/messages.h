@@ -87,8 +87,6 @@ struct SearchRequest {
   [[nodiscard]] bool needs_witness() const { return time.mode == ReadTime::Mode::fresh || time.is_a_guess; }
 };
 
-inline constexpr Format kGrantsFormat = 2;
-
 // A region lock on a whole shard, and what a follower needs to answer beneath it: every commit to these keys
 // at or below `until` is in the group's log up to `index`, or else is one of the unsettled parts.
 // That is true for ever, whoever leads.

@@ -8,8 +8,6 @@
 
 namespace varde {
 
-inline constexpr Format kWholeBatchesFormat = 5;  // Earlier leaders tell only a part of what a batch did.
-
 // What one commit did to a feature.
 struct PastVersion {
   Timestamp commit{};

@@ -5,8 +5,6 @@
 
 namespace varde {
 
-inline constexpr Format kStandingGrantsFormat = 4;
-
 // To the asker's own host, for a search that crosses into a shard that it follows. The reply is the newest
 // recent time at which it can answer there without asking anyone, or kNever.
 struct CoverRequest {

@@ -10,7 +10,6 @@ namespace varde {
 // To the leader of a wide commit's anchor, which alone knows all its parts.
 struct PartsRequest {
   static constexpr Verb kVerb = 118;
-  static constexpr Format kSince = 5;
   using Reply = std::vector<Key>;  // The others. None unless it is prepared.
   Key key = 0;
   TxnId txn;

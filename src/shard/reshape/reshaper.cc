@@ -75,7 +75,6 @@ uint64_t features_to_hold(const Store& store) {
 
 // No ledger says when keys were lost, so the catalogue must know before any shard answers for them again.
 Task<Status> record_loss(Rpc& rpc, Catalog& catalog, KeyRange keys) {
-  if (catalog.format() < kTearsFormat) co_return Done{};
   std::vector<Tear> tears;
   for (const auto& [name, collection] : catalog.view().collections)
     tears.push_back(tear_of_lost_keys(collection.id, keys, rpc.clock().now()));
@@ -110,14 +109,13 @@ void Reshaper::applied(const Command& command) {
 }
 
 void Reshaper::look_for_successors() {
-  superseded_ = catalog_.format() >= kSupersessionFormat && !ledger().frozen &&
-                !successors_of({group_.id(), ledger().keys, ledger().epoch}, router_.map()).empty();
+  superseded_ =
+      !ledger().frozen && !successors_of({group_.id(), ledger().keys, ledger().epoch}, router_.map()).empty();
   if (!superseded_ && !watching_) lost_area_.reset();
 }
 
 bool Reshaper::awaits_acceptance(const command::Reclaim& reclaim) {
   const KeyRange keys{key_after(ledger().keys), reclaim.end};
-  if (catalog_.release().format < 4) return false;
   if (!lost_area_ || lost_area_->keys != keys) {
     spdlog::error("no disk has the keys from {:x} to {:x}: see `varde status`", keys.begin, keys.end);
     lost_area_ = router_.lost_areas().add({group_.id(), keys});
@@ -129,8 +127,7 @@ Task<> Reshaper::answer_successors() {
   answering_ = true;
   const ShardInfo shard = describe_shard(group_, ledger());
   // A leader that has been deposed has successors too.
-  const bool has_every_fork =
-      catalog_.format() >= replica::Disown::kSince && !may_have_lost_epochs_ && group_.overrides().empty();
+  const bool has_every_fork = !may_have_lost_epochs_ && group_.overrides().empty();
   AnswerToSuccessors found;
   if (co_await tenure_.await(group_.confirm()))
     found = co_await answer_to_successors(rpc_, router_, catalog_, shard, has_every_fork);
@@ -226,9 +223,7 @@ void Reshaper::consider() {
   if (!tenure_.serving() || answering_) return;
   look_for_successors();
   if (superseded_) return tenure_.spawn(answer_successors());
-  if (!watching_ && catalog_.format() >= replica::AskAside::kSince &&
-      !catalog_.view().history.unmended().empty())
-    tenure_.spawn(watch_neighbour());
+  if (!watching_ && !catalog_.view().history.unmended().empty()) tenure_.spawn(watch_neighbour());
   // A split now could take the epoch of a lost one, and no route would give way to the other.
   may_have_lost_epochs_ |= !group_.overrides().empty();
   const auto is_mended = [&mended = catalog_.view().history.overrides](uint64_t name) {
@@ -402,8 +397,8 @@ Task<Result<ShardInfo>> Reshaper::serve(const AbsorbRequest& request) {
   if (!absorbed() && beside() && !declined()) {
     Status taken = busy();
     if (!awaits_mending()) {
-      taken = co_await request_reshape(command::Absorb{request.key, request.frozen, request.epoch,
-                                                       request.ledger, request.rows, catalog_.format() >= 3});
+      taken = co_await request_reshape(
+          command::Absorb{request.key, request.frozen, request.epoch, request.ledger, request.rows, true});
     }
     CO_TRY(tenure_.owns(request.key));
     // A part that is prepared here may be waiting for a vote of the frozen shard, which gives none.

@@ -83,7 +83,7 @@ Key end_of_orphans(KeyRange keys, const Holdings& holdings) {
 
 // An override can still bring such keys back.
 Task<bool> may_be_set_aside(Rpc& rpc, Catalog& catalog, KeyRange keys) {
-  if (keys.begin == keys.end || catalog.format() < replica::AskAside::kSince) co_return false;
+  if (keys.begin == keys.end) co_return false;
   std::vector<Task<Result<bool>>> calls;
   for (const HostId host : catalog.hosts())
     calls.push_back(rpc.call(host, replica::AskAside{keys.begin, keys.end}, kAnswerTime));

@@ -24,8 +24,6 @@
 
 namespace varde {
 
-inline constexpr Format kSupersessionFormat = 3;
-
 // To a shard's leader, which confirms that it leads.
 struct OwnerRequest {
   static constexpr Verb kVerb = 112;

@@ -7,7 +7,6 @@
 namespace varde {
 namespace {
 
-constexpr Format kCodedPartsFormat = 2;
 constexpr size_t kLargestCoded = 16 << 10;
 constexpr size_t kManyRows = 1024, kPreviewedRows = 256;  // Fewer rows would make a poor dictionary.
 constexpr Duration kPatience = kVoteWait / 4;             // The other parts may be prepared meanwhile.
@@ -23,7 +22,7 @@ void charge_for(const Bytes& image) { charge(300ns + per_kilobyte(1us, image.siz
 
 bool is_worth_coding(const Part& part, const Catalog& catalog) {
   const size_t many = std::clamp<size_t>(catalog.view().settings.shard_features / 16, 1, kManyRows);
-  return part.writes.size() >= many && catalog.format() >= kCodedPartsFormat &&
+  return part.writes.size() >= many &&
          std::cmp_greater_equal(std::ranges::count_if(part.writes, can_be_coded), many);
 }
 

@@ -83,8 +83,8 @@ bool may_lack(const CatalogView& view, const ShardState& state, Timestamp at, co
   return at < whole_from && !history_kept(view, state.ledger(), at, box_of(row.id.home), row.layer);
 }
 
-Timestamp retries_horizon_of(const CatalogView& view, Format format, const Store& store) {
-  return format >= 2 && view.edition >= store.cleaned_edition() ? view.retries_horizon : kForever;
+Timestamp retries_horizon_of(const CatalogView& view, const Store& store) {
+  return view.format >= 2 && view.edition >= store.cleaned_edition() ? view.retries_horizon : kForever;
 }
 
 bool behind_clean_up(const CatalogView& view, const ShardState& state, Timestamp at) {

@@ -31,8 +31,8 @@ bool may_lack(const CatalogView& view, const ShardState& state, Timestamp at, co
 // or may have more of it from a restore than this one knows.
 bool behind_clean_up(const CatalogView& view, const ShardState& state, Timestamp at);
 
-// No retry record that began after this has been dropped here. kForever if that cannot be told, or sent.
-Timestamp retries_horizon_of(const CatalogView& view, Format format, const Store& store);
+// No retry record that began after this has been dropped here. kForever if that cannot be told.
+Timestamp retries_horizon_of(const CatalogView& view, const Store& store);
 
 // The collections here that may have arrived by `known`, while this replica's log may yet bring pages of
 // them. None follows a logged fence that has the collection.

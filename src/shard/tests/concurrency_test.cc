@@ -7,8 +7,6 @@ namespace {
 TEST_F(Transcript, AReaderWaitsOnlyForWhatIsWrittenInItsRegion) {
   play(R"(
 1 search first 0 9
-    log: RaiseCeiling
-2 apply
     first: 0 found at 1
 3 vote a 1 wide
     log: Accept
@@ -35,8 +33,6 @@ TEST_F(Transcript, AReaderWaitsOnlyForWhatIsWrittenInItsRegion) {
 TEST_F(Transcript, AnOverwrittenReadCommitsInThePastUnlessItsWriteHasBeenRead) {
   play(R"(
 1 search first 0 2
-    log: RaiseCeiling
-2 apply
     first: 0 found at 1
 5 vote change 1
     log: Accept
@@ -92,20 +88,18 @@ TEST_F(Transcript, TurnsGoByAgeAndPassOnAtTheVote) {
 )");
 }
 
-TEST_F(Transcript, ANewLeaderKeepsPreparedPartsAndCommitsAboveTheCeiling) {
+TEST_F(Transcript, ANewLeaderKeepsPreparedPartsAndCommitsAboveTheCeilingOfAnOldLog) {
   play(R"(
-1 search first 0 9
+1 old-ceiling 2001
     log: RaiseCeiling
 2 vote a 1 wide
     log: Accept
 3 apply
-    first: 0 found at 1
     a: accepted from 2
 4 search cut-off 0 2
 5 fail-over
     cut-off: its leader changed
 6 search again 0 2
-    log: RaiseCeiling
 7 vote b 7
     log: Accept
 8 apply
@@ -120,17 +114,15 @@ TEST_F(Transcript, ANewLeaderKeepsPreparedPartsAndCommitsAboveTheCeiling) {
 TEST_F(Transcript, AGrantNamesWhatIsUnsettledAndKeepsCommitsAboveIt) {
   play(R"(
 1 grant first
-    log: RaiseCeiling
-2 apply
-    first: until 2 after entry 1
+    first: until 1 after entry 0
 5 vote change 1
     log: Accept
 6 grant second
-    second: until 6 after entry 1, but for a part from 5
+    second: until 6 after entry 0, but for a part from 5
 7 apply
     change: committed at 5
 8 grant third
-    third: until 8 after entry 2
+    third: until 8 after entry 1
 9 vote late 4 read 0 2 3
     log: Refuse
 10 apply

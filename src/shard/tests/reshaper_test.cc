@@ -20,10 +20,9 @@ TEST_F(Transcript, ASplitDrainsPreparedPartsAndHoldsBackNewOnes) {
 7 search reader 0 2
 8 apply
     log: Refuse
-    log: RaiseCeiling
+    reader: 1 found at 7
     split: done
 9 apply
-    reader: 1 found at 7
     b: mismatched
 )");
 }
@@ -47,11 +46,10 @@ TEST_F(Transcript, ASplitGivesUpOnAPartThatStaysPrepared) {
 TEST_F(Transcript, AHandoverEndsADrainAndSparesItsSuccessorALeap) {
   play(R"(
 1 search first 6 9
-    log: RaiseCeiling
+    first: 0 found at 1
 2 vote a 3 wide
     log: Accept
 3 apply
-    first: 0 found at 1
     a: accepted from 2
 4 split 5
 5 hand-over
@@ -60,8 +58,8 @@ TEST_F(Transcript, AHandoverEndsADrainAndSparesItsSuccessorALeap) {
 6 grant follower
 7 apply
     handover: ready
+    follower: until 7 after entry 2, but for a part from 2
 8 fail-over
-    follower: its leader changed
 9 vote b 2
     log: Accept
 10 apply

@@ -26,7 +26,6 @@ class QuietCatalog : public Catalog {
   [[nodiscard]] const Release& release() const override { return release_; }
   [[nodiscard]] ClusterLoad cluster_load() const override { return {}; }
   [[nodiscard]] size_t breadth() const override { return 1; }
-  void raise_format() { view_.format = kFormat; }
   MOCK_METHOD(std::optional<Pin>, pin_of, (Pin::Kind, uint64_t), (const, override));
   MOCK_METHOD(Task<Status>, refresh, (Instant), (override));
   MOCK_METHOD(Task<Status>, compare_copies, (Instant), (override));
@@ -59,7 +58,7 @@ class QuietCatalog : public Catalog {
   MOCK_METHOD(Task<Status>, safekeep, (catalog::command::Safekeep, Errand), (override));
 
  private:
-  CatalogView view_;
+  CatalogView view_{.format = kFormat};
   Release release_{.format = kFormat};
 };
 
@@ -221,7 +220,6 @@ class Transcript : public testing::Test, protected TestHost {
 
   // The next leader comes after the mending. A successor has no leader, so only its host knows of it.
   void overrule(bool beside_a_successor) {
-    catalog_.raise_format();
     log_.membership.version += kLeap;
     ON_CALL(catalog_, hosts).WillByDefault(testing::Return(std::vector{rpc_.self()}));
     HoldingsRequest::Reply held;
@@ -243,6 +241,11 @@ class Transcript : public testing::Test, protected TestHost {
       const auto revision = next<uint64_t>(words);
       const CollectionId changed = next<std::string>(words) == "houses" ? kHouses : kHouses + 1;
       return tasks_.spawn(ask(verb, FenceRequest{0, {revision, {{changed, revision}}}}));
+    }
+    if (verb == "old-ceiling") {
+      const command::RaiseCeiling raise{start_ + next<int64_t>(words) * 1ms};
+      log_.propose(encode_command(raise, 3), /*urgent=*/false);
+      return;
     }
     if (verb == "tick") return leader_->tick(kNever);
     if (verb == "overrule") overrule(next<std::string>(words) == "beside-a-successor");

@@ -8,7 +8,6 @@ namespace varde {
 namespace {
 
 constexpr Duration kInquiryTime = 1s, kRelayTime = 500ms;
-constexpr Format kRelayFormat = 3;
 
 // An anchor that is still prepared will finish the transaction by itself.
 Result<Vote> outcome_by(const Result<Vote>& anchor) {
@@ -25,21 +24,21 @@ TxnResolver::TxnResolver(Env& env, Router& router) : env_(env), router_(router) 
   });
 }
 
-Future<Status> TxnResolver::recover(TxnId txn, const Part& part, Format format) {
+Future<Status> TxnResolver::recover(TxnId txn, const Part& part) {
   const auto [recovery, is_new] = recoveries_.try_emplace({txn, part.anchored});
   recovery->second.askers.push_back(part.keys.begin);
   Future<Status> done = recovery->second.waiters.emplace_back(env_);
   if (!is_new) return done;
   std::vector<Key> parts = part.others;
   if (!part.anchored) parts.push_back(part.keys.begin);
-  scope_->spawn(finish(recovery->first, std::move(parts), format >= kRelayFormat));
+  scope_->spawn(finish(recovery->first, std::move(parts)));
   return done;
 }
 
 // A leader that has its majority is reached by some of its followers.
-Task<Result<Vote>> TxnResolver::inquire(Key key, TxnId txn, bool may_relay) {
+Task<Result<Vote>> TxnResolver::inquire(Key key, TxnId txn) {
   Result<Vote> vote = co_await router_.call(VoteRequest{key, txn}, env_.now() + kInquiryTime);
-  if (vote || !may_relay) co_return vote;
+  if (vote) co_return vote;
   std::vector<Task<Result<Vote>>> relays;
   const ShardInfo& shard = router_.map().at(key).shard;
   for (const HostId host : shard.replicas) {
@@ -52,10 +51,10 @@ Task<Result<Vote>> TxnResolver::inquire(Key key, TxnId txn, bool may_relay) {
   co_return vote;
 }
 
-Task<> TxnResolver::finish(Errand errand, std::vector<Key> parts, bool may_relay) {
+Task<> TxnResolver::finish(Errand errand, std::vector<Key> parts) {
   const auto [txn, anchored] = errand;
-  const std::vector<Result<Vote>> votes = co_await fan_out(
-      env_, parts.size(), [&](size_t index) { return inquire(parts[index], errand.first, may_relay); });
+  const std::vector<Result<Vote>> votes =
+      co_await fan_out(env_, parts.size(), [&](size_t index) { return inquire(parts[index], errand.first); });
   const Result<Vote> outcome = anchored ? outcome_by(votes.front()) : decide(votes);
   // Whoever asks from now on would not be told, and so starts an attempt of its own.
   Recovery recovery = std::move(recoveries_.extract(errand).mapped());

@@ -24,7 +24,7 @@ class TxnResolver {
   void stop() { scope_.reset(); }
 
   // Finishes a transaction for its coordinator, or joins the attempt that is under way.
-  Future<Status> recover(TxnId txn, const Part& part, Format format);
+  Future<Status> recover(TxnId txn, const Part& part);
   // Every answer is to a question that was asked after this call.
   Future<Survey> survey(const std::set<Key>& keys);
 
@@ -35,8 +35,8 @@ class TxnResolver {
     std::vector<Future<Status>> waiters;
   };
 
-  Task<Result<Vote>> inquire(Key key, TxnId txn, bool may_relay);
-  Task<> finish(Errand errand, std::vector<Key> parts, bool may_relay);
+  Task<Result<Vote>> inquire(Key key, TxnId txn);
+  Task<> finish(Errand errand, std::vector<Key> parts);
   Task<> run_surveys();
 
   Env& env_;

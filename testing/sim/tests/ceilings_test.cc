@@ -9,8 +9,7 @@ namespace {
 
 class NarrowCeiling : public Narrow {
  protected:
-  explicit NarrowCeiling(Release release = ClusterOptions().release)
-      : Narrow({.nodes = 3, .settings = {.repair_after = 1h}, .release = std::move(release)}) {
+  NarrowCeiling() : Narrow({.nodes = 3, .settings = {.repair_after = 1h}}) {
     const std::string token(find_header(stage_.cluster.call(leader_, search_)->headers, "varde-session"));
     search_.headers = {{"varde-session", token}, {"varde-read", "leader"}};
     world_.run_for(1s);
@@ -83,19 +82,6 @@ TEST_F(NarrowCeiling, PromisesOutlastARestartOfAll) {
 }
 
 TEST_F(NarrowCeiling, CommitsAboveEveryCeilingOutlastARestartOfAll) {
-  world_.run_for(25s);
-  ASSERT_EQ(commit(third_, {house_in(town(0))}), 200);
-  restart_all_with_slow_clocks();
-  search(leader_, town(0));
-}
-
-// In format 3 no host logs its clock, so only the shard knows how far time has come.
-class NarrowCeilingBeforeAnUpgrade : public NarrowCeiling {
- protected:
-  NarrowCeilingBeforeAnUpgrade() : NarrowCeiling(kOldRelease) {}
-};
-
-TEST_F(NarrowCeilingBeforeAnUpgrade, CommitsAboveEveryCeilingOutlastARestartOfAll) {
   world_.run_for(25s);
   ASSERT_EQ(commit(third_, {house_in(town(0))}), 200);
   restart_all_with_slow_clocks();

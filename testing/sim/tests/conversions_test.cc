@@ -2,7 +2,6 @@
 #include <gtest/gtest.h>
 
 #include "sim/backup.h"
-#include "sim/rolling_upgrade.h"
 #include "sim/stage.h"
 
 namespace varde::sim {
@@ -20,25 +19,16 @@ std::pair<int, int> conversions_in(const Backup& backup) {
   return counts;
 }
 
-TEST(Conversions, AreFixedByAnUpgradeAndByARestore) {
+TEST(Conversions, AreFixedByARestore) {
   std::optional<Backup> old;
   {
-    Stage stage({.nodes = 3, .release = kOldRelease});
+    Stage stage;
     for (const char* name : {"pipes", "valves"}) {
       const std::string body = fmt::format(R"({{"id":"{}","storageCrs":"EPSG:25833"}})", name);
       ASSERT_EQ(stage.ask(1, check::post("/collections", body)).status, 201);
     }
-    for (const NodeId id : {1, 2, 3}) {
-      old = backup_of(stage);
-      EXPECT_EQ(conversions_in(*old), std::pair(0, 0));
-      SimNode& node = stage.cluster.node(id);
-      node.retire();
-      ASSERT_TRUE(stage.world.run_until([&] { return !node.up(); }, 1min));
-      node.install(kNewRelease);
-      node.start();
-      stage.world.run_for(5s);
-    }
-    EXPECT_EQ(conversions_in(backup_of(stage)), std::pair(2, 1));
+    old = backup_of(stage);
+    for (Collection& collection : old->manifest.collections) collection.conversion.reset();
   }
   World world(2);
   Cluster restored(world, {});

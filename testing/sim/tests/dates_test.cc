@@ -361,36 +361,6 @@ TEST(OpenDates, AreTrueOrRefusedWhileNodesWithWrongClocksAreStillApart) {
   EXPECT_NONFATAL_FAILURE(EXPECT_THAT(found.document.features, SizeIs(0)), "");
 }
 
-TEST(OpenDates, AreTrueOrRefusedIfTheNodeThatGuessedIsLostDuringAnUpgrade) {
-  uint64_t seed = 1;
-  while (MissedLeap(kLastRelease, seed).place_apart() == kTowns) ASSERT_LT(++seed, 100);
-  bool is_misdated = false;
-  for (int lost = 0; lost < 3 && !is_misdated; ++lost) {
-    StartApart apart(-10s, /*with_the_catalogue=*/false, kLastRelease, seed);
-    SimNode& node = apart.stage.cluster.node(*std::next(apart.team.begin(), lost));
-    node.crash(Crash::power);
-    node.replace_disks();
-    apart.meet(Crash::power);
-    const Answered found = apart.search(apart.without_the_house);
-    ASSERT_THAT(found.status, testing::AnyOf(200, 400)) << found.body;
-    is_misdated = !found.document.features.empty();
-  }
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_misdated), "");
-}
-
-TEST(Dates, AreRefusedAfterALeapThatTheCatalogueWasDownForDuringAnUpgrade) {
-  MissedLeap leap(kOldRelease);
-  leap.drags_cluster_time = true;
-  const int32_t place = leap.place_apart();
-  ASSERT_LT(place, kTowns);
-  leap.play(leap.survey.catalogue, place, 2min);
-  leap.stage.world.run_for(20s);
-  const Answered found = leap.stage.search(1, town(place), leap.date);
-  EXPECT_THAT(found.body, testing::HasSubstr("use a timestamp"));
-  EXPECT_FALSE(has_a_time(leap.stage, leap.house));
-  EXPECT_THAT(leap.stage.search(1, town(place), leap.today()).document.features, SizeIs(1));
-}
-
 TEST(Dates, AreRefusedWhereAllClocksLeaptWhileTheCatalogueWasDown) {
   MissedLeap leap;
   const int32_t place = leap.place_apart();

@@ -77,7 +77,7 @@ class KeyRace : public testing::TestWithParam<Upgrade> {
  private:
   static Task<HttpResponse> awaited(Future<Result<HttpResponse>> reply) { co_return *(co_await reply); }
 
-  Stage stage_{{.nodes = kStalling, .release = GetParam() == Upgrade::none ? kNewRelease : kOldRelease}};
+  Stage stage_{{.nodes = kStalling, .release = GetParam() == Upgrade::none ? kNewRelease : kThirdRelease}};
   Duration delay_{};
   std::string name_;
 };

@@ -72,7 +72,7 @@ TEST_F(KeyRecords, OfEveryRefusalAreOneRowAndNoneIsInTheCatalogue) {
 
 class OldKeyRecords : public KeyRecords {
  protected:
-  OldKeyRecords() : KeyRecords(kOldRelease) {}
+  OldKeyRecords() : KeyRecords(kThirdRelease) {}
 };
 
 TEST_F(OldKeyRecords, AreMadeUntilTheRetryWindowHasPassedAfterTheUpgrade) {
@@ -98,22 +98,6 @@ TEST_F(OldKeyRecords, OfAConvertedInsertHaveASecondOffTheMap) {
   const std::multiset<Key> homes = homes_of(Layer::Kind::retries);
   EXPECT_EQ(homes.count(*homes_of(Layer::Kind::features).begin()), 1);
   EXPECT_EQ(std::ranges::count_if(homes, [](Key home) { return home >= kOffMap; }), 1);
-}
-
-// A node that has missed the end of the upgrade may be asked for a page of a later backup.
-TEST(EndOfOldKeyRecords, IsNotPassedOnWithABackupsRequest) {
-  Stage stage({.release = kOldRelease});
-  Manifest manifest = *binary::read<Manifest>(stage.cluster.call(1, check::post("/cluster/backups"))->body);
-  manifest.definitions.old_keys_until = manifest.at;
-  Format newest = kFirstFormat;
-  stage.world.watch = [&](HostId /*from*/, HostId /*to*/, BytesView message) {
-    newest = std::max(newest, newest_format_in(message));
-  };
-  const HttpRequest page = check::post(fmt::format("/cluster/backups/{:016x}/pages", manifest.id),
-                                       binary::write(first_request(manifest)));
-  for (const NodeId id : {1, 2, 3}) EXPECT_EQ(stage.cluster.call(id, page)->status, 200);
-  stage.world.watch = nullptr;
-  EXPECT_LE(newest, kOldRelease.format);
 }
 
 }  // namespace

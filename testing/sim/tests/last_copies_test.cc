@@ -81,44 +81,5 @@ TEST_F(OpenLastCopies, AreUsedAlthoughTheHomeHasCleanedUpThatTime) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(read(id), 200), "404");
 }
 
-class OpenLastCopiesInAnUpgrade : public OpenLastCopies {
- protected:
-  // The window puts off merges, which would bring a copy home.
-  OpenLastCopiesInAnUpgrade()
-      : OpenLastCopies(
-            {.nodes = 7, .settings = {.recent_window = 1h, .repair_after = 24h}, .release = kLastRelease}) {}
-
-  void upgrade(NodeId id) {
-    node(id).crash(Crash::process);
-    node(id).install(kNewRelease);
-    node(id).start();
-    world_.run_for(10s);
-  }
-};
-
-TEST_F(OpenLastCopiesInAnUpgrade, AreUsedInADeletedCollection) {
-  const std::set<NodeId> catalogue = stage_.cluster.run(stage_.cluster.survey(1, 10s)).value()->catalogue;
-  NodeId last = 1;
-  while (catalogue.contains(last) || std::ranges::count(team_, last) > 0) ++last;
-  for (NodeId id = 1; id <= 7; ++id) {
-    if (id != last) upgrade(id);
-  }
-  const std::string roads = check::collection_name("roads");
-  ASSERT_EQ(ask({"PATCH", "/collections/" + roads, {}, R"({"historySeconds":86400})"}).status, 200);
-  fall_behind();
-  const std::string id = commit({river()}).document.ids.at(0);
-  ASSERT_EQ(ask({"DELETE", "/collections/" + roads}).status, 204);
-  lose_the_others_and_overrule(last);
-  upgrade(last);
-  world_.run_for(30s);
-  simdjson::dom::parser parser;
-  const uint64_t number =
-      parser.parse(ask(check::get("/cluster/deleted-collections")).body)["collections"].at(0)["number"];
-  const std::string undelete = fmt::format("/cluster/deleted-collections/{}/undelete", number);
-  ASSERT_EQ(ask(check::post(undelete, fmt::format(R"({{"as":"{}"}})", roads))).status / 100, 2);
-  world_.run_for(10s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(read(id), 200), "404");
-}
-
 }  // namespace
 }  // namespace varde::sim

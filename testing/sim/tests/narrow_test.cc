@@ -303,13 +303,13 @@ TEST_F(NarrowAndForgetful, AWorkspaceIsDiscardedDuringABackup) {
   EXPECT_EQ(history_.restores.at(0).workspaces.size(), 1);
 }
 
-class NarrowAndUnreplicated : public Narrow, public testing::WithParamInterface<bool> {
+class NarrowAndUnreplicated : public Narrow {
  protected:
-  NarrowAndUnreplicated() : Narrow({.nodes = 1, .release = GetParam() ? kNewRelease : kOldRelease}) {}
+  NarrowAndUnreplicated() : Narrow({.nodes = 1}) {}
 };
 
 // Shards are moving to node 2 when their only voter restarts twice, and cannot sync in between.
-TEST_P(NarrowAndUnreplicated, ALoneVoterForgetsThatItWasElected) {
+TEST_F(NarrowAndUnreplicated, ALoneVoterForgetsThatItWasElected) {
   World& world = stage_.world;
   SimNode& first = stage_.cluster.node(1);
   SimDisk& disk = world.host(host_id(1, 0)).disk();
@@ -349,7 +349,6 @@ TEST_P(NarrowAndUnreplicated, ALoneVoterForgetsThatItWasElected) {
 }
 
 // From format 4 the last life waits a second for node 2's clock, and meanwhile gives up that learner.
-INSTANTIATE_TEST_SUITE_P(, NarrowAndUnreplicated, testing::Bool());
 
 }  // namespace
 }  // namespace varde::sim

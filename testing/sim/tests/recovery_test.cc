@@ -342,23 +342,6 @@ TEST_F(RecoveryInAnUpgrade, TheCacheOfAnOldNodeThatWasAwayIsReplaced) {
   expect_one_map("not-found");
 }
 
-TEST_F(RecoveryInAnUpgrade, WaitsUntilEveryNodeCanSayWhatItHolds) {
-  node(1).install(kOldRelease);
-  for (const NodeId id : {1, 2, 3}) node(id).start();
-  world_.run_for(10s);
-  for (const NodeId id : {1, 2, 3}) {
-    const Answered refused =
-        stage_.ask(2, check::post(fmt::format("/cluster/nodes/{}/trust-disk", id), R"({"acceptLoss":true})"));
-    EXPECT_EQ(refused.status, 409);
-    EXPECT_THAT(refused.body, HasSubstr("upgrade node 1 "));
-  }
-  upgrade(1);
-  EXPECT_EQ(overrule(1), 409);
-  upgrade(4);
-  start_and_overrule({1, 2, 3});
-  expect_houses(kTowns);
-}
-
 class RecoveryOfAnOldFolder : public RecoveryOfThree {
  protected:
   RecoveryOfAnOldFolder() : RecoveryOfThree(kSecondRelease) {}
@@ -992,8 +975,7 @@ TEST_P(TornCommits, AreMendedThroughCrashesAndWrites) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, TornCommits, testing::Range(1, 11));
 
-// One node keeps the old program, and so the cluster its format. The override that it is asked for stands for
-// one that the old release gave, and whose mending the upgrade overtakes. It decides as the new one does.
+// One node keeps the old program, and so the cluster its format.
 class TornInAnUpgrade : public TornCommits {
  protected:
   TornInAnUpgrade() : TornCommits(kOldRelease, /*largest_commit=*/8) {
@@ -1016,29 +998,6 @@ class TornInAnUpgrade : public TornCommits {
     const Answered moved = stage_.ask(team_[0], move_of_all(root));
     ASSERT_EQ(moved.status, 200) << moved.body;
   }
-  // A client asks all the time. Until it is through, each node that is about to compare rows is restarted.
-  void overrule_and_move_all_before_the_pass(const std::string& root = {}) {
-    bool moved = false;
-    const auto keep_asking = [&]() -> Task<> {
-      const HttpRequest request = check::with_retry_key(move_of_all(root), 1);
-      for (; !moved; co_await stage_.cluster.sleep(5ms)) {
-        const auto reply = co_await stage_.cluster.send(last_ - 1, request, 11s);
-        moved = reply && reply->status == 200;
-      }
-    };
-    world_.watch = [&](HostId from, HostId /*to*/, BytesView message) {
-      if (moved || Decoder(message).read<Verb>() != SharedRowsRequest::kVerb) return;
-      world_.after(0ns, [this, from] {
-        node(node_of(from)).crash(Crash::process);
-        node(node_of(from)).start();
-      });
-    };
-    Scope client;
-    client.spawn(keep_asking());
-    start_and_overrule(team_);
-    world_.watch = nullptr;
-    ASSERT_TRUE(moved);
-  }
 
   NodeId last_ = 1;
 };
@@ -1046,20 +1005,6 @@ class TornInAnUpgrade : public TornCommits {
 TEST_P(TornInAnUpgrade, AreMendedAroundLostAreas) {
   lose_areas();
   expect_searches_to_agree_with_reads();
-}
-
-// What an operator meets who asks an upgraded node.
-TEST_P(TornInAnUpgrade, AreMendedOnceTheLastNodeIsUpgradedForTheOverride) {
-  asked_.reset();
-  tear();
-  for (const NodeId id : team_) node(id).start();
-  world_.run_for(10s);
-  EXPECT_EQ(overrule(team_[0]), 409);
-  upgrade(last_);
-  start_and_overrule(team_);
-  EXPECT_FALSE(is_mending());
-  expect_searches_to_agree_with_reads();
-  expect_no_answer_of_the_lost_time_to_disagree();
 }
 
 TEST_P(TornInAnUpgrade, AreMendedBeforeItsEnd) {
@@ -1096,17 +1041,6 @@ TEST_P(TornInAnUpgrade, AreNotDoubledInAWorkspaceEither) {
   expect_searches_to_agree_with_reads(workspace);
 }
 
-// In the live map, such a commit must wait for the pass.
-TEST_P(TornInAnUpgrade, AreNotDoubledInAWorkspaceBeforeThePass) {
-  const std::string workspace = stage_.open_workspace();
-  world_.run_for(2s);
-  tear(workspace);
-  overrule_and_move_all_before_the_pass(workspace);
-  upgrade(last_);
-  EXPECT_FALSE(is_mending());
-  expect_searches_to_agree_with_reads(workspace);
-}
-
 TEST_P(TornInAnUpgrade, AreMendedAlthoughTheirReplicasHaveMoved) {
   tear();
   start_and_overrule(team_);
@@ -1119,6 +1053,37 @@ TEST_P(TornInAnUpgrade, AreMendedAlthoughTheirReplicasHaveMoved) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, TornInAnUpgrade, testing::Range(1, 5));
+
+class TornBeforeAFullStop : public TornCommits {
+ protected:
+  TornBeforeAFullStop() : TornCommits(kThirdRelease) {}
+};
+
+// Mending waits for the format, and the format for the removal. So that must not wait for the mending.
+TEST_P(TornBeforeAFullStop, AreMendedOnceANodeThatIsGoneHasBeenRemoved) {
+  const std::set<NodeId> catalogue = stage_.cluster.run(stage_.cluster.survey(1, 10s)).value()->catalogue;
+  NodeId gone = 7;
+  while (catalogue.contains(gone) || std::ranges::count(team_, gone) > 0) --gone;
+  tear();
+  start_and_overrule(team_);
+  ASSERT_TRUE(is_mending());
+  for (NodeId id = 1; id <= 7; ++id) {
+    node(id).crash(Crash::process);
+    node(id).install(kNewRelease);
+  }
+  for (NodeId id = 1; id <= 7; ++id) {
+    if (id != gone) node(id).start();
+  }
+  world_.run_for(10s);
+  const HttpRequest removal{"DELETE", fmt::format("/cluster/nodes/{}", gone)};
+  ASSERT_EQ(stage_.ask(1, {"PUT", removal.target + "/drain"}).status, 204);
+  for (int tries = 0; stage_.ask(1, removal).status != 204; world_.run_for(10s)) ASSERT_LT(++tries, 20);
+  world_.run_for(30s);
+  EXPECT_FALSE(is_mending());
+  expect_searches_to_agree_with_reads();
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, TornBeforeAFullStop, testing::Range(1, 5));
 
 TEST_F(RecoveryOfThree, AnOverrideThatLostNothingEndsNoPin) {
   const check::Ref ref{.id = stage_.commit(4, {river()}).document.ids.at(0)};

@@ -11,7 +11,7 @@ namespace {
 
 TEST(UntoldRefusal, DoesNotStandInForOneThatStopsACommit) {
   // With one replica of each shard, no leader moves while a link is cut.
-  Stage stage({.settings = {.replicas = 1}, .release = kOldRelease});
+  Stage stage({.settings = {.replicas = 1}, .release = kThirdRelease});
   World& world = stage.world;
   const NodeId catalogue = *stage.cluster.run(stage.cluster.survey(1, 5s))->value().catalogue.begin();
   int32_t index = 0;

@@ -50,15 +50,32 @@ class Upgrade : public testing::Test {
   Stage stage_;
 };
 
-class FirstUpgrade : public Upgrade {
+// From a release that this one does not run beside.
+class FullStop : public Upgrade {
  protected:
-  FirstUpgrade() : Upgrade(kFirstRelease) {}
+  explicit FullStop(const Release& from) : Upgrade(from) {}
+
+  void restart_on_this_release(const std::vector<NodeId>& started = {1, 2, 3, 4}) {
+    for (const NodeId id : {1, 2, 3, 4}) {
+      stage_.cluster.node(id).crash(Crash::process);
+      stage_.cluster.node(id).install(kNewRelease);
+    }
+    for (const NodeId id : started) stage_.cluster.node(id).start();
+    stage_.world.run_for(10s);
+  }
 };
 
-class SecondUpgrade : public Upgrade {
+class FirstUpgrade : public FullStop {
  protected:
-  SecondUpgrade() : Upgrade(kSecondRelease) {}
+  FirstUpgrade() : FullStop(kFirstRelease) {}
 };
+
+class EarlyUpgrade : public testing::WithParamInterface<Format>, public FullStop {
+ protected:
+  EarlyUpgrade() : FullStop({"early", GetParam()}) {}
+};
+
+INSTANTIATE_TEST_SUITE_P(Formats, EarlyUpgrade, testing::Range(kFirstFormat, kOldestServedFormat));
 
 TEST_F(Upgrade, TheNewFormatBeginsWhenTheLastNodeHasIt) {
   for (const NodeId id : {1, 2, 3}) {
@@ -73,41 +90,64 @@ TEST_F(Upgrade, TheNewFormatBeginsWhenTheLastNodeHasIt) {
   EXPECT_THAT(formats_written(), ElementsAre(kNewRelease.format));
 }
 
-// Only from format 3 does the catalogue keep such a refusal.
-TEST_F(SecondUpgrade, GivesNoKeyed404ThatIsNotFinal) {
-  const auto write_to = [](const std::string& collection) {
-    return check::with_retry_key(check::post("/collections/" + collection + "/items",
-                                             R"({"type":"Feature","id":7,"geometry":null,"properties":{}})"),
-                                 1);
-  };
+TEST_P(EarlyUpgrade, OfOneNodeIsRefusedByBothSidesAndHarmsNobody) {
+  ASSERT_EQ(stage_.commit(1, {river()}).status, 200);
   run_release(1, kNewRelease);
-  ASSERT_EQ(stage_.ask(1, write_to("wells")).status, 503);
-  for (const NodeId id : {2, 3, 4}) run_release(id, kNewRelease);
-  stage_.world.run_for(10s);
-  ASSERT_EQ(stage_.ask(1, write_to("poles")).status, 404);
-  for (const std::string name : {"wells", "poles"})
-    ASSERT_EQ(stage_.ask(1, check::post("/collections", R"({"ids":"client","id":")" + name + "\"}")).status,
-              201);
-  ASSERT_EQ(stage_.ask(1, write_to("poles")).status, 404);
-  EXPECT_EQ(stage_.ask(1, write_to("wells")).status, 201);
+  stage_.world.run_for(1min);
+  const Answered refused = stage_.search(1, kValley);
+  EXPECT_EQ(refused.status, 503);
+  EXPECT_THAT(refused.body, HasSubstr("through 0.5.0, or stop all nodes"));
+  const Versions seen = stage_.cluster.run(ask_versions(stage_.cluster, 2))->value();
+  EXPECT_EQ(seen.nodes.at(1).format, GetParam()) << "its report has been heard";
+  ASSERT_EQ(stage_.commit(2, {river()}).status, 200);
+
+  restart_on_this_release();
+  EXPECT_EQ(versions().cluster, kFormat);
+  EXPECT_EQ(stage_.search(1, kValley).document.features.size(), 2);
 }
 
-TEST_F(SecondUpgrade, ServesNoClientAndTakesNoOverrideUntilItsEnd) {
+TEST_P(EarlyUpgrade, ThatSkippedOneNodeAheadGoesOnThroughTheReleaseBefore) {
   ASSERT_EQ(stage_.commit(1, {river()}).status, 200);
-  const HttpRequest override = check::post("/cluster/nodes/1/trust-disk", R"({"acceptLoss":true})");
-  for (const NodeId id : {1, 2, 3}) {
-    run_release(id, kNewRelease);
-    for (const Answered& refused : {stage_.search(id, kValley), stage_.commit(id, {river()})}) {
-      EXPECT_EQ(refused.status, 503);
-      EXPECT_THAT(refused.body, HasSubstr("cannot serve beside"));
-    }
-    EXPECT_EQ(stage_.ask(id, override).status, 409);
+  run_release(1, kNewRelease);
+  for (const NodeId id : {2, 3, 4}) run_release(id, kOldRelease);
+  stage_.world.run_for(10s);
+  EXPECT_EQ(versions().cluster, kOldRelease.format);
+  EXPECT_EQ(stage_.search(1, kValley).document.features.size(), 1);
+}
+
+TEST_P(EarlyUpgrade, TakesOnlyChangesOfNodesUntilEachHasReportedOrIsRemoved) {
+  ASSERT_EQ(stage_.commit(1, {river()}).status, 200);
+  restart_on_this_release({1, 2, 3});
+  for (const Answered& refused :
+       {stage_.search(1, kValley), stage_.commit(2, {river()}), stage_.ask(3, {"DELETE", "/cluster/archive"}),
+        stage_.ask(3, {"DELETE", "/accounts/ann"})}) {
+    EXPECT_EQ(refused.status, 503);
+    EXPECT_THAT(refused.body, HasSubstr("once every node has reported"));
   }
-  stage_.cluster.node(4).crash(Crash::power);
   stage_.world.run_for(2min);
   ASSERT_EQ(stage_.ask(1, {"DELETE", "/cluster/nodes/4"}).status, 204);
   EXPECT_EQ(stage_.search(1, kValley).document.features.size(), 1);
-  EXPECT_EQ(stage_.ask(1, override).status, 200);
+  EXPECT_EQ(stage_.commit(2, {river()}).status, 200);
+}
+
+// It has no disk to tell it the format, so its first messages are like those of an older release.
+TEST(Handshake, ANewNodeOfTheReleaseBeforeIsTaughtTheFormat) {
+  World world(1);
+  Rpc newer(world.host(host_id(1, 0)), host_id(1, 0));
+  Rpc untaught(world.host(host_id(2, 0)), host_id(2, 0), kOldRelease.format);
+  int heard = 0;
+  std::vector<Format> answers;
+  newer.on<replica::Diverged>([&](HostId /*from*/, const replica::Diverged& /*news*/) { ++heard; });
+  world.watch = [&](HostId from, HostId /*to*/, BytesView frame) {
+    if (from == newer.self()) answers.push_back(Decoder(frame).read<FrameHead>().format);
+  };
+  for (const Format format : {kFirstFormat, kOldestServedFormat}) {
+    untaught.env().network().send(
+        newer.self(), encode(FrameHead{replica::Diverged::kVerb, {}, format}) + encode(replica::Diverged{}));
+    world.run_for(1s);
+    EXPECT_EQ(heard, format == kFirstFormat ? 0 : 1);
+    EXPECT_THAT(answers, ElementsAre(kOldestServedFormat));
+  }
 }
 
 TEST(NewCluster, ServesThoughAFounderNeverReports) {
@@ -118,7 +158,7 @@ TEST(NewCluster, ServesThoughAFounderNeverReports) {
   EXPECT_EQ(cluster.call(1, check::post("/collections", R"({"id":"plots","enforce":true})"))->status, 201);
 }
 
-TEST_F(FirstUpgrade, HistoryAndUndoWaitForItAndRevertNoPartOfAnOlderCommit) {
+TEST_F(FirstUpgrade, HistoryAndUndoWaitForIt) {
   const std::string roads = "/collections/" + check::collection_name(check::Layer::roads);
   HttpRequest keep = check::post(roads, R"({"historySeconds":3600})");
   keep.method = "PATCH";
@@ -126,32 +166,20 @@ TEST_F(FirstUpgrade, HistoryAndUndoWaitForItAndRevertNoPartOfAnOlderCommit) {
     return stage_.ask(1, check::post("/commits/" + check::describe(*made.document.commit) + "/revert"))
         .status;
   };
-  for (const NodeId id : {1, 2, 3}) run_release(id, kNewRelease);
   const Answered older = stage_.commit(4, {river(), river()});
+  restart_on_this_release({1, 2, 3});
   const HttpRequest history = check::get(roads + "/items/" + older.document.ids.at(0) + "/history");
   EXPECT_EQ(stage_.ask(1, keep).status, 503);
   EXPECT_EQ(stage_.ask(1, history).status, 503);
   EXPECT_EQ(revert(older), 503);
 
-  run_release(4, kNewRelease);
+  stage_.cluster.node(4).start();
+  stage_.world.run_for(3s);
   EXPECT_EQ(stage_.ask(1, keep).status, 200);
   EXPECT_EQ(stage_.ask(1, history).document.past.at(0).first, older.document.commit);
-  EXPECT_EQ(revert(older), 410);
   EXPECT_EQ(revert(stage_.commit(4, {river(), river()})), 201);
   stage_.world.run_for(90s);
-  EXPECT_EQ(revert(older), 410);
   EXPECT_EQ(revert(stage_.commit(4, {river()})), 201);
-}
-
-TEST_F(FirstUpgrade, CountsAndSearchesByDistanceWaitForIt) {
-  const auto statuses = [&] {
-    return std::vector{stage_.ask(1, check::get(check::items_target({.counted = true}, 1))).status,
-                       stage_.search(1, kValley, "&near=10,60").status};
-  };
-  for (const NodeId id : {1, 2, 3}) run_release(id, kNewRelease);
-  EXPECT_THAT(statuses(), ElementsAre(503, 503));
-  run_release(4, kNewRelease);
-  EXPECT_THAT(statuses(), ElementsAre(200, 200));
 }
 
 TEST_F(Upgrade, ANodeThatIsDownHoldsItBackUntilItIsRemoved) {

@@ -357,29 +357,27 @@ void lose_the_leader(Script& s, char leader, const std::string& followers) {
 
 // Only the leader has the step by which c leaves. The others commit without it, and b then forgets that.
 TEST(Core, AVoterThatIsLeavingKeepsACommitThatTheOneThatStaysHasForgotten) {
-  for (const Format format : {Format{kJointFormat - 1}, kJointFormat}) {
-    Script s("abc");
-    s.elect('a', "abc");
-    const Ballot ballot = s['b'].ballot();
-    const Log image = s['b'].log();
-    const auto keeps_up = [](HostId /*host*/) { return true; };
-    s['a'].change_members(
-        next_step(s['a'].log().members(), {{host('a'), host('b')}}, host('a'), keeps_up, format).next);
-    s['a'].resign();
-    s.speak('a', "");
-    lose_the_leader(s, 'a', "bc");
-    s.settle("bc");
-    const EntryId committed = s['c'].log().id(s['c'].commit());
-    ASSERT_GT(committed.term, ballot.term);
+  Script s("abc");
+  s.elect('a', "abc");
+  const Ballot ballot = s['b'].ballot();
+  const Log image = s['b'].log();
+  const auto keeps_up = [](HostId /*host*/) { return true; };
+  s['a'].change_members(
+      next_step(s['a'].log().members(), {{host('a'), host('b')}}, host('a'), keeps_up).next);
+  s['a'].resign();
+  s.speak('a', "");
+  lose_the_leader(s, 'a', "bc");
+  s.settle("bc");
+  const EntryId committed = s['c'].log().id(s['c'].commit());
+  ASSERT_GT(committed.term, ballot.term);
 
-    s.restart('b', ballot, image);
-    s.settle("ab");
-    EXPECT_FALSE(s['a'].leading() || s['b'].leading()) << format;
-    s['c'].leading() ? s['c'].resign() : lose_the_leader(s, 'b', "c");
-    s.settle("abc");
-    EXPECT_TRUE(s['c'].leading()) << format;
-    EXPECT_GT(s['a'].log().id(s['a'].commit()), committed);
-  }
+  s.restart('b', ballot, image);
+  s.settle("ab");
+  EXPECT_FALSE(s['a'].leading() || s['b'].leading());
+  s['c'].leading() ? s['c'].resign() : lose_the_leader(s, 'b', "c");
+  s.settle("abc");
+  EXPECT_TRUE(s['c'].leading());
+  EXPECT_GT(s['a'].log().id(s['a'].commit()), committed);
 }
 
 // Known issue. The same with the step of a leader that runs 0.3.0, after which its log does not name c.

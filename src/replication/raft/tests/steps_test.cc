@@ -20,14 +20,13 @@ bool suffices(const Membership& members, Nodes nodes) {
   return members.is_majority([&](HostId host) { return (nodes >> (node_of(host) - 1) & 1) != 0; });
 }
 
-std::vector<Membership> path(Nodes from, Nodes to, Format format) {
+std::vector<Membership> path(Nodes from, Nodes to) {
   std::vector<Membership> steps{{1, hosts_of(from)}};
   while (steps.back().changing() || !std::ranges::is_permutation(steps.back().voters, hosts_of(to))) {
     const Membership last = steps.back();
     const auto keeps_up = [](HostId /*host*/) { return true; };
-    steps.push_back(last.joint()
-                        ? after_joint(last)
-                        : next_step(last, {hosts_of(to)}, last.voters.front(), keeps_up, format).next);
+    steps.push_back(last.joint() ? after_joint(last)
+                                 : next_step(last, {hosts_of(to)}, last.voters.front(), keeps_up).next);
   }
   return steps;
 }
@@ -35,7 +34,7 @@ std::vector<Membership> path(Nodes from, Nodes to, Format format) {
 TEST(Steps, SurviveWhatBothEndsSurviveAndShareAVoterWithTheLastMajority) {
   for (const Nodes from : {0b1, 0b11, 0b111, 0b1111, 0b11111}) {
     for (Nodes to = 1; to <= kAll; ++to) {
-      const std::vector<Membership> steps = path(from, to, kJointFormat);
+      const std::vector<Membership> steps = path(from, to);
       for (Nodes up = 0; up <= kAll; ++up) {
         const bool survived = suffices(steps.front(), up) && suffices(steps.back(), up);
         for (size_t step = 1; step < steps.size(); ++step) {
@@ -49,20 +48,13 @@ TEST(Steps, SurviveWhatBothEndsSurviveAndShareAVoterWithTheLastMajority) {
 }
 
 TEST(Steps, KeepATiebreakerAmongTheVotersUntilItsRemovalIsCommitted) {
-  for (const Nodes from : {0b111, 0b11111})
-    EXPECT_EQ(path(from, from >> 1, kJointFormat).at(1).voters, hosts_of(from));
-}
-
-TEST(Steps, AreNeverJointWhileSomeNodeMayBeOlder) {
-  for (Nodes to = 1; to <= kAll; ++to)
-    EXPECT_TRUE(std::ranges::none_of(path(0b111, to, kJointFormat - 1), &Membership::joint)) << to;
+  for (const Nodes from : {0b111, 0b11111}) EXPECT_EQ(path(from, from >> 1).at(1).voters, hosts_of(from));
 }
 
 TEST(Steps, WaitForEveryLearner) {
   const Membership members{2, hosts_of(0b00111), hosts_of(0b11000)};
   const auto keeps_up = [](HostId host) { return node_of(host) != 5; };
-  EXPECT_EQ(next_step(members, {hosts_of(0b11001)}, host_id(1, 0), keeps_up, kJointFormat).awaited,
-            hosts_of(0b10000));
+  EXPECT_EQ(next_step(members, {hosts_of(0b11001)}, host_id(1, 0), keeps_up).awaited, hosts_of(0b10000));
 }
 
 }  // namespace

@@ -1,4 +1,4 @@
-// Collections that a release before format 5 has damaged: see catalog/state/mending.h. Nothing can tell what
+// Collections that a release before format 5 has damaged: see catalog/old/mending.h. Nothing can tell what
 // their features mean, so they are closed until an admin has said so.
 #pragma once
 

@@ -1,4 +1,4 @@
-#include "catalog/state/mending.h"
+#include "catalog/old/mending.h"
 
 #include "base/codec.h"
 #include "catalog/state/access_commands.h"

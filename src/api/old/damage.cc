@@ -1,4 +1,4 @@
-#include "api/collection/damage.h"
+#include "api/old/damage.h"
 
 #include <ranges>
 
@@ -106,9 +106,7 @@ Task<> close_misplaced_collections(Services services) {
   for (std::set<CollectionId> checked;;) {
     co_await sleep(services.env, 1s);
     const CatalogView& view = services.catalog.view();
-    if (!services.catalog.leading() || services.catalog.format() < Description::kDoubtFormat ||
-        view.restoring())
-      continue;
+    if (!services.catalog.leading() || view.restoring()) continue;
     // If no node of 0.3.0 has had this map, only a collection that has arrived can be from one.
     const bool is_young = view.definitions.old_keys_until == kNever;
     std::vector<CollectionId> due;

@@ -1,8 +1,8 @@
 // The records of keyed writes up to 0.3.0. Those are named by the parsed request, which depends on its
 // collections' ids and CRS, and 404s and writes that do not fit a collection have records of other kinds.
 //
-// They are made and heeded beside that of write_keys.h while a node of 0.3.0 may run, and for retrySeconds
-// after that, or after the restore of a backup that has them.
+// They are made and heeded beside that of write_keys.h for retrySeconds after the upgrade from 0.3.0, or
+// after the restore of a backup that has them.
 #pragma once
 
 #include "api/write/edit.h"

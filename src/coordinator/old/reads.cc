@@ -1,4 +1,4 @@
-#include "coordinator/workspace/old_reads.h"
+#include "coordinator/old/reads.h"
 
 #include <re2/re2.h>
 

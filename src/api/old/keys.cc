@@ -1,4 +1,4 @@
-#include "api/write/old_keys.h"
+#include "api/old/keys.h"
 
 #include <ranges>
 
