@@ -1,0 +1,75 @@
+"""What a field's schema makes of its place in QGIS's forms. The server still checks every save."""
+
+from __future__ import annotations
+
+from qgis.core import Qgis, QgsEditorWidgetSetup, QgsExpression, QgsField, QgsFieldConstraints
+from qgis.core import QgsValueMapFieldFormatter as ValueMap
+
+from .client.columns import as_text
+from .client.values import Json
+
+_LIMITS = {
+    "minimum": "{} >= {}",
+    "maximum": "{} <= {}",
+    "exclusiveMinimum": "{} > {}",
+    "exclusiveMaximum": "{} < {}",
+    "minLength": "length({}) >= {}",
+    "maxLength": "length({}) <= {}",
+}
+
+
+def _codes(definition: Json) -> dict[str, str]:
+    """Each code as text, with its label."""
+    if definition.get("type") == "boolean":
+        return {"true": "true", "false": "false"}  # A tick box would make a missing value false.
+    labelled = [one for one in definition.get("oneOf", ()) if isinstance(one, dict) and "const" in one]
+    codes = {as_text(code): as_text(code) for code in definition.get("enum", ()) if code is not None}
+    return codes | {as_text(one["const"]): as_text(one.get("title", one["const"])) for one in labelled}
+
+
+def _constraints(field: QgsField, definition: Json, is_required: bool) -> QgsFieldConstraints:
+    constraints = QgsFieldConstraints()
+    if is_required and "null" not in definition.get("type", ()):
+        constraints.setConstraint(
+            QgsFieldConstraints.Constraint.ConstraintNotNull,
+            QgsFieldConstraints.ConstraintOrigin.ConstraintOriginProvider,
+        )
+    name = QgsExpression.quotedColumnRef(field.name())
+    limits = " AND ".join(
+        test.format(name, definition[word])
+        for word, test in _LIMITS.items()
+        if type(definition.get(word)) in (int, float)
+    )
+    if limits:
+        constraints.setConstraintExpression(f"{name} IS NULL OR ({limits})", limits)
+        constraints.setConstraint(
+            QgsFieldConstraints.Constraint.ConstraintExpression,
+            QgsFieldConstraints.ConstraintOrigin.ConstraintOriginProvider,
+        )
+    return constraints
+
+
+def furnish(field: QgsField, definition: Json, is_required: bool, is_key: bool) -> QgsField:
+    is_generated = "x-varde-generated" in definition
+    field.setAlias(as_text(definition.get("title", "")))
+    field.setComment(as_text(definition.get("description", "")))
+    field.setReadOnly(is_generated or definition.get("readOnly") is True)
+    if not is_generated:
+        field.setConstraints(_constraints(field, definition, is_required))
+    if is_generated or is_key:
+        field.setDuplicatePolicy(Qgis.FieldDuplicatePolicy.UnsetField)
+    if codes := _codes(definition):
+        choices = [{label: code} for code, label in codes.items()]
+        empty = [] if is_required else [{"<NULL>": ValueMap.NULL_VALUE}]
+        field.setEditorWidgetSetup(QgsEditorWidgetSetup("ValueMap", {"map": empty + choices}))
+    elif not field.isDateOrTime():  # A spin box would round.
+        field.setEditorWidgetSetup(QgsEditorWidgetSetup("TextEdit", {}))
+    return field
+
+
+def furnish_id(field: QgsField, is_chosen: bool) -> QgsField:
+    """The piece of a split keeps the id until it is saved, which tells what it was cut from."""
+    field.setReadOnly(not is_chosen)
+    field.setDuplicatePolicy(Qgis.FieldDuplicatePolicy.UnsetField)
+    field.setComment("Leave it empty for a random one" if is_chosen else "Varde gives a new feature its id")
+    return field

@@ -1,0 +1,134 @@
+"""What a new layer gets in a project: tiles for afar, its other kinds of shape, and its references."""
+
+from __future__ import annotations
+
+from dataclasses import replace
+
+from qgis.core import (
+    QgsDataProvider,
+    QgsDataSourceUri,
+    QgsEditorWidgetSetup,
+    QgsMapLayer,
+    QgsProject,
+    QgsVectorLayer,
+    QgsVectorTileBasicRenderer,
+    QgsVectorTileBasicRendererStyle,
+    QgsVectorTileLayer,
+)
+
+from .address import PROVIDER, Address
+from .provider import Provider
+from .site import Site, site_of
+from .view import MOST_ROWS
+
+FARTHEST_FEATURES = 10_000  # The scale beyond which a large layer gives way to its tiles.
+_IS_FURNISHED, _TILES_OF = "varde/furnished", "varde/tilesOf"
+
+
+def provider_of(layer: QgsMapLayer | None) -> Provider | None:
+    provider = layer.dataProvider() if isinstance(layer, QgsVectorLayer) else None
+    return provider if isinstance(provider, Provider) and provider.isValid() else None
+
+
+def providers_in(project: QgsProject) -> list[Provider]:
+    return [provider for provider in map(provider_of, project.mapLayers().values()) if provider]
+
+
+def is_large(provider: Provider) -> bool:
+    """So it is taken to be while a shard keeps its count from being known."""
+    return bool(provider.view.table.description.get("approximateCount", MOST_ROWS + 1) > MOST_ROWS)
+
+
+def add_layer(project: QgsProject, address: Address, name: str) -> QgsVectorLayer:
+    """Raises ValueError with the reason."""
+    layer = QgsVectorLayer(str(address), name, PROVIDER)
+    if not layer.isValid():
+        raise ValueError(layer.dataProvider().error().summary())
+    return project.addMapLayer(layer)
+
+
+def limit_scale(provider: Provider) -> None:
+    layer = provider.layer
+    if is_large(provider) and not layer.customProperty(_IS_FURNISHED):
+        layer.setScaleBasedVisibility(True)
+        layer.setMinimumScale(FARTHEST_FEATURES)
+
+
+def furnish(project: QgsProject, provider: Provider) -> None:
+    """Once, so that a user's own choices stand."""
+    layer, address = provider.layer, provider.address
+    if layer.customProperty(_IS_FURNISHED):
+        return
+    layer.setCustomProperty(_IS_FURNISHED, True)
+    kinds, name, is_far = provider.view.table.shapes_found, layer.name(), is_large(provider)
+    if len(kinds) > 1 and not address.shapes:
+        layer.setName(f"{name} ({kinds[0]})")
+        layer.setDataSource(str(replace(address, shapes=kinds[0])), layer.name(), PROVIDER)
+        for shapes in kinds[1:]:
+            add_layer(project, replace(address, shapes=shapes), f"{name} ({shapes})")
+    if is_far and layer.isSpatial():
+        _add_tiles(project, layer, Address(address.server, address.collection), name)
+    _link_references(project)
+
+
+def _tiles_source(site: Site, collection: str) -> str:
+    uri = QgsDataSourceUri()
+    uri.setParam("type", "xyz")
+    uri.setParam("url", site.server.url + site.link.tiles_path(site.workspace, collection))
+    uri.setParam("zmin", "0")
+    uri.setParam("zmax", "14")
+    uri.setAuthConfigId(site.server.authcfg)
+    return bytes(uri.encodedUri()).decode()
+
+
+def _add_tiles(project: QgsProject, layer: QgsVectorLayer, address: Address, name: str) -> None:
+    tiles = next(
+        (
+            one
+            for one in project.mapLayers().values()
+            if Address.parse(one.customProperty(_TILES_OF, "")) == address
+        ),
+        None,
+    )
+    styles = tiles.renderer().styles() if tiles else []
+    if tiles is None:
+        tiles = QgsVectorTileLayer(
+            _tiles_source(site_of(address.server), address.collection), f"{name} (far out)"
+        )
+        tiles.setCustomProperty(_TILES_OF, str(address))
+        tiles.setScaleBasedVisibility(True)
+        tiles.setMinimumScale(0)
+        tiles.setMaximumScale(FARTHEST_FEATURES)
+        project.addMapLayer(tiles)
+    style = QgsVectorTileBasicRendererStyle(layer.name(), "", layer.geometryType())
+    style.setSymbol(layer.renderer().symbol().clone())
+    renderer = QgsVectorTileBasicRenderer()
+    renderer.setStyles([*styles, style])
+    tiles.setRenderer(renderer)
+
+
+def point_tiles(project: QgsProject) -> None:
+    """At the place that each site now shows."""
+    for layer in project.mapLayers().values():
+        if text := layer.customProperty(_TILES_OF):
+            address = Address.parse(text)
+            source = _tiles_source(site_of(address.server), address.collection)
+            if source != layer.source():
+                layer.setDataSource(
+                    source, layer.name(), layer.providerType(), QgsDataProvider.ProviderOptions()
+                )
+            layer.triggerRepaint()
+
+
+def _link_references(project: QgsProject) -> None:
+    """QGIS's list loads all its features, so a reference to a large collection stays a box for its id."""
+    providers = providers_in(project)
+    targets = {(one.address.server, one.address.collection): one for one in providers if not is_large(one)}
+    for provider in providers:
+        for index, column in enumerate(provider.view.table.columns, 1):
+            name = column.definition.get("x-ogc-collectionId")
+            target = targets.get((provider.address.server, name)) if isinstance(name, str) else None
+            if target and provider.layer.editorWidgetSetup(index).type() in ("", "TextEdit"):
+                key, label = target.fields()[0].name(), target.layer.displayField()
+                options = {"Layer": target.layer.id(), "Key": key, "Value": label or key, "AllowNull": True}
+                provider.layer.setEditorWidgetSetup(index, QgsEditorWidgetSetup("ValueRelation", options))

@@ -1,0 +1,105 @@
+"""What a new, moved or deleted shape rests on: the shapes that it touches, as the user has seen them.
+
+A search for those is compared with what each layer has shown, and its receipt goes with the save. So a road
+cannot be snapped to a junction that has just moved. In a workspace it is checked again at the landing.
+"""
+
+from __future__ import annotations
+
+from collections.abc import Iterator
+from functools import partial
+
+from qgis.core import QgsGeometry, QgsRectangle
+
+from .client import Feature, Features
+from .client.cells import wkb_of
+from .client.values import as_wkt
+from .edits import Edit
+from .findings import BASE, KEEP_MINE, THEIRS, Answers, Finding, side_of
+from .pieces import tolerance
+from .view import View, box_of, shape_of
+from .waiting import wait
+
+_FILTER_LETTERS = 200_000  # The server takes 256 KiB.
+
+
+def check(views: list[View], edits: list[Edit], answers: Answers) -> tuple[list[str], list[Finding]]:
+    """The receipts, and the neighbours that are not as they were shown."""
+    receipts: list[str] = []
+    findings: list[Finding] = []
+    moved = [edit for edit in edits if edit.is_moved]
+    for crs in dict.fromkeys(edit.view.table.crs for edit in moved):
+        sides = (
+            side for edit in moved if edit.view.table.crs == crs for side in (edit.base, edit.mine) if side
+        )
+        pairs = ((side["geometry"], shape_of(wkb_of(side["geometry"]))) for side in sides)
+        geometries = [(geometry, shape) for geometry, shape in pairs if not shape.isEmpty()]
+        filters = list(_filters([_outline(*pair) for pair in geometries]))
+        shapes = [shape for _, shape in geometries]
+        found: dict[str, list[Features]] = {}
+        for view in views:
+            name = view.table.name
+            if view.table.crs != crs or not (view.seen or any(edit.view is view for edit in moved)):
+                continue
+            if name not in found:
+                search = partial(view.map.search, name, properties=[], track=False)
+                found[name] = [wait(f"Checking {name}", partial(search, filter=one)) for one in filters]
+                receipts += [answer.receipt for answer in found[name]]
+            own = {str(edit.id) for edit in edits if edit.collection == name}
+            present = {str(feature.id): feature for answer in found[name] for feature in answer}
+            findings += _differences(view, present, own, shapes)
+    unanswered = {one.question: one for one in findings if one.question not in answers}
+    return receipts, list(unanswered.values())
+
+
+def _outline(geometry: dict[str, object], shape: QgsGeometry) -> str:
+    text = as_wkt(geometry)
+    return text if len(text) < _FILTER_LETTERS else str(shape.boundingBox().asWktPolygon())
+
+
+def _filters(outlines: list[str]) -> Iterator[str]:
+    while outlines:
+        count = letters = 0
+        while count < len(outlines) and (not count or letters + len(outlines[count]) < _FILTER_LETTERS):
+            count, letters = count + 1, letters + len(outlines[count]) + 1
+        yield f"S_INTERSECTS(geometry,GEOMETRYCOLLECTION({','.join(outlines[:count])}))"
+        outlines = outlines[count:]
+
+
+def _differences(
+    view: View, present: dict[str, Feature], own: set[str], shapes: list[QgsGeometry]
+) -> Iterator[Finding]:
+    rows, margin = view.seen_in_round(), tolerance(view.table)
+    lost = {}  # Those that were seen to touch a shape, and that the search has not found.
+    for shape in shapes:
+        for row in rows.touching(box_of(shape.boundingBox().buffered(margin))):
+            name = str(row.feature.id)
+            if name not in present and name not in own and 0 <= row.shape.distance(shape) <= margin:
+                lost[name] = row.feature.id
+    elsewhere = (feature for batch in view.read(list(lost.values())) for feature in batch)
+    for name, now in (present | dict(zip(lost, elsewhere, strict=True))).items():
+        seen = view.seen.get(view.numbers.find(name) or 0)
+        if name in own or (seen and now and seen.etag == now.etag):
+            continue
+        old = seen.row.feature if seen and seen.round == view.round and seen.row else None
+        if old and now and wkb_of(old.geometry) == wkb_of(now.geometry):
+            continue
+        if not old and (seen and seen.round == view.round or not _was_in_sight(view, now)):
+            continue
+        what = "deleted" if now is None else "moved or reshaped" if old else "added"
+        sides = {BASE: side_of(old), THEIRS: side_of(now)}
+        yield Finding(
+            view.table.name,
+            name,
+            f"A colleague has {what} it, and it touches what you drew",
+            {label: side and side | {"properties": {}} for label, side in sides.items()},
+            view.table.crs,
+            choices=(KEEP_MINE,),
+            question=(view.table.name, name, now and wkb_of(now.geometry)),
+        )
+
+
+def _was_in_sight(view: View, feature: Feature | None) -> bool:
+    shape = shape_of(wkb_of(feature.geometry) if feature else None)
+    edges = ([min(max(edge, -1e9), 1e9) for edge in box] for box in view.looked)
+    return any(shape.intersects(QgsRectangle(*box)) for box in edges)

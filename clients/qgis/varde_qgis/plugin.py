@@ -1,0 +1,104 @@
+"""Ties the plugin into QGIS's window."""
+
+from __future__ import annotations
+
+import html
+from typing import Any
+
+from qgis.core import Qgis, QgsApplication, QgsMapLayer, QgsProject, QgsSnappingUtils
+from qgis.gui import QgsGui
+from qgis.PyQt import sip
+from qgis.PyQt.QtCore import QObject, Qt, QTimer
+
+from . import browser, layers
+from .address import PROVIDER, icon
+from .curves import CurveGuard
+from .locator import Locator
+from .panel import Panel
+from .provider import register
+from .site import events
+from .waiting import is_waiting, show_progress_over
+from .watcher import Watcher
+
+
+class Plugin(QObject):
+    def __init__(self, iface: Any) -> None:
+        super().__init__()
+        self._iface, self._project = iface, QgsProject.instance()
+        self._added: list[str] = []
+
+    def initGui(self) -> None:
+        iface, project = self._iface, self._project
+        register()
+        show_progress_over(iface.mainWindow())
+        self._items, self._menus, self._locator = browser.Items(), browser.Menus(), Locator(iface)
+        QgsApplication.dataItemProviderRegistry().addProvider(self._items)
+        QgsGui.dataItemGuiProviderRegistry().addProvider(self._menus)
+        iface.registerLocatorFilter(self._locator)
+        self.watcher, self._curves = Watcher(), CurveGuard(iface)
+        self.panel = Panel(iface, self.watcher)
+        iface.addDockWidget(Qt.DockWidgetArea.RightDockWidgetArea, self.panel)
+        self.panel.hide()
+        self._toggle = self.panel.toggleViewAction()
+        self._toggle.setIcon(icon())
+        iface.addDatabaseToolBarIcon(self._toggle)
+        iface.addPluginToDatabaseMenu("Varde", self._toggle)
+        events.said.connect(self._say)
+        events.moved.connect(self._point_tiles)
+        events.saved.connect(self._point_tiles)
+        project.layersAdded.connect(self._note_added)
+        project.layersRemoved.connect(self.panel.follow_layers)
+        # The project was open before the plugin was installed or upgraded.
+        for layer in project.mapLayers().values():
+            if layer.providerType() == PROVIDER and not layer.isModified():
+                layer.setDataSource(layer.source(), layer.name(), PROVIDER)
+        self._note_added(list(project.mapLayers().values()))
+
+    def unload(self) -> None:
+        iface = self._iface
+        show_progress_over(None)
+        self.watcher.stop()
+        QgsApplication.dataItemProviderRegistry().removeProvider(self._items)
+        QgsGui.dataItemGuiProviderRegistry().removeProvider(self._menus)
+        iface.deregisterLocatorFilter(self._locator)
+        iface.removeDatabaseToolBarIcon(self._toggle)
+        iface.removePluginDatabaseMenu("Varde", self._toggle)
+        iface.removeDockWidget(self.panel)
+        for part in (self.panel, self.watcher, self._curves):
+            sip.delete(part)
+        self.deleteLater()
+
+    def _say(self, text: str, level: Qgis.MessageLevel) -> None:
+        stays = level in (Qgis.MessageLevel.Warning, Qgis.MessageLevel.Critical)
+        self._iface.messageBar().pushMessage("Varde", html.escape(text), level, 0 if stays else -1)
+
+    def _point_tiles(self) -> None:
+        layers.point_tiles(self._project)
+
+    def _note_added(self, added: list[QgsMapLayer]) -> None:
+        """QGIS has yet to put them in its tree. A large one must not be drawn whole meanwhile."""
+        for provider in filter(None, map(layers.provider_of, added)):
+            layers.limit_scale(provider)
+            self._curves.watch(provider.layer)
+            self._added.append(provider.layer.id())
+            if layers.is_large(provider):  # Or snapping would read all of a layer whose count is unknown.
+                self._iface.mapCanvas().snappingUtils().setIndexingStrategy(
+                    QgsSnappingUtils.IndexingStrategy.IndexExtent
+                )
+        QTimer.singleShot(50, self._furnish)  # After a first layer has given the project its CRS.
+
+    def _furnish(self) -> None:
+        if is_waiting():
+            QTimer.singleShot(100, self._furnish)
+            return
+        added, self._added, active = self._added, [], self._iface.activeLayer()
+        for provider in filter(None, (layers.provider_of(self._project.mapLayer(id)) for id in added)):
+            try:
+                layers.furnish(self._project, provider)
+            except ValueError as error:
+                self._say(str(error), Qgis.MessageLevel.Critical)
+            self.panel.setUserVisible(True)
+        if active is not self._iface.activeLayer():
+            self._iface.setActiveLayer(active)
+        self._point_tiles()
+        self.panel.follow_layers()
