@@ -17,4 +17,4 @@
 **Later.** Another independent tester (a model) found that writes to healthy shards did the same while their unique keys were checked, which asks every shard. So did the check of neighbours. Both reads now run under the same watch as that wait, also for a landing
 (`test_checks_of_rules_that_need_a_dead_shard_keep_no_memory`). One watch around the whole request was not built: no call to a shard knows its request, and ending all calls to such a shard would also end the small ones, which hold no memory.
 
-**Left.** Writes that were sent before the loss was known keep their memory until their deadline (`tests/api/test_open_outages.py`). Nodes that answer, but whose disks have failed, are not suspected. Reads before a sync's commit wait as before.
+**Left.** Writes that were sent before the loss was known keep their memory until their deadline (`testing/sim/tests/stranded_writes_test.cc`). Nodes that answer, but whose disks have failed, are not suspected. Reads before a sync's commit wait as before.
