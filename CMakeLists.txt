@@ -8,16 +8,14 @@ set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/bin)
 set(CMAKE_CXX_FLAGS_RELEASE "-O2 -g1")
 
 option(VARDE_SANITIZE "Build with the address and undefined-behaviour sanitizers" OFF)
-option(VARDE_BREAKABLE "Let tests switch safety rules off (see src/base/rules.h)" OFF)
 
 add_compile_options(-Wall -Wextra -Wno-missing-field-initializers -fno-omit-frame-pointer -ffp-contract=off)
 add_link_options(-fuse-ld=lld)
 if(VARDE_SANITIZE)
   add_compile_options(-fsanitize=address,undefined -fno-sanitize-recover=undefined)
+  # Every inlined copy gets checks of its own, so little inlining saves a third of the time to compile.
+  add_compile_options(-O1 "SHELL:-mllvm -inline-threshold=25" "SHELL:-mllvm -inlinehint-threshold=25")
   add_link_options(-fsanitize=address,undefined)
-endif()
-if(VARDE_BREAKABLE)
-  add_compile_definitions(VARDE_BREAKABLE)
 endif()
 
 find_package(Threads REQUIRED)
@@ -50,13 +48,24 @@ function(varde_library name)
     foreach(part RANGE 1 ${test_parts})
       math(EXPR index "${part} - 1")
       add_test(NAME ${name}-${part} COMMAND ${name}_test)
-      set_tests_properties(${name}-${part} PROPERTIES LABELS "${test_labels}"
+      set_tests_properties(${name}-${part} PROPERTIES LABELS "${test_labels}" COST ${test_parts}
                            ENVIRONMENT "GTEST_TOTAL_SHARDS=${test_parts};GTEST_SHARD_INDEX=${index}")
     endforeach()
+    if(NOT "long" IN_LIST test_labels)
+      add_dependencies(short_tests ${name}_test)
+    endif()
   endif()
 endfunction()
 
-set(test_parts 1)  # A folder with slow tests sets more, which run side by side.
+# Takes the arguments of add_executable.
+function(varde_program name)
+  add_executable(${name} ${ARGN})
+  target_precompile_headers(${name} REUSE_FROM headers)
+endfunction()
+
+add_custom_target(short_tests)  # The programs of the tests that also run under the sanitizers.
+set(test_parts 1)  # A folder with slow tests sets more, which run side by side and start first.
+set(test_labels "")  # "long" ones do not run under the sanitizers, and "real-time" ones have deadlines.
 file(GLOB folders CONFIGURE_DEPENDS src/*/CMakeLists.txt tools/*/CMakeLists.txt testing/*/CMakeLists.txt)
 foreach(folder ${folders})
   cmake_path(GET folder PARENT_PATH folder)

@@ -2,17 +2,20 @@
 
 # A compiler needs up to about 1 GB.
 JOBS ?= $(shell awk -v cores="$$(nproc)" '/MemTotal/ { gb = int($$2 / 1e6) + 1; print gb < cores ? gb : cores }' /proc/meminfo)
-# A test's cluster keeps about four cores busy.
-TEST_JOBS ?= $(shell echo $$(( ($(JOBS) + 3) / 4 )))
+# Two workers share three cores: see tests/scheduling.py.
+TEST_JOBS ?= $(shell echo $$(( $(JOBS) < 3 ? 1 : $(JOBS) / 3 * 2 )))
 export JOBS
+PYTEST = /usr/bin/python3 -m pytest -n $(TEST_JOBS) --dist loadfile
+CTEST = ctest -j $(JOBS) --output-on-failure --no-tests=error --test-dir
 # Tests use the real QGIS only if QGIS_PREFIX_PATH is set.
 QGIS = $(or $(QGIS_PREFIX_PATH),$(CURDIR)/.cache/qgis)
 # These need the program of the release before.
 UPGRADE_TESTS = tests/upgrade/test_upgrade.py
 
-.PHONY: build tuned demo fuzz formats mutations releases qgis lint dist deb clean compare
-.PHONY: test test-programs test-units test-clusters test-faults test-upgrade test-qgis test-guests
-.PHONY: sanitize sanitized sanitize-units sanitize-clusters
+.PHONY: build tuned demo fuzz formats releases qgis qgis-plugin dist deb clean compare
+.PHONY: quick tidy lint steady mutations test-packages test-programs
+.PHONY: test test-simulated test-real-time test-clusters test-upgrade test-all-clusters test-qgis test-guests
+.PHONY: sanitize sanitized sanitize-simulated sanitize-real-time sanitize-clusters
 .NOTPARALLEL:
 
 build: build/build.ninja
@@ -31,63 +34,81 @@ demo: build
 	@scripts/demo
 
 # With --keep-going, a part that fails does not hide the others.
-test: test-units test-clusters test-faults
+test: test-simulated test-real-time test-clusters
+
+test-packages:
+	@scripts/install-packages test
 
 test-programs: build
-	@scripts/install-packages test
 	@ninja -C build -j $(JOBS)
 
-test-units: test-programs
-	ctest --test-dir build -j $(JOBS) --output-on-failure
+# The C++ tests and seeds whose results do not depend on the machine's speed.
+test-simulated: test-programs
+	$(CTEST) build --label-exclude real-time
 
-# A file's tests share a cluster, and so a worker.
-test-clusters: test-programs
-	/usr/bin/python3 -m pytest -n $(TEST_JOBS) --dist loadfile --ignore tests/failures/test_faults.py $(UPGRADE_TESTS:%=--ignore %)
+test-real-time: test-programs test-packages
+	$(CTEST) build --label-regex real-time
 
-# These are long, and share nothing.
-test-faults: test-programs
-	/usr/bin/python3 -m pytest -n $(TEST_JOBS) tests/failures/test_faults.py
+test-clusters: test-programs test-packages
+	$(PYTEST) $(UPGRADE_TESTS:%=--ignore %)
+
+# Those and test-upgrade, in one pool of workers.
+test-all-clusters: test-programs test-packages releases
+	$(PYTEST)
+
+# Runs each test that is new or has changed since BASE ten times, crowded.
+steady: test-programs test-packages
+	@scripts/steady.py $(BASE:%=--base %)
 
 # Builds the release before from the repository's history.
 releases:
 	@scripts/build-release 0.5.0
 
 # Upgrades clusters of it under load.
-test-upgrade: build releases
-	@scripts/install-packages test
-	/usr/bin/python3 -m pytest -n $(TEST_JOBS) $(UPGRADE_TESTS)
+test-upgrade: build releases test-packages
+	$(PYTEST) $(UPGRADE_TESTS)
 
 # Debian 12's QGIS cannot edit, so this takes conda-forge's: about 3 GB.
 qgis:
 	test -e $(QGIS)/bin/qgis || micromamba create -q -y -p $(QGIS) --override-channels -c conda-forge qgis=3.44
 
-test-qgis: build qgis
-	@scripts/install-packages test
-	QGIS_PREFIX_PATH=$(QGIS) /usr/bin/python3 -m pytest -n $(TEST_JOBS) --dist loadfile tests/gis_clients tests/offline tests/bulk
+test-qgis: build qgis test-packages
+	QGIS_PREFIX_PATH=$(QGIS) $(PYTEST) tests/gis_clients tests/qgis_plugin tests/offline tests/bulk
 
 # Emulated machines that lose power, links and time. It needs root.
 test-guests: export GUEST_IMAGE = $(CURDIR)/.cache/guest
-test-guests: build
-	@scripts/install-packages test
+test-guests: build test-packages
 	@scripts/guest-image $(GUEST_IMAGE)
 	unshare --net /usr/bin/python3 -m pytest tests/failures/test_guests.py
 
-lint: build
+lint: quick tidy
+
+# Every check that needs no build.
+quick:
 	@scripts/install-packages lint test
 	@scripts/lint
 
-sanitize: sanitize-units sanitize-clusters
+tidy: build
+	@scripts/install-packages lint
+	@scripts/lint tidy
+
+sanitize: sanitize-simulated sanitize-real-time sanitize-clusters
 
 sanitized:
-	@scripts/install-packages build lint test
+	@scripts/install-packages build lint
 	cmake --preset sanitize --log-level=warning
-	@ninja -C build-sanitize -j $(JOBS)
+	@ninja -C build-sanitize -j $(JOBS) varde short_tests
 
-sanitize-units: sanitized
-	ctest --test-dir build-sanitize -j $(JOBS) --output-on-failure --label-exclude long
+sanitize-simulated: sanitized
+	$(CTEST) build-sanitize --label-exclude 'long|real-time'
 
-sanitize-clusters: sanitized
-	VARDE=$(CURDIR)/build-sanitize/bin/varde /usr/bin/python3 -m pytest -n $(TEST_JOBS) --dist loadfile \
+sanitize-real-time: sanitized test-packages
+	$(CTEST) build-sanitize --label-regex real-time
+
+# These nodes are several times slower, so each worker has its three cores to itself.
+sanitize-clusters: TEST_JOBS = $(shell echo $$(( $(JOBS) < 3 ? 1 : $(JOBS) / 3 )))
+sanitize-clusters: sanitized test-packages
+	VARDE=$(CURDIR)/build-sanitize/bin/varde $(PYTEST) \
 	  $(patsubst %,tests/api/test_%.py,access api_changes api_errors api_items api_ogc) tests/upgrade/test_kept_data.py
 
 fuzz:
@@ -99,9 +120,12 @@ formats: build
 	@ninja -C build -j $(JOBS) varde-formats
 	scripts/formats refresh
 
-mutations:
-	@scripts/install-packages build test
+mutations: build/build.ninja
+	@scripts/install-packages build
 	@scripts/mutations
+
+qgis-plugin:
+	@scripts/build-qgis-plugin
 
 dist: tuned
 	@VARDE=build-tuned/bin/varde scripts/dist

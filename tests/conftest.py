@@ -10,6 +10,8 @@ import pytest
 from cluster import Cluster, varde
 from service import Service
 
+pytest_plugins = ["scheduling"]
+
 CRASH = re.compile(r"^.*(check failed|Sanitizer|runtime error:|terminate called).*$", re.MULTILINE)
 # What `make test` cannot provide: outside data, QGIS, a guest image and PROJ's grids.
 FAIR_SKIP = re.compile(r"test data|is missing|make test-qgis|GUEST_IMAGE|PROJ cannot")

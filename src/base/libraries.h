@@ -1,5 +1,4 @@
-// The precompiled header, which the build puts before every file of a library. Files still include what they
-// use.
+// The precompiled header, which the build puts before every file. Files still include what they use.
 #pragma once
 
 // The stable algorithms of libstdc++ 12 call a function that the same library deprecates, and Clang 19 warns
@@ -12,29 +11,39 @@
 #include <fmt/chrono.h>
 #include <fmt/format.h>
 #include <fmt/ranges.h>
+#include <simdjson.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
 #include <array>
 #include <atomic>
+#include <boost/algorithm/string/predicate.hpp>
+#include <boost/algorithm/string/replace.hpp>
+#include <boost/container/deque.hpp>
+#include <boost/container/flat_map.hpp>
 #include <boost/container/small_vector.hpp>
 #include <boost/container/static_vector.hpp>
+#include <boost/pfr/core.hpp>
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <boost/unordered/unordered_flat_set.hpp>
+#include <charconv>
 #include <chrono>
 #include <cmath>
 #include <coroutine>
 #include <deque>
 #include <filesystem>
+#include <fstream>
 #include <functional>
 #include <list>
 #include <map>
 #include <mutex>
 #include <numeric>
 #include <optional>
+#include <random>
 #include <ranges>
 #include <set>
 #include <span>
 #include <string>
+#include <thread>
 #include <variant>
 #include <vector>

@@ -1,5 +1,5 @@
 varde_library(formats varde_cli varde_simenv)
-add_executable(varde-formats main.cc)
+varde_program(varde-formats main.cc)
 # Every object file of `varde` may enrol types, whether or not anything here calls it.
 set(shipped api base bulk catalog cli client coordinator host map replication runtime shard store)
 list(TRANSFORM shipped PREPEND varde_)
@@ -9,3 +9,4 @@ foreach(library ${shipped})
 endforeach()
 
 add_test(NAME formats COMMAND ${PROJECT_SOURCE_DIR}/scripts/formats check --lister $<TARGET_FILE:varde-formats>)
+add_dependencies(short_tests varde-formats)

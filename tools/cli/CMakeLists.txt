@@ -1,7 +1,7 @@
 varde_library(cli varde_check varde_runtime varde_host varde_bench varde_client varde_map)
 target_compile_definitions(varde_cli PUBLIC VARDE_VERSION="${PROJECT_VERSION}")
 
-add_executable(varde main.cc)
+varde_program(varde main.cc)
 target_link_libraries(varde varde_cli)
 # `make dist` puts the shared libraries there.
 set_target_properties(varde PROPERTIES BUILD_RPATH "$ORIGIN/../lib/varde")

@@ -1,2 +1,2 @@
-add_executable(store_bench store_main.cc)
+varde_program(store_bench store_main.cc)
 target_link_libraries(store_bench varde_store varde_bench varde_runtime jemalloc)

@@ -2,7 +2,6 @@
 
 #include <boost/unordered/unordered_flat_map.hpp>
 
-#include "base/rules.h"
 #include "map/feature/index_keys.h"
 #include "shard/protocol/overlay.h"
 #include "shard/state/state.h"
@@ -22,9 +21,7 @@ class Stack {
         bottom_{kLiveMap, request.kind, request.query.collection},
         bottom_at_(request.overlay ? request.overlay->base : at) {
     if (request.kind != Layer::Kind::features) return;
-    for (const auto& [landed, space] : state.unfolded()) {
-      if (landed <= bottom_at_ && enforced("read-through")) push({space, kLatest, landed});
-    }
+    if (!state.unfolded().empty()) push_landed(state);
     if (request.overlay) push({request.overlay->space, at});
   }
 
@@ -129,6 +126,7 @@ class Stack {
   void push(Level level) {
     if (Overlay(store_, level.space, level.at).writes(bottom_.collection, area_)) overlays_.push_back(level);
   }
+  void push_landed(const ShardState& state);
 
   const Store& store_;
   const Sought* sought_;
