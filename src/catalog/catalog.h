@@ -2,9 +2,18 @@
 #pragma once
 
 #include "base/env/async.h"
-#include "catalog/cache/view.h"
+#include "catalog/routing/shard_info.h"
+#include "catalog/state/accounts.h"
+#include "catalog/state/collection.h"
+#include "catalog/state/long_history.h"
+#include "catalog/state/pin.h"
+#include "catalog/state/requests.h"
+#include "catalog/state/settings.h"
+#include "catalog/state/tears.h"
 
 namespace varde {
+
+struct CatalogView;  // catalog/cache/view.h
 
 namespace catalog::command {
 struct FinishRestore;
@@ -67,7 +76,7 @@ class Catalog {
   // Waits until the lead of the view's last era is the one that the clocks show, and returns it.
   virtual Task<Result<Duration>> await_present_lead(Instant deadline) = 0;
   // The format that this host may write and send. Behaviour that came with a later one must wait.
-  [[nodiscard]] Format format() const { return std::min(view().format, release().format); }
+  [[nodiscard]] Format format() const;
   [[nodiscard]] virtual const Release& release() const = 0;  // This node's.
   // Whether this host leads the catalogue, and so runs the cluster's chores. They wait for
   // kOldestServedFormat.

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "catalog/cache/view.h"
+#include "catalog/state/settings.h"
 #include "cli/commands.h"
 
 namespace varde {

@@ -6,6 +6,7 @@
 #include "api/old/damage.h"
 #include "api/routes.h"
 #include "catalog/admin.h"
+#include "catalog/cache/view.h"
 
 namespace varde::api {
 namespace {

@@ -1,6 +1,7 @@
 // The cluster's figures in Prometheus's text format. The process adds its own behind them.
 #include "api/admin/archive.h"
 #include "catalog/admin.h"
+#include "catalog/cache/view.h"
 
 namespace varde::api {
 namespace {

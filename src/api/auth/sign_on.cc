@@ -6,6 +6,7 @@
 #include "api/http/json_object.h"
 #include "base/hash.h"
 #include "catalog/admin.h"
+#include "catalog/cache/view.h"
 
 namespace varde::api {
 namespace {

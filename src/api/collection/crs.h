@@ -4,6 +4,7 @@
 #pragma once
 
 #include "base/env/meter.h"
+#include "catalog/cache/view.h"
 #include "map/feature/feature.h"
 #include "map/geo/chart.h"
 

@@ -2,161 +2,23 @@
 #pragma once
 
 #include <algorithm>
-#include <array>
 #include <map>
 #include <ranges>
-#include <set>
 #include <vector>
 
-#include "base/env/env.h"
 #include "base/hash.h"
-#include "base/shared_bytes.h"
 #include "base/types.h"
+#include "catalog/routing/shard_info.h"
 #include "catalog/state/accounts.h"
+#include "catalog/state/collection.h"
 #include "catalog/state/definitions.h"
 #include "catalog/state/long_history.h"
+#include "catalog/state/pin.h"
 #include "catalog/state/requests.h"
-#include "catalog/state/rules.h"
 #include "catalog/state/safekeeping.h"
-#include "map/geo/fixed_conversion.h"
-#include "map/geo/grid.h"
+#include "catalog/state/settings.h"
 
 namespace varde {
-
-inline constexpr Format kDigestFormat = 5;  // From this one on, copies of the catalogue are compared.
-
-// Of a collection that has the name of a deleted one.
-struct Succession {
-  CollectionId lineage = 0;  // The first with that name.
-  Timestamp since{};         // Above every read and commit of its predecessors.
-  bool operator==(const Succession&) const = default;
-};
-
-// When a rule or the need of approval last ended. No write that is free of it commits at or below `at`.
-struct Ending {
-  Timestamp at{};
-  // Whether that is above every commit that had to obey. Until then it covers those before the request.
-  bool fenced = true;
-  bool operator==(const Ending&) const = default;
-};
-
-struct Collection {
-  CollectionId id = 0;
-  std::string name;
-  bool client_ids = false;
-  SharedBytes description;  // Owned by api/: title, storage CRS, schema.
-  uint64_t request = 0;     // A digest of the request that made it, or random if that had no retry key.
-  std::optional<Succession> succession;
-  std::optional<Rules> rules;  // Every feature obeys them.
-  std::optional<Proposal> proposal;
-  Duration history{};           // How long a version stays after it has ended, if beyond the recent window.
-  bool needs_approval = false;  // See coordinator/workspace/approvals.h.
-  Ending ending;
-  std::optional<FixedConversion> conversion;  // See catalog/state/conversions.h.
-  bool confused = false;  // Some host has taken it for another. It is closed until an admin opens it.
-  // Its versions after the first of these, up to the second, are from a cluster whose dates were others.
-  Timestamp undated_after{}, undated_until{};
-  static constexpr std::tuple kAdded{Added{2, &Collection::succession}, Added{4, &Collection::ending},
-                                     Added{kDigestFormat, &Collection::confused}};
-  bool operator==(const Collection&) const = default;
-
-  [[nodiscard]] Terms terms() const { return {description, history, needs_approval}; }
-  void set(const Terms& terms) {
-    description = terms.description;
-    history = terms.history;
-    needs_approval = terms.needs_approval;
-  }
-  // See catalog/old/mending.h.
-  [[nodiscard]] bool has_lost_terms() const {
-    return proposal && proposal->terms && proposal->terms->description.size() == 0 && description.size() > 0;
-  }
-  [[nodiscard]] std::vector<const Rules*> binding_rules() const {
-    std::vector<const Rules*> binding;
-    if (rules) binding.push_back(&*rules);
-    if (proposal && proposal->pending()) binding.push_back(&proposal->rules);
-    return binding;
-  }
-};
-
-// What is remembered of a deleted collection.
-struct Tombstone {
-  std::string name;
-  CollectionId lineage = 0;
-  uint64_t made_by = 0, deleted_by = 0;  // Digests of those requests, if they had retry keys.
-  uint64_t revision = 0;
-  Timestamp fenced{};  // When every shard knew. Until then the name cannot be used again.
-  Bytes dialect;       // Owned by api/: what decided the meaning of a write to it.
-};
-
-// A collection that has no name, but whose rows the shards keep: a deleted one, or a copy that is arriving.
-struct Shelved {
-  Collection collection;
-  Duration left{};            // Until it goes for good.
-  Timestamp at{};             // Above its every commit. Of a deleted one, kNever until all shards know.
-  uint64_t revision = 0;      // Of the definitions that deleted it.
-  uint64_t restore = 0;       // Of a copy: names the work that fills it,
-  CollectionId original = 0;  // and the deleted collection that it comes from, if any.
-  std::map<CollectionId, std::string> lines;  // The names of those that its rules name, once they have gone.
-  static constexpr std::tuple kAdded{Added{5, &Shelved::lines}};
-
-  [[nodiscard]] bool is_arriving() const { return restore != 0; }
-};
-
-struct Pin {
-  enum class Kind : uint8_t {
-    snapshot,   // Made by a user.
-    workspace,  // A workspace's base.
-    review,     // The newest `upTo` of a workspace's conflicts.
-    cursor,     // A long read in progress.
-    backup,     // One of the times that a backup in progress copies.
-  };
-  Kind kind{};
-  uint64_t owner = 0;  // A snapshot's or workspace's id. An owner may have several pins.
-  Timestamp at{};
-  std::optional<GridBox> area;  // Where it keeps history; absent for everywhere.
-  Duration lifetime{};          // Real time from when it was last added; zero for no expiry.
-  Timestamp until{};            // If this is later than `at`, it keeps every moment up to it.
-  // Unless this is empty, it vouches only for these, whose own history reached back to `at`.
-  std::set<CollectionId> collections;
-  std::string holder;     // The account that made a snapshot.
-  bool rationed = false;  // It counts towards a reader's quota.
-  static constexpr std::tuple kAdded{Added{3, &Pin::until}, Added{4, &Pin::holder}};
-
-  [[nodiscard]] Timestamp last() const { return std::max(at, until); }
-  [[nodiscard]] bool vouches_for(std::optional<CollectionId> collection) const {
-    return collections.empty() || (collection && collections.contains(*collection));
-  }
-};
-
-struct ShardInfo {
-  GroupId id = 0;
-  KeyRange keys;
-  // Above that of every shard that held any of these keys before, so the larger epoch is the newer claim.
-  uint64_t epoch = 0;
-  uint64_t members_version = 0;
-  std::vector<HostId> replicas;  // The voters.
-  uint64_t term = 0;
-  HostId leader = kNoHost;
-};
-
-// The two shards that a new cluster starts with, at epoch 1. Shards never merge across kOffMap.
-inline constexpr GroupId kFirstMapShard = 1, kFirstOffMapShard = 2;
-
-struct Settings {
-  uint32_t replicas = 3;  // 1, 3 or 5. A cluster with fewer nodes keeps 1 or 3 until it has grown.
-  uint64_t shard_features = 250'000;    // A shard splits above this many rows,
-  uint64_t shard_bytes = 256ULL << 20;  // or this many live bytes.
-  uint64_t copy_bytes = 64 << 10;       // A larger feature is whole only at its home, and a stub elsewhere.
-  Duration recent_window = 5min;        // Timestamps this young are readable without a pin.
-  Duration retry_window = 7 * 24h;
-  Duration repair_after = 20s;      // A node that is silent for this long has its replicas rebuilt elsewhere.
-  Duration undo_window = 30 * 24h;  // A workspace that has landed can be reverted for this long.
-  bool awaits_restore = false;      // The map is closed until a backup has been restored.
-  Duration undelete_window = 24h;   // A deleted collection can be brought back for this long.
-  static constexpr std::tuple kAdded{Added{2, &Settings::undo_window}, Added{4, &Settings::awaits_restore}};
-
-  bool operator==(const Settings&) const = default;
-};
 
 // The times strictly between these belong to a history that a restore has left behind.
 struct Gap {

@@ -7,7 +7,7 @@
 #pragma once
 
 #include "base/rpc/rpc.h"
-#include "catalog/cache/view.h"
+#include "catalog/routing/shard_info.h"
 #include "replication/group.h"
 
 namespace varde {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "catalog/cache/view.h"
+#include "catalog/routing/shard_info.h"
 
 namespace varde {
 

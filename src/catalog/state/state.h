@@ -3,6 +3,7 @@
 #pragma once
 
 #include "catalog/admin.h"
+#include "catalog/cache/view.h"
 #include "catalog/routing/shard_map.h"
 #include "catalog/state/safekeeping_commands.h"
 

@@ -1,5 +1,6 @@
 #include "shard/leader/host_fence.h"
 
+#include "catalog/cache/view.h"
 #include "catalog/routing/host_tree.h"
 #include "shard/protocol/fence.h"
 

@@ -9,6 +9,7 @@
 #pragma once
 
 #include "base/rpc/clock.h"
+#include "catalog/cache/view.h"
 #include "catalog/catalog.h"
 #include "replication/group.h"
 #include "shard/leader/wait_queue.h"

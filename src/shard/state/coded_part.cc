@@ -2,6 +2,7 @@
 
 #include "base/env/meter.h"
 #include "base/env/promises.h"
+#include "catalog/cache/view.h"
 #include "shard/protocol/overlay.h"
 
 namespace varde {

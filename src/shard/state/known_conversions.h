@@ -2,6 +2,7 @@
 // heard of the collection, or it would go by its own PROJ, or by the recipe of a predecessor.
 #pragma once
 
+#include "catalog/cache/view.h"
 #include "catalog/catalog.h"
 #include "shard/protocol/messages.h"
 
