@@ -213,6 +213,13 @@ Task<Status> confirm_descriptions(Call& call) {
   co_return fail(Errc::unavailable, "{}, and {}", refreshed.error().detail, current.error().detail);
 }
 
+Task<Result<Collection>> confirmed_collection(Call& call, CollectionId id) {
+  constexpr Duration kShardPatience = 500ms;
+  if (!co_await call.database.check_definitions_current(id, call.env.now() + kShardPatience))
+    CO_TRY(co_await call.catalog.refresh(call.env.now() + kRefreshPatience));
+  co_return find_collection(call, id);
+}
+
 Soon<Result<Dataset>> dataset_of(Call& call) {
   Result<Dataset> dataset = find_dataset(call, call.collection);
   if (!dataset || may_be_newer_than_workspace(call, *dataset)) return confirm_dataset(call);

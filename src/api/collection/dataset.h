@@ -84,6 +84,9 @@ Task<Status> check_workspace_knows(Call& call, Succession succession);
 // Before describing the collection that the path names, or else all: brings the cached catalogue up to date,
 // or has a shard confirm it.
 Task<Status> confirm_descriptions(Call& call);
+// With every change that was acknowledged before the call. No earlier look-up can be confirmed, since the
+// cached catalogue may have caught up meanwhile: compare it with this.
+Task<Result<Collection>> confirmed_collection(Call& call, CollectionId id);
 
 // The one that the path names.
 Soon<Result<Dataset>> dataset_of(Call& call);

@@ -11,7 +11,6 @@ namespace varde::api {
 namespace {
 
 constexpr size_t kWorthCompressing = 1024;
-constexpr Duration kCheckPatience = 500ms;
 constexpr Duration kGrace = 1500ms;  // For the step at hand to say why it has failed.
 
 Result<tile::TileId> parse_tile(std::string_view text) {
@@ -27,14 +26,6 @@ Result<tile::TileId> parse_tile(std::string_view text) {
 Task<Result<Look>> look_for(Call& call, uint32_t zoom) {
   const Dataset dataset = CO_TRY(co_await dataset_of(call));
   co_return look_at(CO_TRY(find_collection(call, dataset.id)), zoom);
-}
-
-// As it was at some time after the call. The cached catalogue may catch up at any suspension, and a shard
-// vouches only for what it has by then, so an earlier look-up is never confirmed: compare it with this.
-Task<Result<Collection>> confirmed_collection(Call& call, CollectionId id) {
-  if (!co_await call.database.check_definitions_current(id, call.env.now() + kCheckPatience))
-    CO_TRY(co_await call.catalog.refresh(call.env.now() + kRefreshPatience));
-  co_return find_collection(call, id);
 }
 
 // A shard refuses a search of a deleted collection. An overview asks none, so it has a shard confirm the

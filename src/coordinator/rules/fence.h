@@ -16,6 +16,7 @@ const Collection* first_with_unfenced_ending(const CatalogView& view);
 
 // For a host that cannot reach the catalogue. Errc::unavailable unless a shard shows that its copy has every
 // acknowledged change and deletion, of that collection or else of all. Any one shard will do.
+// That is the copy as it is now, so look things up afterwards: an earlier look-up may be of an older one.
 Task<Status> check_definitions_current(const Context& context, std::optional<CollectionId> collection,
                                        Instant deadline);
 
