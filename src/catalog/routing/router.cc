@@ -1,5 +1,6 @@
 #include "catalog/routing/router.h"
 
+#include "base/env/admission.h"
 #include "base/thread_stats.h"
 
 namespace varde {
@@ -20,6 +21,8 @@ constexpr Duration kTooShortToTell = 1s, kLongSilence = 3 * kLongestInquiryGap;
 constexpr Duration kStillAtWork = 700ms;
 constexpr uint32_t kFreeRedirects = 3;
 constexpr size_t kMaxInquiries = 4096;
+// A longer slice than new requests get, since work has been spent on these. Refusing them costs little.
+constexpr AdmissionRules kAdmission{.slice = 4ms, .refusals_per_start = 20};
 
 // Each sidelined call lets another request start, so none may stay so while it is being worked on.
 void sideline_if(bool is_stranded, Env& env, std::optional<Roll::Entry>& entry) {
@@ -42,7 +45,8 @@ std::optional<ShardInfo> raised_above_its_tie(ShardInfo routed, const std::vecto
 
 }  // namespace
 
-Router::Router(Rpc& rpc) : rpc_(rpc), env_(rpc.env()) {
+Router::Router(Rpc& rpc)
+    : rpc_(rpc), env_(rpc.env()), admission_(std::make_unique<AdmissionQueue<Env>>(env_, kAdmission)) {
   rpc_.on<Locate>([this](HostId from, Locate locate) {
     rpc_.send(from, locate_here(locate.key));
     const ShardInfo& shard = map_.at(locate.key).shard;
@@ -75,6 +79,10 @@ Router::Router(Rpc& rpc) : rpc_(rpc), env_(rpc.env()) {
   });
   rpc_.on_closed([this](HostId peer) { suspects_.insert(peer); });
 }
+
+Router::~Router() = default;
+
+Task<bool> Router::admit(Key /*key*/) { co_return co_await admission_->wait(); }
 
 void Router::set_cluster_size(size_t nodes) {
   constexpr int64_t kFewNodes = 16;

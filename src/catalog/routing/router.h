@@ -4,7 +4,6 @@
 
 #include <set>
 
-#include "base/env/admission.h"
 #include "base/env/promises.h"
 #include "base/finally.h"
 #include "base/function_ref.h"
@@ -19,9 +18,13 @@
 
 namespace varde {
 
+template <class Loop>
+class AdmissionQueue;
+
 class Router {
  public:
   explicit Router(Rpc& rpc);
+  ~Router();
 
   // The keys of the shard believed to own `key`. Always contains it.
   [[nodiscard]] KeyRange cell_of(Key key) const { return map_.at(key).keys; }
@@ -162,7 +165,7 @@ class Router {
   template <class Request, class Answer = typename Routed<Request>::Reply>
   Task<Result<Answer>> answer(const Server<Request>& server, Request request) {
     if constexpr (requires { Request::kSheddable; }) {
-      if (!co_await admission_.wait())
+      if (!co_await admit(request.key))
         co_return fail(Errc::overloaded, "node {} has too many searches waiting", node_of(rpc_.self()));
     }
     Result<typename Request::Reply> reply = co_await server(request);
@@ -216,6 +219,7 @@ class Router {
     return within(env_, deadline - env_.now(), std::move(work), Error{Errc::outcome_unknown});
   }
 
+  Task<bool> admit(Key key);  // Each shard has a fair share.
   // kNoHost if it is unknown or suspected dead. A request sent to a dead host would be in doubt for nothing.
   [[nodiscard]] HostId leader_for(Key key) const {
     const HostId leader = map_.at(key).shard.leader;
@@ -259,8 +263,7 @@ class Router {
   Duration inquiry_gap_{};                                       // To one host, about whichever shard.
   std::map<std::pair<Key, uint64_t>, Future<Duration>> paused_;  // Each is told how soon to go on.
   uint64_t pauses_ = 0;
-  // A longer slice than new requests get, since work has been spent on these. Refusing them costs little.
-  AdmissionQueue<Env> admission_{env_, {.slice = 4ms, .refusals_per_start = 20}};
+  std::unique_ptr<AdmissionQueue<Env>> admission_;
   std::array<std::shared_ptr<void>, 256> servers_;
   uint64_t outages_ = 0;
 };
