@@ -15,6 +15,7 @@ from typing import Any, Literal, NamedTuple
 import requests
 from cluster import wait_until
 from selenium import webdriver
+from selenium.common.exceptions import StaleElementReferenceException
 from selenium.webdriver.chrome.service import Service
 from selenium.webdriver.common.keys import Keys
 from selenium.webdriver.support.expected_conditions import alert_is_present
@@ -65,7 +66,13 @@ class Page:
             self.wait_for("#message", then)
 
     def choose(self, selector: str, value: str) -> None:
-        self.find(f'{selector} option[value="{value}"]').click()
+        def has_chosen() -> bool:
+            with suppress(StaleElementReferenceException):  # The page has just made its options again.
+                self.find(f'{selector} option[value="{value}"]').click()
+                return True
+            return False
+
+        wait_until(has_chosen)
 
     def answer(self, yes: bool) -> str:
         """Gives the question."""
