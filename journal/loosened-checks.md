@@ -153,3 +153,10 @@ Three more set-ups raced on a crowded machine, and no tester has checked their c
 - `test_a_node_that_has_missed_a_removal_*` passed only while the balancer had yet to move a shard to the node that it stops. It now drains that node first.
 - The expected failure `test_writes_to_a_shard_that_has_just_been_paused_*` gave its writers half a second to arrive. It now has up to eight clusters in which to show the refusal.
 - The tests of torn features take another cluster if a bystander notices the old image, which prevents their loss.
+
+## Changes for 0.6.0
+
+No tester has checked these.
+
+- `test_writes_to_a_shard_that_has_just_been_paused_*` is now `OpenStrandedWrites.LeaveMemoryToOtherShards`, in the simulator. It has the same nodes, memory, writers, sizes and demands, and one try instead of eight.
+- `Page.choose` looks its option up again if the map page has replaced it before the click. No assertion has changed.
