@@ -2,6 +2,7 @@
 
 import html
 import os
+import sys
 import time
 import uuid
 from collections.abc import Callable, Iterator, Sequence
@@ -21,14 +22,17 @@ from qgis.PyQt.QtWidgets import (
 )
 from relay import Relay, relay_to
 from service import Json, Service, line
-from varde_qgis.address import Server
-from varde_qgis.site import site_of
 
 T = TypeVar("T")
 
 iface = qgis.utils.iface
 METRES = {"Content-Crs": "EPSG:3067"}
 X, Y = 370_000, 6_680_000
+
+
+def module(name: str) -> Any:
+    """Of the plugin, which a test may have loaded anew."""
+    return sys.modules[f"varde_qgis.{name}"]
 
 
 def panel() -> Any:
@@ -184,14 +188,14 @@ def press(button: str, *texts: str) -> str:
 
 
 def workspace() -> str:
-    return str(panel().places.currentData())
+    return str(panel().places.currentData() or "")
 
 
 @contextmanager
 def behind_relay(roads: Roads) -> Iterator[tuple[Relay, QgsVectorLayer]]:
     """The layer's client keeps to the relay, and soon gives up a change."""
     with relay_to(roads.live.url) as relay:
-        transport: Any = site_of(Server(relay.url)).link._transport
+        transport: Any = module("site").site_of(module("address").Server(relay.url)).link._transport
         transport._route, send = False, transport.send
         transport.send = lambda method, *more, **options: send(
             method, *more, **{"patience": None if method == "GET" or relay.otherwise is None else 0} | options

@@ -1,10 +1,14 @@
 """A long edit from its workspace to its landing, with accounts, and without a terminal."""
 
 import gc
+import json
 import ssl
+import threading
 import zipfile
 from contextlib import suppress
+from http.server import BaseHTTPRequestHandler, HTTPServer
 
+import qgis.utils
 from qgis.core import QgsApplication, QgsAuthCertUtils, QgsAuthMethodConfig, QgsProject, QgsVectorLayer
 from qgis.gui import QgsGui
 from qgis.PyQt.QtWidgets import QMenu
@@ -39,7 +43,7 @@ def junction(live, **options):
     return Roads(live, road(*A, name="a", limit=50), road(*B, name="b", limit=50), **options)
 
 
-def sign_in(person, method="Basic"):
+def sign_in(person, method="Basic", settings=None):
     """The id of the credentials that QGIS has stored."""
     manager, config = QgsApplication.authManager(), QgsAuthMethodConfig(method)
     assert manager.setMasterPassword("for the tests", True)
@@ -47,8 +51,7 @@ def sign_in(person, method="Basic"):
     manager.rebuildCaCertsCache()
     manager.rebuildTrustedCaCertsCache()
     config.setName("Varde")
-    basic = {"username": "anyone", "password": person.secret}
-    config.setConfigMap(basic if method == "Basic" else {"Authorization": f"Bearer {person.secret}"})
+    config.setConfigMap(settings or {"username": "anyone", "password": person.secret})
     assert manager.storeAuthenticationConfig(config)[0]
     with suppress(ssl.SSLError):  # This clears the error that QGIS has left in this thread's OpenSSL.
         ssl.create_default_context().set_ciphers("none")
@@ -73,7 +76,11 @@ def test_two_editors_answer_a_clash_review_and_land(secured, tmp_path):
     roads = junction(staff.root)
     karis, olas, pers = (
         roads.layer(options=f"authcfg={sign_in(*one)}")
-        for one in ((staff.kari,), (staff.ola, "APIHeader"), (staff.per,))
+        for one in (
+            (staff.kari,),
+            (staff.ola, "APIHeader", {"Authorization": f"Bearer {staff.ola.secret}"}),
+            (staff.per,),
+        )
     )
     iface.setActiveLayer(karis)
     press("New…", "<b>The bypass</b>")
@@ -185,6 +192,48 @@ def test_a_connection_lists_its_collections(secured):
     missing = QgsVectorLayer(uri.uri.replace(roads.name, "none"), "none", "varde")
     assert not missing.isValid() and "no collection" in missing.dataProvider().error().summary()
     assert not list(missing.getFeatures())
+
+
+def test_a_token_comes_from_qgiss_sign_on(secured):
+    staff = Staff(secured)
+    roads = junction(staff.root)
+
+    class Tokens(BaseHTTPRequestHandler):
+        def do_POST(self):
+            self.rfile.read(int(self.headers["Content-Length"]))
+            self.send_response(200)
+            self.send_header("Content-Type", "application/json")
+            self.end_headers()
+            self.wfile.write(json.dumps({"access_token": staff.kari.secret, "expires_in": 3600}).encode())
+
+    with HTTPServer(("127.0.0.1", 0), Tokens) as issuer:
+        threading.Thread(target=issuer.serve_forever, daemon=True).start()
+        flow = {"grantFlow": 2, "configType": 1, "accessMethod": 0, "requestTimeout": 60, "version": 1}
+        flow |= {
+            "tokenUrl": f"http://127.0.0.1:{issuer.server_port}/token",
+            "clientId": "qgis",
+            "clientSecret": "-",
+        }
+        settings = {"oauth2config": json.dumps(flow | {"username": "kari", "password": "-"})}
+        layer = roads.layer(options=f"authcfg={sign_in(staff.kari, 'OAuth2', settings)}")
+        set_value(layer, edit(layer)["a"], limit=80)
+        save(layer)
+        issuer.shutdown()
+    history = staff.root.get(f"/collections/{roads.name}/items/{roads.ids['a']}/history")
+    assert history["versions"][0]["author"] == "kari"
+
+
+def test_layers_outlast_the_plugins_upgrade(cluster):
+    roads = junction(Service(cluster.url))
+    layer = roads.layer()
+    press("New…", "Long")
+    own = workspace()
+    qgis.utils.reloadPlugin("varde_qgis")
+    assert until(workspace) == own
+    set_value(layer, edit(layer)["a"], limit=80)
+    save(layer)
+    until(lambda: panel().changes.findings)
+    assert roads.stored("limit")[0] == ("a", 50, A)
 
 
 def test_a_junction_that_has_moved_stops_the_landing(cluster):

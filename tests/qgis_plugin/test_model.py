@@ -47,6 +47,12 @@ def applied(intent, truth):
     return result
 
 
+def differences(one, other):
+    return {
+        name: (one.get(name), other.get(name)) for name in one | other if one.get(name) != other.get(name)
+    }
+
+
 class Run:
     def __init__(self, cluster, seed, collections, layers, relay):
         self.cluster, self.collections, self.layers, self.relay = cluster, collections, layers, relay
@@ -55,6 +61,11 @@ class Run:
         self.truth = self.stored()
         self.begin()
 
+    def note(self, kind, *details):
+        """For the log that a failure shows."""
+        self.counts[kind] += 1
+        print(kind, *details, file=sys.__stderr__, flush=True)
+
     def begin(self):
         self.intent, self.undos = {}, []
         self.theirs = set()  # What the colleague has changed since: names with their fields.
@@ -62,7 +73,8 @@ class Run:
         self.landed = None  # The map, if one of those has arrived.
         for layer in self.layers:
             assert layer.isEditable() or layer.startEditing()
-        assert self.shown() == self.truth
+            layer.reload()
+        assert not differences(self.shown(), self.truth), differences(self.shown(), self.truth)
 
     def stored(self):
         rows = [row for one in self.collections for row in one.stored(*FIELDS, workspace=workspace())]
@@ -94,6 +106,10 @@ class Run:
             if self.undos:
                 undone, self.intent = self.undos.pop()
                 undone.undoStack().undo()
+                self.note(kind)
+                if self.in_doubt and not any(one.isModified() for one in self.layers):
+                    self.truth = self.landed or self.truth
+                    self.begin()
             return
         self.undos.append((layer, copy.deepcopy(self.intent)))
         layer.beginEditCommand(kind)
@@ -124,7 +140,7 @@ class Run:
             ) | wish
             wish["shape"], self.intent[new]["shape"] = shown[name]["shape"], shown[new]["shape"]
         layer.endEditCommand()
-        self.counts[kind] += 1
+        self.note(kind, name, new)
 
     def colleague_edits(self):
         """Mostly what the user is editing, but nothing whose fate is unknown."""
@@ -132,14 +148,17 @@ class Run:
         collection = self.collections[place]
         ids = {one["properties"]["name"]: one["id"] for one in collection.features(workspace())}
         names = sorted(set(ids) & set(self.truth) - self.in_doubt)
-        if not names or self.in_doubt:
+        if not names:
             return
-        name = self.random.choice([one for one in names if one in self.intent] * 4 + names)
+        name = self.random.choice([one for one in names if one in self.intent] * 12 + names)
         key = self.random.choice([*FIELDS, *FIELDS, "shape"])
         value = self.truth[name][key] = self.new_shape() if key == "shape" else next(self.numbers)
         patch = {"geometry": road(*value)["geometry"]} if key == "shape" else {"properties": {key: value}}
         collection.commit({"op": "update", "id": ids[name], "patch": patch}, workspace=workspace())
         self.theirs.add((name, key))
+        self.note("colleague", name, key, value)
+        if self.landed:
+            self.landed[name][key] = value
         if self.random.random() < 0.4:
             self.layers[place].dataProvider().refresh(begins_round=False)  # As when the news comes.
             self.shown()
@@ -157,7 +176,7 @@ class Run:
         kind = self.random.choice(["none"] * 6 + ["lose one", "lose all", "lose all", "refuse", "kill"])
         if kind == "kill" and self.counts[kind] >= 2:
             kind = "none"
-        self.counts[kind] += 1
+        self.note(kind)
         self.relay.script = [LOSE] * (kind == "lose one")
         self.relay.otherwise = {"lose all": LOSE, "refuse": 503}.get(kind)
         victim = self.random.choice(self.cluster.nodes[1:])
@@ -177,16 +196,17 @@ class Run:
         self.relay.node = self.cluster.nodes[0].url
 
     def user_saves(self):
-        layer = next((one for one in self.layers if one.isModified()), None)
-        if layer is None:
+        if not (modified := [one for one in self.layers if one.isModified()]):
             return
+        layer = max(modified, key=lambda one: bool(one.editBuffer().allAddedOrEditedFeatures()))
         whole, before, contested = (
             applied(self.intent, self.truth),
             self.landed or self.truth,
             self.contested(),
         )
         with self.fault() as fault:
-            is_saved = layer.commitChanges(False)
+            layer.commitChanges(False)
+            is_saved = not any(one.isModified() for one in self.layers)
             findings = [] if is_saved else panel().refused.findings
             if findings:
                 assert self.theirs, "it was refused although nobody raced it"
@@ -196,22 +216,17 @@ class Run:
                 assert self.in_doubt or asked - {None} <= contested
                 assert self.stored() == before
                 for _ in range(3):  # A colleague's feature may also touch what was drawn.
-                    if layer.isModified() and panel().refused.findings:
+                    if panel().refused.findings:
                         answer(panel().refused, *["Keep mine"] * len(panel().refused.findings))
                         press("Save again")
-                is_saved = not layer.isModified()
-                self.counts["clash"] += 1
+                is_saved = not any(one.isModified() for one in self.layers)
+                self.note("clash")
             elif is_saved and not self.in_doubt:
                 assert not contested, "a colleague's edit was overwritten unasked"
         now = self.stored()
         if is_saved:
-            assert now == whole, [
-                (n, now.get(n), whole.get(n), self.intent.get(n))
-                for n in now | whole
-                if now.get(n) != whole.get(n)
-            ]
-            assert not any(one.isModified() for one in self.layers)
-            self.counts["saved after a doubt" if self.landed else "saved"] += 1
+            assert now == whole, differences(now, whole)
+            self.note("saved after a doubt" if self.landed else "saved")
             self.truth = now
             self.begin()
         else:
@@ -221,6 +236,7 @@ class Run:
             self.landed = now if now != self.truth else None
 
     def user_discards(self):
+        self.note("discard")
         for layer in self.layers:
             layer.rollBack(False)
         self.truth = self.landed or self.truth
@@ -243,8 +259,8 @@ def test_saves_follow_the_model(cluster, seed):
             press("New…", "The model's")
         run = Run(cluster, seed, collections, layers, relay)
         for _ in range(ROUNDS):
-            for _ in range(run.random.randint(1, 6)):
-                run.user_edits() if run.random.random() < 0.7 else run.colleague_edits()
+            for _ in range(run.random.randint(2, 8)):
+                run.user_edits() if run.random.random() < 0.6 else run.colleague_edits()
             run.user_saves() if run.random.random() < 0.9 else run.user_discards()
         print(seed, dict(run.counts), file=sys.__stderr__, flush=True)
         assert run.counts["saved"] >= 5 and run.counts["clash"]

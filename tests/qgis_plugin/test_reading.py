@@ -22,7 +22,6 @@ from qgis.PyQt.QtCore import QDate, QPoint, Qt
 from qgis.PyQt.QtTest import QTest
 from qgis.PyQt.QtWidgets import QAction
 from service import Service
-from varde_qgis.locator import Locator
 
 from qgis_plugin.desk import (
     Roads,
@@ -35,6 +34,7 @@ from qgis_plugin.desk import (
     edit,
     iface,
     messages,
+    module,
     press,
     road,
     save,
@@ -286,7 +286,7 @@ def test_a_large_layer_uses_tiles_and_indexes(large):
     assert len(lines.dataProvider().view.seen) < 30_000
 
     name, found = sample["properties"]["name"], []
-    locator = Locator(iface)
+    locator = module("locator").Locator(iface)
     locator.resultFetched.connect(found.append)
     locator.prepare(name.upper(), QgsLocatorContext())
     locator.fetchResults(name.upper(), QgsLocatorContext(), QgsFeedback())

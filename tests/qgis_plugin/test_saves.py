@@ -4,7 +4,9 @@ import json
 import threading
 
 from qgis.core import NULL, Qgis, QgsFeature, QgsField, QgsGeometry, QgsProject
-from qgis.PyQt.QtCore import QMetaType
+from qgis.PyQt.QtCore import QEvent, QMetaType, Qt
+from qgis.PyQt.QtGui import QMouseEvent
+from qgis.PyQt.QtWidgets import QAction, QApplication
 from relay import LOSE
 from service import Service, feature
 
@@ -14,6 +16,7 @@ from qgis_plugin.desk import (
     Y,
     add_layer,
     answer,
+    answering,
     behind_relay,
     cancelling,
     draw,
@@ -69,6 +72,18 @@ def test_all_edited_layers_are_one_commit(cluster):
             )
             assert layer.featureCount() == 2
             layer.rollBack()
+
+
+def test_a_layer_whose_edits_cancel_out_saves_the_others(cluster):
+    roads, paths = junction(cluster), junction(cluster)
+    first, second = roads.layer(), paths.layer()
+    for limit, saved in ((30, first), (40, second)):
+        edit(first)
+        first.deleteFeature(draw(first, shape((5, 5), (6, 7))).id())
+        set_value(second, edit(second)["a"], limit=limit)
+        save(saved)
+        assert not first.isModified() and not second.isModified()
+        assert len(roads.stored()) == 2 and paths.stored("limit")[0] == ("a", limit, A)
 
 
 def test_a_refusal_keeps_every_layers_edits_and_shows_why(cluster):
@@ -232,6 +247,38 @@ def test_a_junction_is_neither_torn_nor_missed(cluster):
     answer(panel().refused, "Keep mine")
     press("Save again")
     assert roads.stored()[1] == ("b", [(390, 5), (400, 300)])
+
+
+def test_qgiss_own_tools_move_a_junction_and_merge_roads(cluster):
+    roads = junction(cluster)
+    layer, canvas, project = roads.layer(), iface.mapCanvas(), QgsProject.instance()
+    canvas.setExtent(shape((-200, -200), (600, 500)).boundingBox())
+    iface.actionToggleEditing().trigger()
+    project.setTopologicalEditing(True)
+    iface.actionVertexTool().trigger()
+    canvas.snappingUtils().locatorForLayer(layer).init()
+    for x, y in ((400, 0), (450, 50)):
+        place = canvas.getCoordinateTransform().transform(X + x, Y + y).toQPointF()
+        for kind, button in (
+            (QEvent.MouseMove, Qt.NoButton),
+            (QEvent.MouseButtonPress, Qt.LeftButton),
+            (QEvent.MouseButtonRelease, Qt.LeftButton),
+        ):
+            QApplication.sendEvent(
+                canvas.viewport(), QMouseEvent(kind, place, button, Qt.NoButton, Qt.NoModifier)
+            )
+    iface.actionPan().trigger()
+    roads.change("b", name="B")
+    iface.actionSaveActiveLayerEdits().trigger()
+    (_, b), (_, a) = roads.stored()
+    assert a[1] == b[0] != (400, 0) and (a[0], b[1]) == (A[0], B[1]) and roads.stored()[0][0] == "B"
+
+    layer.selectAll()
+    with answering():
+        iface.mainWindow().findChild(QAction, "mActionMergeFeatures").trigger()
+    iface.actionSaveActiveLayerEdits().trigger()
+    [(_, whole)] = roads.stored()
+    assert sorted(whole) == sorted([*a, b[1]])
 
 
 def test_a_lost_reply_is_asked_for_again(cluster):

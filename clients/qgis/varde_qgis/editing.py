@@ -2,37 +2,57 @@
 
 from __future__ import annotations
 
-from qgis.core import QgsVectorLayer
+from dataclasses import replace
+from typing import TYPE_CHECKING
+from weakref import ref
 
 from .edits import Buffer, Edit
-from .view import View
+from .saving import save_through
+
+if TYPE_CHECKING:
+    from .provider import Provider
 
 
 class Editing:
-    def __init__(self, view: View) -> None:
-        self._view = view
+    def __init__(self, provider: Provider) -> None:
+        self._provider, self._view = ref(provider), provider.view
         self._is_connected = False
-        self.typed: dict[int, set[int]] = {}
+        self._typed: dict[int, set[int]] = {}
+        self._cut: set[int] = set()
+        self._has_reshaped = False  # In the command that is under way.
         self._saved: tuple[Buffer, dict[int, int]] | None = None
         # By number: those of a save that arrived after QGIS had been told that it failed.
         self.arrived: dict[int, Edit] = {}
 
-    def begin(self, layer: QgsVectorLayer) -> None:
-        view = self._view
-        view.is_editing = True
-        if not self._is_connected:
-            self._is_connected = True
-            for signal in (layer.geometryChanged, layer.attributeValueChanged, layer.featureDeleted):
-                signal.connect(lambda number, *_: view.hold(number))
-            layer.attributeValueChanged.connect(self._note_typed)
-            # A discard that goes on editing sends this too.
-            layer.editingStopped.connect(lambda: setattr(view, "is_editing", layer.isEditable()))
-            layer.afterCommitChanges.connect(self._forget)
-            layer.afterRollBack.connect(self._forget)
+    @property
+    def provider(self) -> Provider:
+        provider = self._provider()
+        assert provider
+        return provider
 
-    def _note_typed(self, number: int, index: int) -> None:
-        if number < 0 and index < self._view.table.fields.count():
-            self.typed.setdefault(number, set()).add(index)
+    def begin(self) -> None:
+        layer = self.provider.layer
+        self._view.is_editing = True
+        if self._is_connected:
+            return
+        self._is_connected = True
+        for signal, slot in (
+            (layer.geometryChanged, self._note_reshaped),
+            (layer.attributeValueChanged, self._note_typed),
+            (layer.featureDeleted, self._view.hold),
+            (layer.featureAdded, self._note_added),
+            (layer.editCommandStarted, self._note_command),
+            (layer.editCommandEnded, self._note_command),
+            (layer.beforeCommitChanges, self._before_save),
+            (layer.afterCommitChanges, self._after_save),
+            (layer.afterRollBack, self._forget),
+            (layer.editingStopped, self._note_stop),
+            (layer.undoStack().cleanChanged, self._note_undone),
+        ):
+            signal.connect(slot)
+
+    def buffer(self) -> Buffer:
+        return replace(Buffer.of(self.provider.layer), typed=self._typed, cut=frozenset(self._cut))
 
     def note_saved(self, buffer: Buffer, numbers: dict[int, int]) -> None:
         self._saved = buffer, numbers
@@ -41,11 +61,46 @@ class Editing:
         """If that part has just been saved: the new features' numbers, by their provisional ones."""
         return self._saved[1] if self._saved and self._saved[0].holds(part) else None
 
+    def _note_reshaped(self, number: int) -> None:
+        self._view.hold(number)
+        self._has_reshaped = True
+
+    def _note_typed(self, number: int, index: int) -> None:
+        self._view.hold(number)
+        if number < 0 and index < self._view.table.fields.count():
+            self._typed.setdefault(number, set()).add(index)
+
+    def _note_added(self, number: int) -> None:
+        if self._has_reshaped:
+            self._cut.add(number)
+
+    def _note_command(self) -> None:
+        self._has_reshaped = False
+
+    def _before_save(self) -> None:
+        """QGIS calls no provider for edits that cancel out, but the other layers' must still be saved."""
+        if self.provider.layer.isModified() and self.buffer().is_empty:
+            save_through(self.provider, Buffer())
+
+    def _after_save(self) -> None:
+        self._saved, self._typed, self._cut, self._has_reshaped = None, {}, set(), False
+
+    def _note_stop(self) -> None:
+        """A discard that goes on editing comes here too."""
+        self._view.is_editing = self.provider.layer.isEditable()
+        if not self._view.is_editing:
+            self._forget()
+
+    def _note_undone(self, is_clean: bool) -> None:
+        """With nothing left to save, an unanswered save stands as it is."""
+        site = self._view.site
+        if is_clean and site.is_unsettled() and not site.has_unsaved_edits():
+            for provider in site.providers():
+                provider.editing._forget()
+
     def _forget(self) -> None:
         view = self._view
         if view.site.doubt:
             view.site.doubt.forget(view)
-        self._saved, self.arrived, self.typed, view.hidden = None, {}, {}, set()
-        for provider in view.site.providers():
-            if provider.view is view:
-                provider.refresh(begins_round=True)
+        self.arrived, view.hidden = {}, set()
+        self.provider.refresh(begins_round=True)

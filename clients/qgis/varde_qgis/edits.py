@@ -15,8 +15,9 @@ from .client.cells import wkb_of
 from .client.differences import Path, changed_keys, changed_paths, with_changes
 from .client.values import Json
 from .findings import MINE, STRAIGHTEN, Answers, Finding, Refusal, side_of
+from .rows import shape_of
 from .table import NeedsSimplifying, Unstorable, as_geojson, is_null
-from .view import View, shape_of
+from .view import View
 
 
 @dataclass
@@ -28,6 +29,7 @@ class Buffer:
     deleted: frozenset[int] = frozenset()
     added: Mapping[int, QgsFeature] = field(default_factory=dict)
     typed: Mapping[int, set[int]] = field(default_factory=dict)  # The fields that were set in a new feature.
+    cut: frozenset[int] = frozenset()  # The new features that came in one command with a reshaping.
 
     @staticmethod
     def of(layer: QgsVectorLayer | None) -> Buffer:
@@ -52,6 +54,10 @@ class Buffer:
         added = {number: feature.geometry().asWkb() for number, feature in self.added.items()}
         return self.values, shapes, self.deleted, added
 
+    @property
+    def is_empty(self) -> bool:
+        return not (self.values or self.shapes or self.deleted or self.added)
+
     def holds(self, part: Buffer) -> bool:
         return all(not its or its == own for its, own in zip(part._parts, self._parts, strict=True))
 
@@ -71,9 +77,10 @@ class Edit:
     touched: list[Path] = field(default_factory=list)  # What the user has set, even to what `base` has.
     is_outdated: bool = False  # The user may have been shown a later version than `base`.
     knows_base: bool = True  # Otherwise only its ETag is known.
-    copied_from: int | None = None  # The number of the feature whose id a new one carries.
+    cut_from: int | None = None  # The number of the feature whose id a piece carries.
     split_from: Edit | None = None
     joined_from: list[Edit] = field(default_factory=list)
+    _wkbs: dict[int, tuple[Json | None, bytes]] = field(default_factory=dict)
 
     @property
     def collection(self) -> str:
@@ -82,7 +89,13 @@ class Edit:
     @property
     def is_moved(self) -> bool:
         old, new = (side and side["geometry"] for side in (self.base, self.mine))
-        return old is not new and wkb_of(old) != wkb_of(new)
+        return old is not new and self.wkb(old) != self.wkb(new)
+
+    def wkb(self, geometry: Json | None) -> bytes:
+        """Of one of its versions. A save asks often."""
+        if id(geometry) not in self._wkbs:
+            self._wkbs[id(geometry)] = geometry, wkb_of(geometry)
+        return self._wkbs[id(geometry)][1]
 
     def finding(self, text: str, **others: Any) -> Finding:
         others.setdefault("sides", {MINE: self.mine or self.base})
@@ -121,7 +134,7 @@ def edits_of(view: View, buffer: Buffer, arrived: Mapping[int, Edit], answers: A
         question = (edit.collection, edit.number, STRAIGHTEN)
         try:
             if added is not None:
-                _insert(edit, added, question in answers)
+                _insert(edit, added, edit.number in buffer.cut, question in answers)
                 edit.touched = [
                     ["properties", view.table.fields[at].name()] for at in buffer.typed.get(edit.number, ())
                 ]
@@ -185,13 +198,13 @@ def _update(edit: Edit, values: Mapping[int, Any], shape: QgsGeometry | None, si
     edit.mine = {"geometry": geometry, "properties": properties}
 
 
-def _insert(edit: Edit, added: QgsFeature, simplify: bool) -> None:
+def _insert(edit: Edit, added: QgsFeature, is_cut: bool, simplify: bool) -> None:
     """A piece or a copy gets its original's values as they are stored, and not as QGIS has shown them."""
     view, table = edit.view, edit.view.table
     named, *values = added.attributes() or [None]
     name = "" if is_null(named) else str(named)
-    edit.copied_from = view.numbers.find(name)
-    seen = view.seen.get(edit.copied_from or 0)
+    number = view.numbers.find(name)
+    seen, edit.cut_from = view.seen.get(number or 0), number if is_cut else None
     original = seen.row.feature if seen and seen.row else Feature("", None, {})
     properties = dict(original.properties)
     for column, value in zip(table.columns, values, strict=False):
@@ -226,5 +239,5 @@ def _after(arrived: Mapping[int, Edit], edits: list[Edit]) -> list[Edit]:
             edit.id, edit.etag, edit.base = old.id, old.etag, old.mine
             edit.mine = with_changes(old.mine, old.drawn, edit.drawn)
             edit.touched = changed_paths(edit.base, edit.mine)
-            edit.is_outdated, edit.knows_base, edit.copied_from = False, True, None
+            edit.is_outdated, edit.knows_base, edit.cut_from = False, True, None
     return [*edits, *undone]

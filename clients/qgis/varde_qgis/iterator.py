@@ -25,7 +25,8 @@ from qgis.PyQt import sip
 
 from .client import BBox, VardeError
 from .filters import compiled, ids_named
-from .view import EVERYWHERE, Row, View, box_of
+from .rows import Row, box_of
+from .view import EVERYWHERE, View
 from .waiting import Cancelled
 
 _Filter = Qgis.FeatureRequestFilterType
@@ -190,8 +191,8 @@ def _rows(
         rectangle = QgsRectangle(*box)
         rows = (row for row in rows if row.shape.intersects(rectangle))
     if view.table.takes_one_kind:
-        own = QgsWkbTypes.geometryType(view.table.wkb_type)
-        rows = (row for row in rows if row.shape.type() == own)
+        own = int(QgsWkbTypes.singleType(QgsWkbTypes.flatType(view.table.wkb_type)))
+        rows = (row for row in rows if row.kind == own)
     if view.hidden:
         rows = (row for row in rows if row.number not in view.hidden)
     yield from filter(is_near, rows) if is_near else rows

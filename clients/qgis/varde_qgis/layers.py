@@ -76,7 +76,7 @@ def _tiles_source(site: Site, collection: str) -> str:
     uri.setParam("type", "xyz")
     uri.setParam("url", site.server.url + site.link.tiles_path(site.workspace, collection))
     uri.setParam("zmin", "0")
-    uri.setParam("zmax", "14")
+    uri.setParam("zmax", "13")  # Tiles up to there have a bounded size, however dense the map.
     uri.setAuthConfigId(site.server.authcfg)
     return bytes(uri.encodedUri()).decode()
 

@@ -73,6 +73,11 @@ class Link(Client):
     def now(self, collection: str) -> str:
         return self.changes(collection, "now").resume
 
+    def catch_up(self, collection: str) -> None:
+        """Later reads see all that anybody has committed by now, since this one is sent without a session."""
+        query = {"collections": collection, "since": "now"}
+        self._transport.send("GET", "/changes", query=query, headers={"Varde-Session": ""}).checked()
+
     def news(self, collection: str, since: str, bbox: BBox | None, crs: str | None) -> Changes:
         """What has changed on the live map, in longitude and latitude. Of very many, only the first."""
         edges = bbox and ",".join(map(repr, bbox))

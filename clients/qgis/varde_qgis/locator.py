@@ -13,7 +13,8 @@ from .client.columns import as_text
 from .comparison import show
 from .filters import quoted_name, quoted_text
 from .layers import providers_in
-from .view import View, shape_of
+from .rows import shape_of
+from .view import View
 from .waiting import Cancelled, wait
 
 _MOST_RESULTS = 20

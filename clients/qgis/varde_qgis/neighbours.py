@@ -8,16 +8,18 @@ from __future__ import annotations
 
 from collections.abc import Iterator
 from functools import partial
+from itertools import compress
 
-from qgis.core import QgsGeometry, QgsRectangle
+from qgis.core import Qgis, QgsGeometry, QgsRectangle
 
-from .client import Feature, Features
+from .client import Feature, FeatureId, Features
 from .client.cells import wkb_of
 from .client.values import as_wkt
 from .edits import Edit
 from .findings import BASE, KEEP_MINE, THEIRS, Answers, Finding, side_of
 from .pieces import tolerance
-from .view import View, box_of, shape_of
+from .rows import box_of, shape_of
+from .view import View
 from .waiting import wait
 
 _FILTER_LETTERS = 200_000  # The server takes 256 KiB.
@@ -29,10 +31,12 @@ def check(views: list[View], edits: list[Edit], answers: Answers) -> tuple[list[
     findings: list[Finding] = []
     moved = [edit for edit in edits if edit.is_moved]
     for crs in dict.fromkeys(edit.view.table.crs for edit in moved):
-        sides = (
-            side for edit in moved if edit.view.table.crs == crs for side in (edit.base, edit.mine) if side
+        pairs = (
+            (side["geometry"], shape_of(edit.wkb(side["geometry"])))
+            for edit in moved
+            for side in (edit.base, edit.mine)
+            if side and edit.view.table.crs == crs
         )
-        pairs = ((side["geometry"], shape_of(wkb_of(side["geometry"]))) for side in sides)
         geometries = [(geometry, shape) for geometry, shape in pairs if not shape.isEmpty()]
         filters = list(_filters([_outline(*pair) for pair in geometries]))
         shapes = [shape for _, shape in geometries]
@@ -66,16 +70,28 @@ def _filters(outlines: list[str]) -> Iterator[str]:
         outlines = outlines[count:]
 
 
+def _seen_to_touch(view: View, shapes: list[QgsGeometry], known: set[str]) -> dict[str, FeatureId]:
+    """But for those that are `known`. Lines are tested together. Polygons may overlap, and so cannot be."""
+    rows, margin, touching = view.seen_in_round(), tolerance(view.table), {}
+    is_line = [shape.type() == Qgis.GeometryType.Line for shape in shapes]
+    lines = list(compress(shapes, is_line))
+    for group in (lines, *([shape] for shape, skip in zip(shapes, is_line, strict=True) if not skip)):
+        boxes = (box_of(shape.boundingBox().buffered(margin)) for shape in group)
+        near = {row.number: row for box in boxes for row in rows.touching(box)}
+        if others := [row for row in near.values() if str(row.feature.id) not in known]:
+            whole = QgsGeometry.collectGeometry(group)
+            engine = QgsGeometry.createGeometryEngine(whole.constGet())
+            engine.prepareGeometry()
+            for row in others:
+                if 0 <= engine.distance(row.shape.constGet()) <= margin:
+                    touching[str(row.feature.id)] = row.feature.id
+    return touching
+
+
 def _differences(
     view: View, present: dict[str, Feature], own: set[str], shapes: list[QgsGeometry]
 ) -> Iterator[Finding]:
-    rows, margin = view.seen_in_round(), tolerance(view.table)
-    lost = {}  # Those that were seen to touch a shape, and that the search has not found.
-    for shape in shapes:
-        for row in rows.touching(box_of(shape.boundingBox().buffered(margin))):
-            name = str(row.feature.id)
-            if name not in present and name not in own and 0 <= row.shape.distance(shape) <= margin:
-                lost[name] = row.feature.id
+    lost = _seen_to_touch(view, shapes, own | present.keys())
     elsewhere = (feature for batch in view.read(list(lost.values())) for feature in batch)
     for name, now in (present | dict(zip(lost, elsewhere, strict=True))).items():
         seen = view.seen.get(view.numbers.find(name) or 0)

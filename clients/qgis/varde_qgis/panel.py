@@ -19,9 +19,9 @@ from .dialogs import ask, detail_of, plain_label
 from .findings import KEEP_MINE, KEEP_THEIRS, Refusal
 from .layers import provider_of
 from .provider import DEGREES
+from .rows import box_of
 from .saving import save
 from .site import Site, events, say, sites
-from .view import box_of
 from .waiting import wait
 from .watcher import Status, Watcher, status_of
 
@@ -435,7 +435,7 @@ def _workspace(site: Site) -> Workspace:
 
 
 def _check_settled(site: Site) -> None:
-    if site.doubt or any(provider.editing.arrived for provider in site.providers()):
+    if site.is_unsettled():
         raise ValueError("A save has gone unanswered. Save again first.")
 
 

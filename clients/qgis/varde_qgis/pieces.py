@@ -28,14 +28,10 @@ def relate(edits: list[Edit]) -> None:
 
 
 def _find_splits(edits: list[Edit]) -> None:
-    """A piece carries its original's id and meets its old shape, which the same save changes."""
     by_number = {edit.number: edit for edit in edits}
     for piece in edits:
-        original = by_number.get(piece.copied_from or 0)
-        if not (original and original.is_moved):
-            continue
-        if _meet(shape_of_side(piece.mine), shape_of_side(original.first), piece):
-            piece.split_from = original if original.base else None
+        if original := by_number.get(piece.cut_from or 0):
+            piece.split_from = original if original.base and original.is_moved else None
             piece.id = random_id(piece.view) if piece.view.table.has_client_ids else None
 
 

@@ -92,7 +92,7 @@ class Provider(QgsVectorDataProvider):
             self.pushError(detail)
             return
         self.view = View(site, table)
-        self.editing = Editing(self.view)
+        self.editing = Editing(self)
         self._crs = QgsCoordinateReferenceSystem(table.crs or DEGREES)
         self._read_extent()
         self.setNativeTypes([QgsVectorDataProvider.NativeType(*one) for one in _NEW_FIELDS])
@@ -220,6 +220,7 @@ class Provider(QgsVectorDataProvider):
             return
         view, layer = self.view, self.layer
         try:
+            wait(f"Reloading {view.table.name}", lambda: view.site.link.catch_up(view.table.name))
             table = wait(f"Reloading {view.table.name}", lambda: _describe(view.site, self.address))
         except (VardeError, ValueError) as error:
             self._fail(f"{view.table.name} was not reloaded. {error}")
@@ -273,8 +274,8 @@ class Provider(QgsVectorDataProvider):
     # Writing. QGIS saves a layer in up to four calls, of which the first sends everything.
 
     def enterUpdateMode(self) -> bool:
-        if self._is_valid and (layer := self.layer) is not None:
-            self.editing.begin(layer)
+        if self._is_valid and self.layer is not None:
+            self.editing.begin()
         return True
 
     def addAttributes(self, fields: Iterable[QgsField]) -> bool:

@@ -72,12 +72,13 @@ class _Save:
 _under_way: dict[Site, _Save] = {}
 
 
-def save(site: Site, answers: Answers) -> bool:
+def save(site: Site, answers: Answers) -> None:
     """Saves all edited layers, with answers to the findings of a refusal."""
     layer = next((one.layer for one in site.providers() if one.layer.isModified()), None)
     _under_way[site] = _Save(answers)
     try:
-        return layer is None or bool(layer.commitChanges(False))
+        if layer is not None:
+            layer.commitChanges(False)
     finally:
         del _under_way[site]
 
@@ -112,19 +113,21 @@ def _gather(site: Site, save: _Save, provider: Provider) -> None:
         for other in site.providers():
             if save.is_decided or is_grouped or other in save.providers or not other.layer.isModified():
                 continue
-            if not other.layer.commitChanges(False) and not save.is_decided:
+            if (
+                not other.editing.buffer().is_empty
+                and not other.layer.commitChanges(False)
+                and not save.is_decided
+            ):
                 errors = " ".join(other.layer.commitErrors())
                 raise Refusal(f"QGIS does not let {other.layer.name()} be saved. {errors} {_KEPT}")
         if not save.is_decided:
             save.is_decided = True
-            buffers = {
-                one: replace(Buffer.of(one.layer), typed=one.editing.typed)
-                for one in site.providers()
-                if one.layer.isEditable()
-            }
+            buffers = {one: one.editing.buffer() for one in site.providers() if one.layer.isEditable()}
             for one, numbers in _send(site, buffers, save.answers, is_buffered=True).items():
-                if one.layer.isModified():
+                if not buffers[one].is_empty:
                     one.editing.note_saved(buffers[one], numbers)
+                elif one is not provider and one.layer.isModified():
+                    one.layer.rollBack(False)  # Its edits cancel out.
     except Refusal as refusal:
         save.is_decided, save.refusal = True, refusal
         events.refused.emit(site, refusal)

@@ -79,6 +79,10 @@ class Site:
     def has_unsaved_edits(self) -> bool:
         return any(one.layer.isModified() for one in self.providers())
 
+    def is_unsettled(self) -> bool:
+        """Whether QGIS's buffers may still hold edits that the map has too."""
+        return self.doubt is not None or any(one.editing.arrived for one in self.providers())
+
     def enter(self, workspace: str) -> None:
         """Unsaved edits come along. Their save checks them against what it finds there."""
         self.workspace = workspace

@@ -13,13 +13,12 @@ from collections import deque
 from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass, field
 from functools import partial
-from typing import Any
 
-import numpy
-from qgis.core import QgsFeedback, QgsGeometry, QgsRectangle
+from qgis.core import QgsFeedback
 
 from .client import BBox, Feature, FeatureId, Features, Map
 from .client.cells import wkb_of
+from .rows import Row, Rows
 from .site import Site
 from .table import Table
 from .waiting import start, wait
@@ -33,49 +32,8 @@ _AT_ONCE = 4  # Reads by id,
 _IDS_A_WAIT = 200  # and how many of them share a wait.
 
 
-def box_of(rectangle: QgsRectangle) -> BBox:
-    return rectangle.xMinimum(), rectangle.yMinimum(), rectangle.xMaximum(), rectangle.yMaximum()
-
-
-def shape_of(wkb: bytes | None) -> QgsGeometry:
-    shape = QgsGeometry()
-    if wkb:
-        shape.fromWkb(wkb)
-    return shape
-
-
 def _joined(one: BBox, other: BBox) -> BBox:
     return min(one[0], other[0]), min(one[1], other[1]), max(one[2], other[2]), max(one[3], other[3])
-
-
-@dataclass(slots=True)
-class Row:
-    number: int
-    feature: Feature
-    shape: QgsGeometry
-    values: list[Any] | None = None  # Once QGIS has asked for them.
-    _box: BBox | None = None
-
-    @property
-    def box(self) -> BBox:
-        if self._box is None:
-            self._box = (math.nan,) * 4 if self.shape.isEmpty() else box_of(self.shape.boundingBox())
-        return self._box
-
-
-class Rows:
-    """They can be searched by their boxes."""
-
-    def __init__(self, rows: list[Row]) -> None:
-        self.all = rows
-        self._edges: Any = None
-
-    def touching(self, box: BBox) -> list[Row]:
-        if self._edges is None:
-            self._edges = numpy.array([row.box for row in self.all]).reshape(-1, 4).T.copy()
-        west, south, east, north = self._edges
-        hits = (west <= box[2]) & (east >= box[0]) & (south <= box[3]) & (north >= box[1])
-        return [self.all[index] for index in numpy.flatnonzero(hits).tolist()]
 
 
 @dataclass(slots=True)
@@ -175,9 +133,7 @@ class View:
             return None if page is None else (page, page.to_wkb())
 
         while fetched := wait(f"Reading {self.table.name}: {count:,} features so far", fetch, feedback):
-            rows = [
-                Row(self.numbers.of(one.id), one, shape_of(wkb)) for one, wkb in zip(*fetched, strict=True)
-            ]
+            rows = [Row(self.numbers.of(one.id), one, wkb) for one, wkb in zip(*fetched, strict=True)]
             count += len(rows)
             self._note(cache, rows, count <= MOST_ROWS)
             if count <= MOST_ROWS:
@@ -222,7 +178,7 @@ class View:
             yield wait(text, partial(fetch, ids[at : at + _IDS_A_WAIT]), feedback)
 
     def _row(self, feature: Feature) -> Row:
-        return Row(self.numbers.of(feature.id), feature, shape_of(wkb_of(feature.geometry)))
+        return Row(self.numbers.of(feature.id), feature, wkb_of(feature.geometry))
 
     def _note(self, cache: _Cache, rows: list[Row], keeps: bool) -> None:
         with self._lock:

@@ -148,7 +148,9 @@ class Watcher(QObject):
             altered = {provider.view for provider in site.providers() if is_altered and status.contents}
             self._contents[site] = status.contents
             self.listed.emit(site, status)
-            if status.description["state"] == "committed" and not (site.has_unsaved_edits() or site.doubt):
+            if status.description["state"] == "committed" and not (
+                site.has_unsaved_edits() or site.is_unsettled()
+            ):
                 say(
                     f"{status.description['name']} has landed. You now see the live map.",
                     Qgis.MessageLevel.Warning,
