@@ -14,6 +14,6 @@ Independent testers (models) showed it with an image that included memory, and w
 A version's time says which side is later. For a feature that the map lacks, nothing does: it was lost, or deleted since.
 Dividing those by the newest version that both have [undid deletions](bugs/rescue-undid-later-deletions.md). Now the map's history decides, and what it cannot tell goes to a file of doubtful features.
 
-**Tests.** `tests/failures/test_rescue.py`, `test_copies_set_aside.py` and `tests/upgrade/test_released_overrides.py` follow the manual on real processes.
+**Tests.** `tests/failures/test_rescue.py`, `test_copies_set_aside.py` and `tests/upgrade/test_kept_overrides.py` follow the manual on real processes.
 
 **Left.** It brings back features, not their ETags, history or server-made ids. It reads no copy of the catalogue, and no deletions in workspaces. It makes one request for each feature, and was not timed on a large copy.

@@ -9,7 +9,8 @@ namespace varde::sim {
 // Sets one host's wall clock, and takes its cluster time at least as far.
 inline void set_both_clocks(SimEnv& env, Duration error) {
   env.wall_clock_error = error;
-  env.inject(encode(FrameHead{.sent_at = env.wall_clock()}));  // A reply to no call.
+  // A reply to no call.
+  env.inject(encode(FrameHead{.sent_at = env.wall_clock(), .format = kOldestServedFormat}));
 }
 
 }  // namespace varde::sim

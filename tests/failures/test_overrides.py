@@ -1,6 +1,5 @@
 """A map whose shards went on from different moments, after an override."""
 
-import re
 
 import pytest
 import requests
@@ -60,10 +59,7 @@ def tear_and_overrule(cluster, start=Node.start):
 
     def overrule():
         for node in (1, 2, 3, 4):
-            done = varde("admin", "trust-disk", node, "--accept-loss", "--url", url, check=False)
-            if old := re.search(r"upgrade node (\d+) first", done.stderr):
-                cluster.node(int(old[1])).stop()
-                cluster.node(int(old[1])).start()
+            varde("admin", "trust-disk", node, "--accept-loss", "--url", url, check=False)
         return is_well(url) and requests.get(url + ITEMS).ok
 
     wait_until(overrule, timeout=60)

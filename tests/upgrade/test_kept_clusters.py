@@ -234,6 +234,12 @@ def test_a_kept_cluster_survives_the_loss_of_each_node_and_another_crash(reopene
     assert len(Service(reopened.url).features("pairs", filter="number < 0")) == 6
 
 
+@pytest.mark.parametrize("release", ["0.1.0.tar.xz"])
+def test_a_commit_that_recorded_no_authors_is_not_reverted_in_part(reopened, expected):
+    commit = expected["retries"][-2]["result"]["commit"]
+    Service(reopened.url).post(f"/commits/{commit}/revert", status=410)
+
+
 @every_release
 def test_a_kept_backup_restores_whole(restored, expected):
     live = Service(restored.url)

@@ -113,21 +113,6 @@ Async<Result<CollectionShape>> describe_collection(Client& client, std::string n
                             short_crs_name(text_of("storageCrs"))};
 }
 
-Async<Result<bool>> takes_given_ids(Client& client) {
-  constexpr uint64_t kSince = 4;
-  const Result<Bytes> body = co_await client.fetch(json_request("GET", "/cluster/nodes"));
-  if (!body) co_return body.error();
-  simdjson::dom::parser parser;
-  simdjson::dom::array nodes;
-  if (parser.parse(*body)["nodes"].get(nodes) != simdjson::SUCCESS)
-    co_return Error{Errc::invalid, "the server's reply has no \"nodes\""};
-  for (const simdjson::dom::element node : nodes) {
-    if (uint64_t format = 0; node["format"].get(format) != simdjson::SUCCESS || format < kSince)
-      co_return false;
-  }
-  co_return true;
-}
-
 Async<Result<CollectionShape>> ensure_collection(Client& client, CollectionShape wanted) {
   Result<CollectionShape> existing = co_await describe_collection(client, wanted.name);
   if (!existing.is(Errc::not_found)) co_return existing;

@@ -21,9 +21,6 @@ Async<Result<CollectionShape>> describe_collection(Client& client, std::string n
 // Creates it if it is missing, and returns it as it is.
 Async<Result<CollectionShape>> ensure_collection(Client& client, CollectionShape wanted);
 
-// Whether every node knows the binary encoding's "insert as".
-Async<Result<bool>> takes_given_ids(Client& client);
-
 struct LoadEstimate {
   std::vector<Key> sample;  // Each stands for an equal share of the features.
   uint64_t features = 0, bytes = 0;
