@@ -146,7 +146,7 @@ std::optional<uint64_t> Peers::life_of(HostId peer) const {
 
 bool Peers::is_superseded(HostId peer) const {
   const Ping* ping = last_ping(peer);
-  return ping != nullptr && lives_.is_superseded(peer, ping->self.incarnation.number);
+  return is_unchecked(peer) || (ping != nullptr && lives_.is_superseded(peer, ping->self.incarnation.number));
 }
 
 Fitness Peers::fitness(HostId peer) const {
@@ -163,11 +163,23 @@ bool Peers::is_short_of_room(HostId peer) const {
   return ping != nullptr && ping->short_of_room;
 }
 
+void Peers::check_for_an_image(HostId from, const Ping& ping) {
+  if (node_of(from) == node_of(rpc_.self()) || !lives_.is_newest(from, ping.self.incarnation) ||
+      !sightings_.has_gone_back(from, ping, ping.your_nonce == lives_.current().life.nonce))
+    return;
+  spdlog::warn(
+      "node {} has returned from an image, or its machine has stood still: it must catch up before it counts",
+      node_of(from));
+  lives_.supersede(from);
+}
+
 void Peers::receive(HostId from, const Ping& ping) {
   if (!ping.watching && !peers_.contains(from)) return;
   Peer& peer = peers_[from];
   const bool same_life = peer.ping && peer.ping->self.life == ping.self.life;
-  if (same_life && ping.sent_at < peer.ping->sent_at) return;
+  const auto order = [](const Ping& one) { return std::pair(one.self.incarnation.number, one.sent_at); };
+  // It was overtaken, or else its sender's clock has been put back.
+  if (same_life && order(ping) < order(*peer.ping)) return check_for_an_image(from, ping);
   if (peer.ping && !same_life) {
     if (has_spoken(from)) {
       peer.earlier_life.reset();
@@ -176,25 +188,27 @@ void Peers::receive(HostId from, const Ping& ping) {
     }
     peer.last_life = peer.ping->self;
   }
-  const bool was_audible = peer.audible();
+  const bool was_audible = peer.audible(), was_unchecked = is_unchecked(from);
   const bool changed = !same_life || peer.ping->fitness != ping.fitness ||
                        peer.ping->your_nonce != ping.your_nonce ||
                        peer.ping->your_incarnation != ping.your_incarnation;
   // First, since nothing may count the peer as having spoken before what it says has been weighed.
   lives_.hear(from, ping);
+  check_for_an_image(from, ping);
   peer.ping = ping;
   peer.pinged_at = env_.now();
-  if (ping.echo && has_spoken(from))
+  if (ping.echo && *ping.echo <= env_.now().time_since_epoch() && has_spoken(from))
     vitals_.note_round_trip(from, env_.now().time_since_epoch() - *ping.echo);
   peer.closed = false;
   peer.hear(env_.now());
   if (ping.clocks) rpc_.clock().hear(node_of(from), *ping.clocks);
   if (!is_superseded(from)) ceilings_.hear(from, ping);
   if (!same_life || !was_audible) send_ping(from, peer);
-  update(from, peer, changed);
+  update(from, peer, changed || (was_unchecked && !is_unchecked(from)));
 }
 
 void Peers::closed(HostId host) {
+  sightings_.lose_sight(host);
   const auto found = peers_.find(host);
   if (found == peers_.end()) return;
   found->second.closed = true;

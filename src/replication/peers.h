@@ -1,6 +1,7 @@
 #pragma once
 
 #include "replication/restart/lives.h"
+#include "replication/restart/sightings.h"
 #include "replication/time/ceilings.h"
 #include "replication/vitals.h"
 
@@ -41,7 +42,8 @@ class Peers {
   [[nodiscard]] std::optional<uint64_t> life_of(HostId peer) const;  // The nonce in its last ping.
   [[nodiscard]] bool has_spoken(HostId peer) const;  // It has told this life what it knows of earlier ones.
   [[nodiscard]] bool knows_run(HostId peer) const;   // It has this host's present incarnation on its disk.
-  [[nodiscard]] bool is_superseded(HostId peer) const;           // By its last ping, as in Lives.
+  [[nodiscard]] bool is_unchecked(HostId peer) const { return sightings_.is_unchecked(peer); }
+  [[nodiscard]] bool is_superseded(HostId peer) const;  // As in Lives, by its last ping. Or it is unchecked.
   [[nodiscard]] uint64_t silences() const { return silences_; }  // How often a peer has fallen silent.
 
  private:
@@ -58,6 +60,7 @@ class Peers {
     [[nodiscard]] bool audible() const { return !closed && !silent; }
   };
 
+  void check_for_an_image(HostId from, const Ping& ping);
   void receive(HostId from, const Ping& ping);
   void closed(HostId host);
   void send_ping(HostId to, const Peer& peer);
@@ -73,6 +76,7 @@ class Peers {
   Ceilings& ceilings_;
   Vitals& vitals_;
   Listener listener_;
+  Sightings sightings_{env_};
   std::function<void(HostId)> beat_ = [](HostId /*peer*/) {};
   std::map<HostId, Peer> peers_;
   bool short_of_room_ = false;

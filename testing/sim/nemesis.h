@@ -31,6 +31,7 @@ enum class Fault : uint8_t {
   failing_sync,
   corrupt_disk,
   empty_disk,
+  old_machine,  // An image with memory, or a machine that only seems one because it stood still.
   old_disk,
   join,
   growth,  // Several nodes join at once.
@@ -44,9 +45,9 @@ inline constexpr std::array kFaultNames{
     "planned-stop", "saturation",   "absence",      "pause",       "isolation",
     "firewall",     "refusals",     "partition",    "bad-network", "closed-connection",
     "clock-jump",   "racing-clock", "clock-drift",  "slow-disk",   "stuck-disk",
-    "full-disk",    "failing-sync", "corrupt-disk", "empty-disk",  "old-disk",
-    "join",         "growth",       "drain",        "turnover",    "split",
-    "replicas"};
+    "full-disk",    "failing-sync", "corrupt-disk", "empty-disk",  "old-machine",
+    "old-disk",     "join",         "growth",       "drain",       "turnover",
+    "split",        "replicas"};
 
 struct FaultPlan {
   std::vector<Fault> faults;
@@ -106,6 +107,8 @@ class Nemesis {
   Undo lose_data(Fault fault, SimNode& near);
   bool corrupt(SimNode& node);
   bool replace(SimNode& node);
+  void stand_still(SimNode& node);
+  void turn_back(SimNode& node, SimNode& behind, SimNode& ahead);
   bool roll_back(SimNode& node);
   bool roll_back_the_drained();
   void restore(SimNode& node, const Image& image, bool whole_machine);

@@ -2,6 +2,7 @@
 #include <spdlog/spdlog.h>
 
 #include "sim/nemesis.h"
+#include "simenv/machine_image.h"
 
 namespace varde::sim {
 namespace {
@@ -35,6 +36,11 @@ Nemesis::Undo Nemesis::lose_data(Fault fault, SimNode& near) {
     return cluster_.node(1 + (node.id() + random_.below(std::max<size_t>(cluster_.nodes() - 1, 1))) %
                                  cluster_.nodes());
   };
+  if (fault == Fault::old_machine) {
+    SimNode &behind = other(), &ahead = other();
+    random_.chance(0.3) ? stand_still(node) : turn_back(node, behind, ahead);
+    return {};
+  }
   const auto outage = std::make_shared<Undo>();
   const auto end_outage = [outage] {
     if (const Undo undo = std::exchange(*outage, {})) undo();
@@ -56,6 +62,42 @@ Nemesis::Undo Nemesis::lose_data(Fault fault, SimNode& near) {
     end_outage();
     if (lost) bring_back(node);
   };
+}
+
+// Its peers may raise a false alarm. Like a reboot, that can hold up a group until its other voters are back.
+void Nemesis::stand_still(SimNode& node) {
+  spdlog::info("the machine of node {} stands still", node.id());
+  node.pause(true);
+  const Duration time = draw_span(100ms, 8s);
+  std::map<HostId, Instant> clocks;
+  node.for_each_env([&](SimEnv& env) { clocks[env.id()] = env.now(); });
+  world_.run_for(time);
+  node.for_each_env([&](SimEnv& env) { env.set_clock(clocks.at(env.id())); });
+  node.pause(false);
+}
+
+// Within what src/replication/README.md promises for an image with memory: its peers have seen this boot and
+// keep their notes, and it loses more time than their clocks could part by.
+void Nemesis::turn_back(SimNode& node, SimNode& behind, SimNode& ahead) {
+  if (!ledger_->all_sound() || ledger_->tolerance() == 0 || cluster_.node(1).shunned) return;
+  heal();
+  world_.run_for(kMeetingTime);
+  if (!node.up() || !ledger_->admit(node.id(), {.past_tolerance = ledger_->tolerance()})) return;
+  const Undo end_outage =
+      strike(std::array{Fault::kill, Fault::kill, Fault::pause, Fault::isolation}[random_.below(4)], behind);
+  world_.run_for(draw_span(1ms, 2s));
+  std::map<HostId, MachineImage> images;
+  node.for_each_env([&](SimEnv& env) { images[env.id()] = MachineImage::of(env); });
+  world_.run_for(random_.between(4s, 6s));
+  spdlog::info("node {} returns from an image with its memory", node.id());
+  ledger_->record(node.id(), {.past_tolerance = ledger_->tolerance()});
+  node.crash(any_crash());
+  node.for_each_env([&](SimEnv& env) { images.at(env.id()).restore(env); });
+  ahead.crash(Crash::process);
+  node.start();
+  end_outage();
+  world_.run_for(kMeetingTime);
+  bring_back(ahead);
 }
 
 bool Nemesis::corrupt(SimNode& node) {

@@ -6,6 +6,7 @@
 #include <deque>
 #include <set>
 
+#include "base/env/note.h"
 #include "simenv/agenda.h"
 #include "simenv/disk.h"
 #include "simenv/processor.h"
@@ -53,6 +54,7 @@ class SimEnv final : public Env, Network {
   void stick_disk(bool stuck);
   // How fast the monotonic clock runs; 1 is true. Timers that are already set keep their time.
   void set_clock_rate(double rate);
+  void set_clock(Instant to) { clock_base_ += to - now(); }  // Likewise. Only a hypervisor can do that.
   // The program gets it at once, as if from itself. It is lost if none is running.
   void inject(BytesView message) {
     if (receiver_ != nullptr && !crashed_) receiver_->receive(id_, message);
@@ -105,7 +107,7 @@ class SimEnv final : public Env, Network {
   HostId id_;
   Random random_, timing_;
   SimDisk disk_;
-  std::array<char, kNoteBytes> note_{};
+  std::array<char, note::kBytes> note_{};
 
   Instant clock_base_;
   Duration clock_based_at_{};

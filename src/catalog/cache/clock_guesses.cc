@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/codec.h"
+#include "base/env/note.h"
 #include "base/numbers.h"
 
 namespace varde::catalog {
@@ -16,15 +17,15 @@ constexpr Duration kTolerance = 1s, kPoll = 250ms;
 
 bool differ(Timestamp a, Timestamp b) { return a > b + kTolerance || b > a + kTolerance; }
 
-// The last bytes of the note tell this boot from others. Zero if there is none yet.
+// A word in the note tells this boot from others. Zero if there is none yet.
 uint64_t boot_of(Env& env) {
-  return env.note().empty() ? 0 : load_fixed<uint64_t>(env.note().last(sizeof(uint64_t)).data());
+  return env.note().empty() ? 0 : load_fixed<uint64_t>(env.note().data() + note::kBoot);
 }
 
 uint64_t name_the_boot(Env& env) {
   if (!env.note().empty() && boot_of(env) == 0) {
     const uint64_t boot = env.random().next() | 1;
-    std::memcpy(env.note().last(sizeof boot).data(), &boot, sizeof boot);
+    std::memcpy(env.note().data() + note::kBoot, &boot, sizeof boot);
   }
   return boot_of(env);
 }

@@ -19,6 +19,12 @@ uint64_t digest(GroupId group, raft::Term term) {
   return Random(Random(group).next() + static_cast<uint64_t>(term)).next();
 }
 
+// Whether the two may be part of one majority. A replica that is only being added or filled need not wait.
+bool may_count_together(const raft::Core& core, HostId self, HostId peer) {
+  const Membership& members = core.log().members();
+  return core.blank() ? core.sound() : members.votes(self) && (members.votes(peer) || !members.has(peer));
+}
+
 // Logs name their cluster from format 3 on. An earlier folder shows it by its copy of the catalogue.
 Status check_cluster(const std::optional<LifeRecord>& life, const ReplicaOptions& options) {
   const bool is_named = life && life->cluster != 0;
@@ -354,6 +360,7 @@ void Hub::receive(HostId from, const RaftMessage& message) {
     return;
   }
   if (replica == nullptr) replica = &find_or_add(message.group);
+  if (peers.is_unchecked(from) && may_count_together(replica->core(), self, from)) return;
   if (!replica->may_take(message)) return;
   replica->hear_of_overrides(message.overrides);
   replica->pledges().hear(from, message);

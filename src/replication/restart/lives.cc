@@ -2,7 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
-#include "base/hash.h"
+#include "base/env/note.h"
 #include "base/rules.h"
 #include "replication/restart/findings.h"
 
@@ -11,48 +11,21 @@ namespace {
 
 constexpr size_t kMostUnproven = 32;
 
-// A process may be killed while it writes the note.
-template <class Note>
-struct Checked {
-  Note note;
-  uint64_t crc = 0;
-
-  [[nodiscard]] uint64_t own_crc() const {
-    return crc32c({reinterpret_cast<const char*>(&note), sizeof note});
-  }
-};
-
-template <class Note>
-Note load_checked(std::span<char> memory, size_t offset) {
-  if (memory.empty()) return {};
-  const auto found = load_fixed<Checked<Note>>(memory.data() + offset);
-  return found.crc == found.own_crc() ? found.note : Note{};
-}
-
-template <class Note>
-void store_checked(std::span<char> memory, size_t offset, Note note) {
-  Checked<Note> checked{note};
-  checked.crc = checked.own_crc();
-  if (!memory.empty()) std::memcpy(memory.data() + offset, &checked, sizeof checked);
-}
-
 }  // namespace
 
 Lives::Lives(Env& env, HostId self, uint64_t precedence, Wal& wal, Listener listener)
     : env_(env), wal_(wal), listener_(std::move(listener)), precedence_(precedence), current_{self} {}
 
 void Lives::load_note() {
-  // The last word is that of catalog/cache/clock_guesses.cc.
-  static_assert(sizeof(Checked<Note>) + sizeof(Checked<Timestamp>) + sizeof(uint64_t) <= kNoteBytes);
-  note_ = load_checked<Note>(env_.note(), 0);
+  static_assert(sizeof(note::Checked<Note>) <= note::kCeiling);
+  note_ = note::load<Note>(env_.note(), note::kLife);
 }
 
-void Lives::store_note() { store_checked(env_.note(), 0, note_); }
+void Lives::store_note() { note::store(env_.note(), note::kLife, note_); }
 
-// It follows the rest of the note, which an earlier release may have written.
-void Lives::note_ceiling(Timestamp ceiling) { store_checked(env_.note(), sizeof(Checked<Note>), ceiling); }
+void Lives::note_ceiling(Timestamp ceiling) { note::store(env_.note(), note::kCeiling, ceiling); }
 
-Timestamp Lives::noted_ceiling() const { return load_checked<Timestamp>(env_.note(), sizeof(Checked<Note>)); }
+Timestamp Lives::noted_ceiling() const { return note::load<Timestamp>(env_.note(), note::kCeiling); }
 
 void Lives::start(const Recovery& recovery, const Wal::Found& found, bool known_loss, uint64_t cluster) {
   current_ = recovery.life.value_or(current_);
@@ -170,6 +143,13 @@ bool Lives::is_superseded(HostId peer, uint64_t incarnation) const {
   const auto found = peers_.find(peer);
   return found != peers_.end() && incarnation < found->second.heard.number && enforced("newest-incarnation");
 }
+
+bool Lives::is_newest(HostId peer, Incarnation incarnation) const {
+  const auto found = peers_.find(peer);
+  return found != peers_.end() && found->second.heard == incarnation;
+}
+
+void Lives::supersede(HostId peer) { record(peer, {peers_[peer].heard.number + 1, env_.random().next()}); }
 
 std::set<NodeId> Lives::nodes_met() const {
   std::set<NodeId> nodes;

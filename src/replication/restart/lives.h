@@ -31,6 +31,8 @@ class Lives {
   void note_ceiling(Timestamp ceiling);  // One that is not in the log.
   [[nodiscard]] Timestamp noted_ceiling() const;
   void hear(HostId from, const Ping& ping);
+  // As if the peer had had a later incarnation. Its messages are dropped, and once told it doubts its disk.
+  void supersede(HostId peer);
   void note_soundness() { has_counted_ = true; }  // Of any replica.
   void note_company(HostId peer);
   // The disk has proved to be old. It takes a new name, which no membership has. Once in a life is enough.
@@ -52,6 +54,7 @@ class Lives {
   [[nodiscard]] Incarnation incarnation_of(HostId peer) const;
   // A later incarnation of the peer has been heard of, so this one may be of an older copy of its disk.
   [[nodiscard]] bool is_superseded(HostId peer, uint64_t incarnation) const;
+  [[nodiscard]] bool is_newest(HostId peer, Incarnation incarnation) const;
   [[nodiscard]] std::set<NodeId> nodes_met() const;  // The others, by this disk.
   [[nodiscard]] bool knows_another_node() const { return !nodes_met().empty(); }
   // Since the machine was booted, some life of this host has been in a cluster with another node.

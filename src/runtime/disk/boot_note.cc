@@ -9,7 +9,7 @@
 #include <fstream>
 #include <thread>
 
-#include "base/env/env.h"
+#include "base/env/note.h"
 #include "base/hash.h"
 #include "runtime/posix.h"
 
@@ -28,7 +28,7 @@ Result<std::span<char>> map_note(std::string_view cluster, HostId host, Fd& fd) 
       fmt::format("/varde-{:016x}-{}-{}", hash64(boot + std::string(cluster)), node_of(host), lane_of(host));
   fd = Fd(shm_open(name.c_str(), O_RDWR | O_CREAT, 0600));
   struct stat about{};
-  if (!fd || fstat(fd.get(), &about) != 0 || fallocate(fd.get(), 0, 0, kNoteBytes) != 0)
+  if (!fd || fstat(fd.get(), &about) != 0 || fallocate(fd.get(), 0, 0, note::kBytes) != 0)
     return system_failure("open shared memory", name);
   if (about.st_uid != geteuid()) return fail(Errc::forbidden, "shared memory {} is another user's", name);
   // A killed process may let go of its folder a moment before its note.
@@ -36,9 +36,9 @@ Result<std::span<char>> map_note(std::string_view cluster, HostId host, Fd& fd) 
     if (waited >= kLockPatience) return Error{Errc::exists, "another copy of this node runs on this machine"};
     std::this_thread::sleep_for(10ms);
   }
-  void* start = mmap(nullptr, kNoteBytes, PROT_READ | PROT_WRITE, MAP_SHARED, fd.get(), 0);
+  void* start = mmap(nullptr, note::kBytes, PROT_READ | PROT_WRITE, MAP_SHARED, fd.get(), 0);
   if (start == MAP_FAILED) return system_failure("map", name);
-  return std::span(static_cast<char*>(start), kNoteBytes);
+  return std::span(static_cast<char*>(start), note::kBytes);
 }
 
 }  // namespace
