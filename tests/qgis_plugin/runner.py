@@ -4,6 +4,7 @@ import faulthandler
 import importlib
 import os
 import pickle
+import reprlib
 import socket
 import sys
 import traceback
@@ -16,6 +17,9 @@ from qgis.PyQt.QtCore import QCoreApplication, QTimer
 
 LONGEST_SECONDS = float(os.environ.get("VARDE_TEST_SECONDS", 300))  # As when a dialog waits for an answer.
 
+_SHORT = reprlib.Repr()  # It also copes with what QGIS has deleted.
+_SHORT.maxstring = _SHORT.maxother = 400
+
 failures: list[str] = []
 
 
@@ -24,7 +28,7 @@ def note(kind: type[BaseException], error: BaseException, trace: TracebackType |
     failures.append("".join(traceback.format_exception(error)))
     for frame, _ in traceback.walk_tb(trace):
         if "/tests/qgis_plugin/" in frame.f_code.co_filename:
-            failures.extend(f"  {name} = {value!r:.600}\n" for name, value in frame.f_locals.items())
+            failures.extend(f"  {name} = {_SHORT.repr(value)}\n" for name, value in frame.f_locals.items())
 
 
 def clear() -> None:

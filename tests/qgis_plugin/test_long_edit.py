@@ -149,7 +149,7 @@ def test_two_editors_answer_a_clash_review_and_land(secured, tmp_path):
     iface.newProject(False)
     assert iface.addProject(path)  # It still names the workspace.
     iface.setActiveLayer(project.mapLayer(karis))
-    until(lambda: not workspace() and "has landed. You now see the live map" in messages())
+    assert not workspace() and "has landed. You now see the live map" in messages()
     assert all(limits(layer) == landed for layer in project.mapLayers().values())
 
 

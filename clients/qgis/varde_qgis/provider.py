@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import importlib
 from collections.abc import Iterable, Mapping
+from contextlib import suppress
 from dataclasses import replace
 from typing import Any
 
@@ -85,6 +86,11 @@ class Provider(QgsVectorDataProvider):
         self._is_valid = False
         try:
             site = site_of(self.address.server)
+            if site.workspace and not site.providers():  # A project may name one that has landed since.
+                with suppress(NotFound):
+                    site.leave_if_landed(
+                        wait("Opening the workspace", site.link.workspace_named(site.workspace).describe)
+                    )
             table = wait(f"Opening {self.address.collection}", lambda: _describe(site, self.address))
         except (VardeError, ValueError) as error:
             detail = error.detail if isinstance(error, VardeError) else str(error)

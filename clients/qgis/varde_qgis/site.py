@@ -15,6 +15,7 @@ from qgis.PyQt.QtCore import QObject, pyqtSignal
 
 from .address import Server
 from .client import FeatureId
+from .client.values import Json
 from .link import Link
 
 if TYPE_CHECKING:
@@ -89,6 +90,13 @@ class Site:
         for provider in self.providers():
             provider.show_anew()
         events.moved.emit(self)
+
+    def leave_if_landed(self, description: Json) -> None:
+        """Unsaved edits never go to the live map without the user's word."""
+        has_landed = description["id"] == self.workspace and description["state"] == "committed"
+        if has_landed and not (self.has_unsaved_edits() or self.is_unsettled()):
+            say(f"{description['name']} has landed. You now see the live map.", Qgis.MessageLevel.Warning)
+            self.enter("")
 
 
 _sites: dict[Server, Site] = {}

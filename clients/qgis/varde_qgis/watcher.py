@@ -8,14 +8,13 @@ from dataclasses import dataclass, field, replace
 from functools import partial
 from weakref import WeakKeyDictionary
 
-from qgis.core import Qgis
 from qgis.PyQt.QtCore import QObject, Qt, QTimer, pyqtSignal
 from qgis.PyQt.QtWidgets import QAbstractItemView, QApplication
 
 from .client import BBox, Changes, Commit, Differences, HistoryGone, NotFound, Review, VardeError
 from .client.values import Json
 from .saving import Doubt, settle
-from .site import Site, events, say, sites
+from .site import Site, events, sites
 from .view import EVERYWHERE, View
 from .waiting import is_waiting, start
 
@@ -148,14 +147,7 @@ class Watcher(QObject):
             altered = {provider.view for provider in site.providers() if is_altered and status.contents}
             self._contents[site] = status.contents
             self.listed.emit(site, status)
-            if status.description["state"] == "committed" and not (
-                site.has_unsaved_edits() or site.is_unsettled()
-            ):
-                say(
-                    f"{status.description['name']} has landed. You now see the live map.",
-                    Qgis.MessageLevel.Warning,
-                )
-                site.enter("")
+            site.leave_if_landed(status.description)
         for provider in site.providers():
             if provider.view in altered:
                 provider.refresh(begins_round=not provider.view.is_editing)
