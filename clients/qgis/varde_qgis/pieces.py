@@ -1,11 +1,18 @@
-"""Tells which edits of one layer are QGIS's splits and merges."""
+"""Tells which edits of one layer are QGIS's splits and merges, and finds a colleague's pieces."""
 
 from __future__ import annotations
 
+from functools import partial
+
 from qgis.core import Qgis, QgsGeometry, QgsSpatialIndex
 
+from .client import Feature
+from .client.values import Json
 from .edits import Edit, random_id, shape_of_side
+from .findings import side_of
+from .rows import box_of
 from .table import Table
+from .waiting import wait
 
 
 def tolerance(table: Table) -> float:
@@ -52,6 +59,22 @@ def _find_joins(edits: list[Edit]) -> None:
             if _meet(point, shapes[place], gone) and not _meet(point, shape_of_side(grown[place].base), gone):
                 grown[place].joined_from.append(gone)
                 break
+
+
+def their_pieces(edit: Edit, theirs: Json) -> list[Feature]:
+    """The features, newer than the edit's base, whose middles lie on what a colleague has taken from it."""
+    old, new, view = shape_of_side(edit.base), shape_of_side(theirs), edit.view
+    if old.type() not in (Qgis.GeometryType.Line, Qgis.GeometryType.Polygon) or old.isEmpty():
+        return []
+    search = partial(view.map.search, edit.collection, box_of(old.boundingBox()), track=False)
+    pieces = []
+    for feature in wait(f"Checking {edit.collection}", search):
+        if str(feature.etag) > str(edit.etag) and str(feature.id) != str(edit.id):
+            shape = shape_of_side(side_of(feature))
+            point = _inner_point(shape)
+            if shape.type() == old.type() and _meet(point, old, edit) and not _meet(point, new, edit):
+                pieces.append(feature)
+    return pieces
 
 
 def related_to(edit: Edit, edits: list[Edit]) -> list[Edit]:
