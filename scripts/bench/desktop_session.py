@@ -11,8 +11,10 @@ import time
 from collections.abc import Callable
 from typing import Any
 
+import numpy
 import varde_qgis
 from qgis.core import (
+    Qgis,
     QgsApplication,
     QgsCoordinateReferenceSystem,
     QgsCoordinateTransform,
@@ -116,7 +118,7 @@ def drawn(shown: list[Any], crs: str, box: QgsRectangle) -> str:
     image = job.renderedImage()
     pixels = image.constBits().asstring(image.byteCount())
     assert not job.errors() and len(set(pixels)) > 9
-    return f"{1 - pixels.count(255) / (0.75 * len(pixels)) + 1 / 3:.0%} inked"
+    return f"{(numpy.frombuffer(pixels, 'u4') != 0xFFFF_FFFF).mean():.0%} inked"
 
 
 def save_roads() -> None:
@@ -181,6 +183,12 @@ def draw_nation() -> None:
         )
         timed(f"open and draw 1:{scale:,}, {count:,} features", lambda box=box: open_and_draw(box))  # type: ignore[misc]
         if scale < 10_000:
+            inner = QgsRectangle(x - 0.002, y - 0.001, x + 0.002, y + 0.001)
+            exact = QgsFeatureRequest(inner).setFlags(Qgis.FeatureRequestFlag.ExactIntersect)
+            vectors = (layer for layer in shown if isinstance(layer, QgsVectorLayer))
+            assert sum(1 for one in vectors for _ in one.getFeatures(exact)) == client.count(
+                "nordkart", box_of(inner)
+            )
             timed("  draw again", lambda box=box: drawn(shown, metres, box))  # type: ignore[misc]
     seconds, found = [], 0
     for number in numbers[:20]:

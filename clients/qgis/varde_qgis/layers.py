@@ -10,11 +10,15 @@ from qgis.core import (
     QgsEditorWidgetSetup,
     QgsMapLayer,
     QgsProject,
+    QgsRenderContext,
+    QgsSimpleFillSymbolLayer,
+    QgsSymbol,
     QgsVectorLayer,
     QgsVectorTileBasicRenderer,
     QgsVectorTileBasicRendererStyle,
     QgsVectorTileLayer,
 )
+from qgis.PyQt.QtCore import Qt
 
 from .address import PROVIDER, Address
 from .provider import Provider
@@ -76,18 +80,14 @@ def _tiles_source(site: Site, collection: str) -> str:
     uri.setParam("type", "xyz")
     uri.setParam("url", site.server.url + site.link.tiles_path(site.workspace, collection))
     uri.setParam("zmin", "0")
-    uri.setParam("zmax", "13")  # Tiles up to there have a bounded size, however dense the map.
+    uri.setParam("zmax", "12")  # Closer tiles take QGIS over twice as long in a city.
     uri.setAuthConfigId(site.server.authcfg)
     return bytes(uri.encodedUri()).decode()
 
 
 def _add_tiles(project: QgsProject, layer: QgsVectorLayer, address: Address, name: str) -> None:
     tiles = next(
-        (
-            one
-            for one in project.mapLayers().values()
-            if Address.parse(one.customProperty(_TILES_OF, "")) == address
-        ),
+        (one for one in project.mapLayers().values() if tiles_of(one) == address),
         None,
     )
     styles = tiles.renderer().styles() if tiles else []
@@ -101,17 +101,25 @@ def _add_tiles(project: QgsProject, layer: QgsVectorLayer, address: Address, nam
         tiles.setMaximumScale(FARTHEST_FEATURES)
         project.addMapLayer(tiles)
     style = QgsVectorTileBasicRendererStyle(layer.name(), "", layer.geometryType())
-    style.setSymbol(layer.renderer().symbol().clone())
+    own = layer.renderer().symbols(QgsRenderContext())
+    symbol = own[0].clone() if own else QgsSymbol.defaultSymbol(layer.geometryType())
+    if isinstance(fill := symbol.symbolLayer(0), QgsSimpleFillSymbolLayer):
+        fill.setStrokeStyle(Qt.PenStyle.NoPen)  # Outlines would hide the small ones.
+    style.setSymbol(symbol)
     renderer = QgsVectorTileBasicRenderer()
     renderer.setStyles([*styles, style])
     tiles.setRenderer(renderer)
 
 
+def tiles_of(layer: QgsMapLayer) -> Address | None:
+    text = layer.customProperty(_TILES_OF)
+    return Address.parse(text) if text else None
+
+
 def point_tiles(project: QgsProject) -> None:
     """At the place that each site now shows."""
     for layer in project.mapLayers().values():
-        if text := layer.customProperty(_TILES_OF):
-            address = Address.parse(text)
+        if address := tiles_of(layer):
             source = _tiles_source(site_of(address.server), address.collection)
             if source != layer.source():
                 layer.setDataSource(

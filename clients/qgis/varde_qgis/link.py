@@ -19,6 +19,7 @@ from .client.values import Json
 from .waiting import start
 
 _MOST_NEWS = 200
+_TILES_SECONDS = 600.0
 
 
 def _token_of(server: Server) -> str:
@@ -69,6 +70,11 @@ class Link(Client):
 
     def tiles_path(self, workspace: str, collection: str) -> str:
         return f"{_root_of(workspace)}{self._collection(collection)}/tiles/WebMercatorQuad/{{z}}/{{y}}/{{x}}"
+
+    def await_tiles(self, collection: str) -> None:
+        """The first request for a wide tile has them all drawn, and is refused while that takes long."""
+        path = self.tiles_path("", collection).format(z=0, y=0, x=0)
+        self._transport.send("GET", path, patience=_TILES_SECONDS).checked()
 
     def now(self, collection: str) -> str:
         return self.changes(collection, "now").resume

@@ -3,25 +3,28 @@
 from __future__ import annotations
 
 import html
+from functools import partial
 from typing import Any
 
 from qgis.core import Qgis, QgsApplication, QgsMapLayer, QgsProject, QgsSnappingUtils
 from qgis.gui import QgsGui
 from qgis.PyQt import sip
-from qgis.PyQt.QtCore import QObject, Qt, QTimer
+from qgis.PyQt.QtCore import QObject, Qt, QTimer, pyqtSignal
 
 from . import browser, layers
-from .address import PROVIDER, icon
+from .address import PROVIDER, Address, icon
 from .curves import CurveGuard
 from .locator import Locator
 from .panel import Panel
 from .provider import register
-from .site import events
-from .waiting import is_waiting, show_progress_over
+from .site import events, site_of
+from .waiting import is_waiting, show_progress_over, start
 from .watcher import Watcher
 
 
 class Plugin(QObject):
+    _tiles_ready = pyqtSignal()  # QGIS leaves a refused tile blank, and does not ask again.
+
     def __init__(self, iface: Any) -> None:
         super().__init__()
         self._iface, self._project = iface, QgsProject.instance()
@@ -46,6 +49,7 @@ class Plugin(QObject):
         events.said.connect(self._say)
         events.moved.connect(self._point_tiles)
         events.saved.connect(self._point_tiles)
+        self._tiles_ready.connect(self._point_tiles)
         project.layersAdded.connect(self._note_added)
         project.layersRemoved.connect(self.panel.follow_layers)
         # The project was open before the plugin was installed or upgraded.
@@ -85,7 +89,13 @@ class Plugin(QObject):
                 self._iface.mapCanvas().snappingUtils().setIndexingStrategy(
                     QgsSnappingUtils.IndexingStrategy.IndexExtent
                 )
+        for address in filter(None, map(layers.tiles_of, added)):
+            start(partial(self._await_tiles, address))
         QTimer.singleShot(50, self._furnish)  # After a first layer has given the project its CRS.
+
+    def _await_tiles(self, address: Address) -> None:
+        site_of(address.server).link.await_tiles(address.collection)
+        self._tiles_ready.emit()
 
     def _furnish(self) -> None:
         if is_waiting():

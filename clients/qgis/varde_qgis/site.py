@@ -17,6 +17,7 @@ from .address import Server
 from .client import FeatureId
 from .client.values import Json
 from .link import Link
+from .pages import Searches
 
 if TYPE_CHECKING:
     from .provider import Provider
@@ -67,6 +68,7 @@ class Site:
         self.link = Link(server)
         self.workspace = ""  # Its id.
         self.numbers: defaultdict[str, Numbers] = defaultdict(Numbers)
+        self.searches = Searches()  # Those since any of its layers was last refreshed.
         self.own_commits: set[str] = set()
         self.doubt: Doubt | None = None
         self._providers: WeakSet[Provider] = WeakSet()

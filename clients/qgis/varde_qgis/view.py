@@ -16,8 +16,9 @@ from functools import partial
 
 from qgis.core import QgsFeedback
 
-from .client import BBox, Feature, FeatureId, Features, Map
+from .client import BBox, Feature, FeatureId, Map
 from .client.cells import wkb_of
+from .pages import Searches
 from .rows import Row, Rows
 from .site import Site
 from .table import Table
@@ -58,6 +59,7 @@ class _Answer:
 class _Cache:
     """A refresh replaces it, so that a read which is under way fills only the old one."""
 
+    workspace: str
     map: Map
     answers: deque[_Answer] = field(default_factory=lambda: deque(maxlen=_MOST_ANSWERS))
     rows: dict[int, Row] = field(default_factory=dict)
@@ -78,7 +80,7 @@ class View:
         self.round = 0  # A save, a discard, or a refresh outside editing begins the next.
         self.looked: list[BBox] = []  # Where it has shown every feature in this round.
         self._lock = threading.Lock()
-        self._cache = _Cache(site.link.map(site.workspace, table.crs))
+        self._cache = _Cache(site.workspace, site.link.map(site.workspace, table.crs))
 
     @property
     def map(self) -> Map:
@@ -90,7 +92,8 @@ class View:
 
     def refresh(self, begins_round: bool) -> None:
         with self._lock:
-            self._cache = _Cache(self.site.link.map(self.site.workspace, self.table.crs))
+            self.site.searches = Searches()
+            self._cache = _Cache(self.site.workspace, self.site.link.map(self.site.workspace, self.table.crs))
             if begins_round:
                 self.round += 1
                 self.looked = []
@@ -122,22 +125,22 @@ class View:
                 return
         cache.widen(box)
         bbox = None if box == EVERYWHERE else box
-        pages = cache.map.pages(
-            self.table.name, bbox, filter=cql or None, limit=limit, track=False, page_size=_PAGE
+        name = self.table.name
+        search = partial(
+            cache.map.pages, name, bbox, filter=cql or None, limit=limit, track=False, page_size=_PAGE
         )
+        page = self.site.searches.first_page((cache.workspace, name, box, cql, limit), search)
+        held, count = [page], 0  # So that another layer can begin there too.
         kept: list[Row] = []
-        count = 0
-
-        def fetch() -> tuple[Features, list[bytes | None]] | None:
-            page = next(pages, None)
-            return None if page is None else (page, page.to_wkb())
-
-        while fetched := wait(f"Reading {self.table.name}: {count:,} features so far", fetch, feedback):
-            rows = [Row(self.numbers.of(one.id), one, wkb) for one, wkb in zip(*fetched, strict=True)]
+        while contents := wait(f"Reading {name}: {count:,} features so far", page.read, feedback):
+            features, wkbs, page = contents
+            rows = [Row(self.numbers.of(one.id), one, wkb) for one, wkb in zip(features, wkbs, strict=True)]
             count += len(rows)
             self._note(cache, rows, count <= MOST_ROWS)
             if count <= MOST_ROWS:
                 kept += rows
+            else:
+                held.clear()
             yield from rows
         if count <= MOST_ROWS and count != limit:
             with self._lock:
