@@ -14,7 +14,7 @@
 - **Transactions** of over 4 KB earn time for their rules too, in their first three attempts, if they have a retry key (`LongCheck.OfAKeyedTransactionsPolygonsEnds`). They keep their memory for that long.
 - **Left.** One without a key still has 8 s, since its client is promised that it cannot take effect after 10 (`OpenLongCheck.*`). So has a staged one, whose rows no pin keeps.
 
-**What a tester of the fix (a model) found.** Sixty detailed polygons still got 429, since only 1,024 pairs earned time, whatever they cost. A batch now also ends at a second of work (`test_a_few_detailed_bands_land`, which a fast enough machine passes without the fix).
+**What a tester of the fix (a model) found.** Sixty detailed polygons still got 429, since only 1,024 pairs earned time, whatever they cost. A batch now also ends at [a quarter of a second](../quick-ci.md#steadiness) of work (`test_a_few_detailed_bands_land`, which a fast enough machine passes without the fix).
 And a planned stop waited for such a commit, and then dropped it unanswered. It is now [answered before the stop ends](stop-refused-work-that-had-time.md).
 The Python client hung up on such a commit after two minutes, each time. Its tries now grow (`test_tries_grow_until_one_outlasts_a_long_request`, which ends in an unknown outcome if they do not).
 The tester's 8,000 strips then landed after 322 s on two crowded cores. On one core that other tests shared, they ended in an unknown outcome after 613 s, with nothing landed: the last try that begins within the patience has eight minutes, and a new call begins with short tries again. That limit is left.

@@ -6,7 +6,8 @@ namespace {
 using rules::Shape;
 
 constexpr size_t kPairsInABatch = 1024, kBatchesAtOnce = 3;
-constexpr Duration kCostOfABatch = 1s;  // Each batch earns the request time.
+// Each batch earns the request time. On a crowded machine, one takes many times its estimated cost.
+constexpr Duration kCostOfABatch = 250ms;
 
 Error too_slow(const Context& context) {
   if (context.stops_work_at)
