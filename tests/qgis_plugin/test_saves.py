@@ -8,7 +8,7 @@ from qgis.PyQt.QtCore import QEvent, QMetaType, Qt
 from qgis.PyQt.QtGui import QMouseEvent
 from qgis.PyQt.QtWidgets import QAction, QApplication
 from relay import LOSE
-from service import Service, feature
+from service import Service, feature, point
 
 from qgis_plugin.desk import (
     Roads,
@@ -84,6 +84,21 @@ def test_a_layer_whose_edits_cancel_out_saves_the_others(cluster):
         save(saved)
         assert not first.isModified() and not second.isModified()
         assert len(roads.stored()) == 2 and paths.stored("limit")[0] == ("a", limit, A)
+
+
+def test_layers_in_different_systems_are_saved_together(cluster):
+    roads = junction(cluster)
+    wells = roads.live.collection(storageCrs="EPSG:3006", id=f"{roads.name}-wells")
+    roads.live.add(wells, point(18, 59, name="w"))
+    first, second = roads.layer(), add_layer(cluster.url, wells)
+    first.changeGeometry(edit(first)["a"], shape((1 / 3, 0), (400, 0)))
+    second.changeGeometry(edit(second)["w"], QgsGeometry.fromWkt("Point (674000.123456789 6580000)"))
+    save(second)
+    assert roads.stored()[0] == ("a", [(X + 1 / 3 - X, 0), (400, 0)])
+    assert roads.live.features(wells, crs="EPSG:3006:xy")[0]["geometry"]["coordinates"] == [
+        674000.123456789,
+        6580000,
+    ]
 
 
 def test_a_refusal_keeps_every_layers_edits_and_shows_why(cluster):
@@ -214,6 +229,25 @@ def test_giving_way_drops_a_whole_split(cluster):
     press("Save again")
     assert not layer.isModified() and roads.stored() == [("a", [(0, 0), (200, 9), (400, 0)]), ("b", B)]
     assert len(list(layer.getFeatures())) == 2
+
+
+def test_keeping_mine_reaches_all_pieces_of_a_colleagues_split(cluster):
+    for is_rival in (False, True):
+        roads = junction(cluster)
+        layer = roads.layer()
+        set_value(layer, edit(layer)["a"], limit=80)
+        if is_rival:
+            split(layer, 100)
+        roads.commit(
+            {"op": "update", "id": roads.ids["a"], "patch": {"geometry": road((0, 0), (300, 0))["geometry"]}},
+            {"op": "insert", "feature": road((300, 0), (400, 0), name="a", limit=50)},
+        )
+        refused(layer)
+        answer(panel().refused, *["Keep mine"] * len(panel().refused.findings))
+        press("Save again")
+        cut = 100 if is_rival else 300
+        halves = [("a", 80, [(0, 0), (cut, 0)]), ("a", 80, [(cut, 0), (400, 0)])]
+        assert not layer.isModified() and roads.stored("limit") == [*halves, ("b", 50, B)]
 
 
 def test_a_deleted_feature_is_asked_about(cluster):

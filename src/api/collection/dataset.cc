@@ -143,6 +143,7 @@ std::vector<Crs> Dataset::offered_crs() const {
 
 Result<Crs> Dataset::crs(std::optional<std::string_view> named, bool binary) const {
   if (!named) return binary ? storage.as_stored() : Crs{};
+  if (*named == "stored") return storage.as_stored();
   const Crs crs = TRY(requested_crs(*named));
   const std::vector<Crs> offered = offered_crs();
   if (std::ranges::find(offered, crs.epsg, &Crs::epsg) == offered.end()) {
