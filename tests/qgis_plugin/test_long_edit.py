@@ -228,8 +228,11 @@ def test_layers_outlast_the_plugins_upgrade(cluster):
     layer = roads.layer()
     press("New…", "Long")
     own = workspace()
+    edit(layer)
+    layer.commitChanges()
+    old = layer.dataProvider()  # Python may keep it.
     qgis.utils.reloadPlugin("varde_qgis")
-    assert until(workspace) == own
+    assert until(workspace) == own and layer.dataProvider() is not old
     set_value(layer, edit(layer)["a"], limit=80)
     save(layer)
     until(lambda: panel().changes.findings)

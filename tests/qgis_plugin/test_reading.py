@@ -206,7 +206,10 @@ def test_forms_come_from_the_schema(cluster):
         "owner": {"type": "string", "x-ogc-role": "reference", "x-ogc-collectionId": owners.name},
     }
     roads = Roads(owners.live, enforce=True, schema={"properties": fields, "required": ["name"]})
-    layer, _ = roads.layer(), owners.layer()
+    labelled = {"properties": {"kind": {"type": "integer", "oneOf": [{"const": 1, "title": "Main road"}]}}}
+    owners.live.call("PATCH", f"/collections/{owners.name}", 200, json={"schema": labelled})
+    layer, other = roads.layer(), owners.layer()
+    assert other.editorWidgetSetup(other.fields().indexOf("kind")).config()["map"][1] == {"Main road": "1"}
     index = layer.fields().indexOf
     assert [layer.editorWidgetSetup(index(name)).type() for name in ("kind", "owner")] == [
         "ValueMap",

@@ -4,7 +4,8 @@ from __future__ import annotations
 
 from dataclasses import replace
 from typing import TYPE_CHECKING
-from weakref import ref
+
+from qgis.PyQt.QtCore import QObject
 
 from .edits import Buffer, Edit
 from .saving import save_through
@@ -13,9 +14,12 @@ if TYPE_CHECKING:
     from .provider import Provider
 
 
-class Editing:
+class Editing(QObject):
+    """It ends with its provider, which a layer may outlast."""
+
     def __init__(self, provider: Provider) -> None:
-        self._provider, self._view = ref(provider), provider.view
+        super().__init__(provider)
+        self.provider, self._view = provider, provider.view
         self._is_connected = False
         self._typed: dict[int, set[int]] = {}
         self._cut: set[int] = set()
@@ -23,12 +27,6 @@ class Editing:
         self._saved: tuple[Buffer, dict[int, int]] | None = None
         # By number: those of a save that arrived after QGIS had been told that it failed.
         self.arrived: dict[int, Edit] = {}
-
-    @property
-    def provider(self) -> Provider:
-        provider = self._provider()
-        assert provider
-        return provider
 
     def begin(self) -> None:
         layer = self.provider.layer

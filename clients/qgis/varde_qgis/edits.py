@@ -186,7 +186,8 @@ def _update(edit: Edit, values: Mapping[int, Any], shape: QgsGeometry | None, si
     if 0 in values and values[0] != str(edit.id):
         raise Unstorable("Its id cannot be changed")
     for index, value in values.items():
-        if 0 < index <= len(columns) and not (column := columns[index - 1]).is_generated:
+        if 0 < index <= len(columns):
+            column = columns[index - 1]
             edit.touched.append(["properties", column.name])
             if (stored := column.stored(value, properties.get(column.name))) is not None:
                 properties[column.name] = stored
@@ -208,7 +209,7 @@ def _insert(edit: Edit, added: QgsFeature, is_cut: bool, simplify: bool) -> None
     original = seen.row.feature if seen and seen.row else Feature("", None, {})
     properties = dict(original.properties)
     for column, value in zip(table.columns, values, strict=False):
-        stored = None if column.is_generated else column.stored(value, properties.get(column.name))
+        stored = column.stored(value, properties.get(column.name))
         if stored is None:
             properties.pop(column.name, None)
         else:

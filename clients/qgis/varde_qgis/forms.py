@@ -50,13 +50,11 @@ def _constraints(field: QgsField, definition: Json, is_required: bool) -> QgsFie
 
 
 def furnish(field: QgsField, definition: Json, is_required: bool, is_key: bool) -> QgsField:
-    is_generated = "x-varde-generated" in definition
     field.setAlias(as_text(definition.get("title", "")))
     field.setComment(as_text(definition.get("description", "")))
-    field.setReadOnly(is_generated or definition.get("readOnly") is True)
-    if not is_generated:
-        field.setConstraints(_constraints(field, definition, is_required))
-    if is_generated or is_key:
+    field.setReadOnly(definition.get("readOnly") is True)
+    field.setConstraints(_constraints(field, definition, is_required))
+    if is_key:
         field.setDuplicatePolicy(Qgis.FieldDuplicatePolicy.UnsetField)
     if codes := _codes(definition):
         choices = [{label: code} for code, label in codes.items()]

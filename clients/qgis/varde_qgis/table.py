@@ -54,7 +54,6 @@ class Column:
         self.name = name
         self.definition = definition
         self.kind = _kind_of(definition)
-        self.is_generated = "x-varde-generated" in definition
 
     def shown(self, value: Any) -> Any:
         """A value that its field cannot hold, as one stored since the layer was opened, is not converted."""
