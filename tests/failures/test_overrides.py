@@ -1,6 +1,5 @@
 """A map whose shards went on from different moments, after an override."""
 
-
 import pytest
 import requests
 from cluster import Node, varde, wait_until
