@@ -1,7 +1,7 @@
 #include "runtime/net/stream.h"
 
+#include <linux/tcp.h>
 #include <netinet/in.h>
-#include <netinet/tcp.h>
 #include <poll.h>
 #include <sys/socket.h>
 
@@ -18,6 +18,13 @@ constexpr size_t kRecordBytes = 16 << 10;
 std::span<char> read_buffer(size_t limit) {
   thread_local const auto buffer = std::make_unique_for_overwrite<char[]>(kReadBufferBytes);
   return {buffer.get(), std::min(limit, kReadBufferBytes)};
+}
+
+tcp_info info_of(const Fd& socket) {
+  tcp_info info{};
+  socklen_t size = sizeof info;
+  getsockopt(socket.get(), IPPROTO_TCP, TCP_INFO, &info, &size);
+  return info;
 }
 
 Io socket_failure() {
@@ -56,9 +63,6 @@ std::optional<Io> send_now(int socket, std::span<BytesView>& pieces) {
 }
 
 bool seal_some(TlsSession& tls, std::span<BytesView>& pieces) {
-  size_t size = 0;
-  for (const BytesView piece : pieces) size += piece.size();
-  tls.expect(std::min(size, kSealBatchBytes));
   for (size_t sealed = 0; sealed < kSealBatchBytes && !pieces.empty(); sealed += kRecordBytes) {
     if (pieces.size() == 1 || pieces.front().size() >= kRecordBytes) {
       if (!tls.seal(take(pieces, kRecordBytes))) return false;
@@ -89,10 +93,26 @@ bool Stream::hung_up() const {
 }
 
 Duration Stream::silence() const {
-  tcp_info info{};
-  socklen_t size = sizeof info;
-  getsockopt(connection_.socket.get(), IPPROTO_TCP, TCP_INFO, &info, &size);
-  return std::chrono::milliseconds(info.tcpi_last_data_recv);
+  return std::chrono::milliseconds(info_of(connection_.socket).tcpi_last_data_recv);
+}
+
+bool Stream::is_near() {
+  Connection::Distance& distance = connection_.distance;
+  if (distance == Connection::Distance::unproven) note_turnaround();
+  // A first request answers nothing.
+  if (distance == Connection::Distance::untried) distance = Connection::Distance::unproven;
+  return distance == Connection::Distance::near;
+}
+
+// By the kernel's clocks, so that our own delays do not count.
+void Stream::note_turnaround() {
+  constexpr uint32_t kNearRoundTripMicroseconds = 1000;
+  constexpr uint32_t kNearTurnaroundMs = 10;  // A client's share of a handshake, and a tick of those clocks.
+  const tcp_info info = info_of(connection_.socket);
+  if (info.tcpi_data_segs_out > 0 && info.tcpi_min_rtt < kNearRoundTripMicroseconds &&
+      info.tcpi_last_data_sent >= info.tcpi_last_data_recv &&
+      info.tcpi_last_data_sent - info.tcpi_last_data_recv <= kNearTurnaroundMs)
+    connection_.distance = Connection::Distance::near;
 }
 
 void Stream::delay_acknowledgements() const {
@@ -107,6 +127,7 @@ Task<Io> Stream::handshake(Instant deadline) {
       co_return sent;
     if (step != TlsSession::Step::needs_input) co_return tls_outcome(step);
     if (!co_await watch_->readable(deadline)) co_return Io::timed_out;
+    note_turnaround();
   }
   co_return Io::ok;
 }
@@ -152,12 +173,19 @@ Task<Io> Stream::write(BytesView bytes, Duration patience) {
 std::optional<Io> Stream::write_now(std::span<BytesView>& pieces) {
   if (!secure()) return send_now(connection_.socket.get(), pieces);
   while (true) {
-    if (unsent_.empty()) {
-      if (!pieces.empty() && !seal_some(*connection_.tls, pieces)) return Io::failed;
-      unsent_ = sealed_ = connection_.tls->take_output();
+    thread_local Bytes batch;  // It stays in the processor's cache.
+    const bool is_new = unsent_.empty();
+    if (is_new) {
+      TlsSession& tls = *connection_.tls;
+      batch.clear();
+      if (!tls.collect_in(batch, [&] { return seal_some(tls, pieces); })) return Io::failed;
+      unsent_ = batch;
     }
     std::span rest(&unsent_, 1);
-    if (const std::optional<Io> sent = send_now(connection_.socket.get(), rest); sent != Io::ok) return sent;
+    if (const std::optional<Io> sent = send_now(connection_.socket.get(), rest); sent != Io::ok) {
+      if (is_new) unsent_ = sealed_ = unsent_;
+      return sent;
+    }
     Bytes().swap(sealed_);
     if (pieces.empty()) return Io::ok;
   }

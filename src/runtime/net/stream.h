@@ -12,7 +12,8 @@ namespace varde {
 // A connection that belongs to no loop, and so may move between threads.
 struct Connection {
   Fd socket;
-  std::unique_ptr<TlsSession> tls;  // Null for plain TCP.
+  std::unique_ptr<TlsSession> tls;                                       // Null for plain TCP.
+  enum class Distance : uint8_t { untried, unproven, near } distance{};  // See Stream::is_near().
 
   [[nodiscard]] CertificateId peer_certificate() const { return tls ? tls->peer_certificate() : 0; }
 };
@@ -39,8 +40,11 @@ class Stream {
   [[nodiscard]] CertificateId peer_certificate() const { return connection_.peer_certificate(); }
   [[nodiscard]] bool hung_up() const;      // The other end has closed at least its own direction.
   [[nodiscard]] Duration silence() const;  // Since the kernel last received data, whenever that was read.
-  void delay_acknowledgements() const;     // Until the kernel next has to send one alone.
-  Task<Io> handshake(Instant deadline);    // Nothing to do without TLS.
+  // Whether the other end has shown that it is on the local network, by answering a handshake or a reply at
+  // once. A tunnel or a TCP balancer cannot do that in its place. Ask just after reading a request.
+  bool is_near();
+  void delay_acknowledgements() const;   // Until the kernel next has to send one alone.
+  Task<Io> handshake(Instant deadline);  // Nothing to do without TLS.
   Watch::Wait readable(Instant deadline) { return watch_->readable(deadline); }
   // Some bytes, at most `limit`. They lie in the thread's one read buffer: use them before suspending.
   // They come in a later turn, unless the reader is `eager` and they are there already.
@@ -57,6 +61,7 @@ class Stream {
   Task<> linger(Instant deadline);
 
  private:
+  void note_turnaround();  // What has just come was sent in answer to what left last.
   // Sends what is sealed, and then the pieces. Nothing, if the socket has no room for the rest.
   std::optional<Io> write_now(std::span<BytesView>& pieces);
   Task<Io> write_rest(std::span<BytesView> pieces, Duration patience);

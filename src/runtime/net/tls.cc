@@ -7,6 +7,7 @@
 #include <boost/algorithm/hex.hpp>
 
 #include "base/hash.h"
+#include "runtime/net/tickets.h"
 
 namespace varde {
 namespace {
@@ -141,6 +142,15 @@ bool TlsSession::seal(BytesView plain) {
   return plain.empty() || SSL_write_ex(ssl_, plain.data(), plain.size(), &written) == 1;
 }
 
+bool TlsSession::collect_in(Bytes& buffer, FunctionRef<bool()> write) {
+  buffer += output_;
+  output_.swap(buffer);
+  const bool written = write();
+  output_.swap(buffer);
+  Bytes().swap(output_);
+  return written;
+}
+
 Result<Tls> Tls::load(const std::filesystem::path& folder) {
   Tls tls;
   tls.peers_ = TRY(load_context(folder, "node"));
@@ -160,6 +170,7 @@ Result<Tls> Tls::load(const std::filesystem::path& folder) {
   }
   tls.public_ = std::filesystem::exists(folder / "public.crt");
   tls.clients_ = TRY(load_context(folder, tls.public_ ? "public" : "node"));
+  TRY(share_tickets(tls.clients_.get()));
   tls.expiry_ = std::min(*own, first_expiry(tls.clients_.get()));
   if (tls.public_ && first_expiry(tls.clients_.get()) <= std::time(nullptr)) {
     return fail(Errc::invalid,

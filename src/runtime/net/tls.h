@@ -7,6 +7,7 @@
 #include <optional>
 #include <span>
 
+#include "base/function_ref.h"
 #include "base/result.h"
 #include "base/types.h"
 
@@ -30,9 +31,10 @@ class TlsSession {
   Step read(std::span<char> into, size_t& size);
   [[nodiscard]] bool has_input() const { return has_input_; }  // Buffered, so the socket will not say so.
   [[nodiscard]] CertificateId peer_certificate() const;        // After the handshake.
-  void expect(size_t plain_bytes) { output_.reserve(output_.size() + plain_bytes + plain_bytes / 256 + 64); }
   [[nodiscard]] bool seal(BytesView plain);
-  Bytes take_output() { return std::exchange(output_, {}); }
+  // Has what it wants to write collected at the end of `buffer` while `write` runs. It begins with what
+  // handshake() and read() have left.
+  bool collect_in(Bytes& buffer, FunctionRef<bool()> write);
 
  private:
   Step step(int result);
