@@ -157,6 +157,7 @@ Task<HttpResponse> Node::answer(Running& running, HttpRequest& request) {
   setup_.origins.restore_port(request);
   if (const auto refusal = setup_.origins.check(request)) return at_once(refusal->response());
   request.secure |= setup_.origins.names_a_tls_proxy(request);
+  request.near_and_busy = request.near_and_busy && !setup_.origins.came_through_a_proxy(request);
   const Headers cors = setup_.origins.cors_headers(request);
   if (!cors.empty() && !find_header(request.headers, "access-control-request-method").empty()) {
     return at_once(with_blank_session({.status = 204, .headers = cors}));

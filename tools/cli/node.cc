@@ -54,7 +54,7 @@ Status claim_addresses(const NodeOptions& options, NodeSetup& setup, HostConfig&
   }
   config.url = (options.tls.empty() ? "http://" : "https://") + address;
   config.peer_address = TRY(advertised(options, peer_listen, setup.peer_socket));
-  setup.origins = {options.trusted_origins, options.tls.empty() && !options.insecure};
+  setup.origins = {options.trusted_origins, options.tls.empty() && !options.insecure, config.url};
   setup.origins.trusted.push_back(config.url);
   return Done{};
 }

@@ -88,25 +88,28 @@ bool is_worth_compressing(const HttpResponse& response) {
   return type.find("json") != std::string_view::npos || type.starts_with("text/javascript");
 }
 
-}  // namespace
-
-bool accepts_gzip(std::string_view accept_encoding) {
-  bool any = false;
+// `otherwise` is for a coding that the header does not cover.
+bool accepts(std::string_view accept_encoding, std::string_view wanted, bool otherwise) {
+  bool any = otherwise;
   while (!accept_encoding.empty()) {
     std::string_view weight = take_until(accept_encoding, ',');
     const std::string_view coding = trim(take_until(weight, ';'));
     take_until(weight, '=');
     const bool accepted = weight.empty() || parse_number<double>(trim(weight)).value_or(0) > 0;
-    if (boost::iequals(coding, "gzip")) return accepted;
+    if (boost::iequals(coding, wanted)) return accepted;
     if (coding == "*") any = accepted;
   }
   return any;
 }
 
+}  // namespace
+
+bool accepts_gzip(std::string_view accept_encoding) { return accepts(accept_encoding, "gzip", false); }
+
 void compress_if_asked(const HttpRequest& request, HttpResponse& response) {
-  if (request.method == "GET" && accepts_gzip(find_header(request.headers, "accept-encoding")) &&
-      is_worth_compressing(response))
-    compress(response);
+  const std::string_view accepted = find_header(request.headers, "accept-encoding");
+  if (request.near_and_busy && accepts(accepted, "identity", true)) return;
+  if (accepts_gzip(accepted) && request.method == "GET" && is_worth_compressing(response)) compress(response);
 }
 
 Result<Bytes> gunzip(BytesView packed, size_t most) {

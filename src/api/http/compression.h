@@ -10,7 +10,8 @@ namespace varde::api {
 bool accepts_gzip(std::string_view accept_encoding);
 
 // Compresses the reply to a GET if the client accepts that, and it is JSON of more than a packet. A large one
-// becomes a reply in parts, so that it takes no long turn.
+// becomes a reply in parts, so that it takes no long turn. A busy thread spares itself that for a near
+// client.
 void compress_if_asked(const HttpRequest& request, HttpResponse& response);
 void compress(HttpResponse& response);  // Any reply that has a body and no tail.
 

@@ -3,6 +3,7 @@
 #include "base/env/intake.h"
 #include "runtime/http/handshakes.h"
 #include "runtime/http/http_parser.h"
+#include "runtime/http/lane_loads.h"
 #include "runtime/http/slow_log.h"
 #include "runtime/metrics.h"
 #include "runtime/net/stream.h"
@@ -24,7 +25,7 @@ struct HttpLimits {
 class HttpServer;
 
 // What the servers of one node's lanes share, so that a connection can move to the lane that a request names
-// in Varde-Thread.
+// in Varde-Thread, or that its handler asks for.
 struct HttpLanes {
   std::vector<HttpServer*> servers;     // Complete before the first connection.
   std::vector<const Metrics*> metrics;  // Likewise. These outlive the servers.
@@ -56,7 +57,8 @@ class HttpServer {
   // What a connection has received and not yet answered.
   struct Backlog {
     std::optional<HttpParser> request;
-    Bytes unread;  // What follows it.
+    Bytes unread;       // What follows it.
+    bool near = false;  // It names encodings, and its client is near.
   };
 
   Task<> greet(Connection connection);
@@ -69,7 +71,8 @@ class HttpServer {
   [[nodiscard]] int64_t of_node(Counter Metrics::* counter) const;
   HttpParser take_parser();
   void give_back(HttpParser parser);
-  Task<bool> exchange(Stream& stream, HttpParser parser);  // False ends the connection.
+  // False ends the connection. Nothing if it has moved to another lane.
+  Task<std::optional<bool>> exchange(Stream& stream, Backlog& backlog);
   // `input` holds the request's first bytes. Leaves any that follow it in `unread`.
   Task<std::optional<HttpRefusal>> receive(Stream& stream, HttpParser& parser, BytesView input,
                                            Bytes& unread);
@@ -86,6 +89,7 @@ class HttpServer {
   HttpLimits limits_;
   Handler handler_;
   HttpLanes* lanes_;
+  LaneLoads loads_{lanes_ ? std::span(lanes_->metrics) : std::span<const Metrics*>(), metrics_, Loop::now()};
   bool winding_down_ = false;
   static constexpr int64_t kMostListings = 4;
   Counter listing_;  // Requests in progress that list the cluster.

@@ -53,6 +53,15 @@ bool OriginPolicy::names_a_tls_proxy(const HttpRequest& request) const {
   });
 }
 
+bool OriginPolicy::came_through_a_proxy(const HttpRequest& request) const {
+  const auto tells = [](std::string_view name) {
+    return name == "forwarded" || name == "via" || name == "x-real-ip" || name.starts_with("x-forwarded-");
+  };
+  const std::string_view host = find_header(request.headers, "host");
+  return std::ranges::any_of(request.headers, tells, &Headers::value_type::first) ||
+         (host != authority_of(own) && std::ranges::find(trusted, host, authority_of) != trusted.end());
+}
+
 Headers OriginPolicy::cors_headers(const HttpRequest& request) const {
   const auto origin = std::ranges::find(trusted, find_header(request.headers, "origin"));
   if (origin == trusted.end()) return {};
