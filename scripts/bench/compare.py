@@ -14,6 +14,7 @@ from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
 from pathlib import Path
 
+from highest_rate import find_limit
 from plot import plot_latency
 from servers import Database, Postgis, Report, Setup, Varde, outside_gates, p99, postgis, varde
 
@@ -27,21 +28,21 @@ FIRST_SHARE, STEP = 0.6, 0.15
 # The long edits open before the warm-up, since in real use that work is spread over an hour.
 # Their number grows with the rate, so they get a second for each this many operations a second.
 OPENING_RATE = 4000
-# Short trials find the limit roughly. Only a long one counts, and each failure lowers the rate this much.
+# Short trials find the limit roughly. Only long ones count, and they find it to about this share.
 LONG_STEP = 0.07
 LATE_MS = 2  # A generator whose own p99 is above this takes too much of the gates.
 STOLEN = 0.01  # Of the processors' time. A host that takes more decides the p99.
 LEGEND = "Search/fix p99 in ms, * if inside the gates"
-PARTS = ("costs", "gates", "heavy")
+PARTS = ("costs", "gates", "real", "tls-gates", "heavy")
+REAL_CLIENTS = {"near": (), "far": ("--far",), "near, with a new connection for each box": ("--reconnect",)}
 
 
-def next_rate(peak: float, trials: Sequence[Report]) -> float:
-    """Steps until one trial has passed and one has failed, and then halves the gap between them."""
-    passed = max((trial["offered"] for trial in trials if trial["passed"]), default=None)
-    failed = min((trial["offered"] for trial in trials if not trial["passed"]), default=None)
-    if passed is None:
-        return FIRST_SHARE * peak if failed is None else float(max(failed - STEP * peak, failed / 2))
-    return float(passed + STEP * peak if failed is None else (passed + failed) / 2)
+def spread(values: Sequence[float]) -> str:
+    digits = 0 if min(values) >= 100 else 1
+    middle, low, high = (
+        f"{value:,.{digits}f}" for value in (statistics.median(values), min(values), max(values))
+    )
+    return middle if len(values) == 1 else f"{middle} ({low} to {high})"
 
 
 def describe_trial(run: Report) -> str:
@@ -69,21 +70,20 @@ class Comparison:
         ]
 
     def add(
-        self, measure: str, ours: Sequence[float], theirs: Sequence[float], target: float, less: bool = False
+        self,
+        measure: str,
+        ours: Sequence[float],
+        theirs: Sequence[float],
+        target: float | None,
+        less: bool = False,
     ) -> None:
-        def spread(values: Sequence[float]) -> str:
-            digits = 0 if min(values) >= 100 else 1
-            middle, low, high = (
-                f"{value:,.{digits}f}" for value in (statistics.median(values), min(values), max(values))
-            )
-            return middle if len(values) == 1 else f"{middle} ({low} to {high})"
-
         above, below = (
             statistics.median(theirs if less else ours),
             statistics.median(ours if less else theirs),
         )
         ratio = f"{above / below:.1f}x" if below > 0 else "-"
-        self.rows.append(f"| {measure} | {spread(ours)} | {spread(theirs)} | {ratio} | {target}x |")
+        aim = f"{target}x" if target else ""
+        self.rows.append(f"| {measure} | {spread(ours)} | {spread(theirs)} | {ratio} | {aim} |")
 
     def alternate(self, ours: Callable[[int], Report], theirs: Callable[[int], Report]) -> list[list[Report]]:
         """Each is given the same new seeds."""
@@ -98,7 +98,11 @@ class Comparison:
         return once
 
     def per_cpu(
-        self, measure: str, target: float, ours: Callable[[int], Report], theirs: Callable[[int], Report]
+        self,
+        measure: str,
+        target: float | None,
+        ours: Callable[[int], Report],
+        theirs: Callable[[int], Report],
     ) -> list[list[Report]]:
         sides = self.alternate(ours, theirs)
         first, second = ([report["perCpuSecond"] for report in side] for side in sides)
@@ -125,8 +129,10 @@ class Comparison:
             2,
             less=True,
         )
-        for database in (ours, theirs):
-            self.run(database, *self.saturate, "--fixes", 0, "--shift-seconds", 0.1)(0)  # Fills the caches.
+
+    def fill_caches(self, *databases: Database) -> None:
+        for database in databases:
+            self.run(database, *self.saturate, "--fixes", 0, "--shift-seconds", 0.1)(0)
 
     def costs(self, ours: Database, theirs: Postgis) -> None:
         searches = (*self.saturate, "--fixes", 0)
@@ -152,45 +158,82 @@ class Comparison:
         timing = ("--seconds", seconds, "--opening", opening, "--warm-up", self.given.trial_warm_up)
         return database.bench(*timing, "--rate", round(rate, -2))[0]
 
-    def highest_rate_near(self, database: Database, rate: float) -> float:
-        """That passed the gates, or zero. All trials are long, and each is a step from the one before."""
-        runs: list[Report] = []
-        for _ in range(self.given.long_trials):
-            runs.append(self.trial(database, rate, self.given.long_seconds))
-            rate *= 1 + LONG_STEP if runs[-1]["passed"] else 1 - LONG_STEP
-        self.trials.append(f"{database.name}. {LEGEND}\n  long: {'  '.join(map(describe_trial, runs))}")
-        return float(max((run["offered"] for run in runs if run["passed"]), default=0))
+    def search(self, database: Database, start: float, curve: list[Report] | None = None) -> float:
+        """The highest rate that passed the gates, or zero. With a curve, by short trials that it keeps."""
+        given, runs = self.given, []
+        short = curve is not None
 
-    def highest_rate(self, database: Database, peak: float, curve: list[Report]) -> float:
-        """That passed the gates in a long trial, or zero."""
-        for _ in range(self.given.trials):
-            curve.append(self.trial(database, next_rate(peak, curve), self.given.trial_seconds))
-        rate = max((run["offered"] for run in curve if run["passed"]), default=FIRST_SHARE * peak / 2)
-        long: list[Report] = []
-        while len(long) < self.given.long_trials and not any(run["passed"] for run in long):
-            long.append(self.trial(database, rate * (1 - LONG_STEP) ** len(long), self.given.long_seconds))
-        self.trials.append(f"{database.name}, peak {peak:.0f}. {LEGEND}")
-        for name, runs in (("short", curve), ("long", long)):
-            self.trials.append(f"  {name}: {'  '.join(map(describe_trial, runs))}")
-        return float(long[-1]["offered"] if long[-1]["passed"] else 0)
+        def passes_as_it_is(rate: float) -> bool:
+            runs.append(self.trial(database, rate, given.trial_seconds if short else given.long_seconds))
+            return bool(runs[-1]["passed"])
+
+        def passes(rate: float) -> bool:
+            if not short or not isinstance(database, Postgis):
+                return passes_as_it_is(rate)
+            # The pool that does most at saturation need not have the best p99.
+            usual = database.pool
+            for database.pool in dict.fromkeys((usual, max(usual // 2, 1), usual * 2)):
+                if passes_as_it_is(rate):
+                    return True
+            database.pool = usual
+            return False
+
+        limit = find_limit(
+            passes, start, *((STEP, given.trials) if short else (LONG_STEP, given.long_trials))
+        )
+        notes = f", pool {database.pool}" if isinstance(database, Postgis) else ""
+        notes += ", NONE FAILED" if limit.failed is None else ""
+        trials = "  ".join(map(describe_trial, runs))
+        self.trials.append(f"  {database.name}, {'short' if short else 'long'}{notes}: {trials}")
+        if curve is not None:
+            curve += runs
+        return round(limit.passed, -2)
 
     def gates(self, ours: Varde, theirs: Postgis) -> None:
         # Otherwise the kernel often leaves two loops on one core for a tick. PostGIS's primary needs all.
         ours.give_each_node_a_core()
+        measure = "Highest rate of the mix inside the gates" + ", with TLS and accounts" * ours.setup.tls
         peaks = self.run(ours, *self.saturate), self.with_best_pool(theirs, *self.saturate)
+        self.trials.append(f"{measure}. {LEGEND}")
         curves: dict[str, list[Report]] = {ours.name: [], theirs.name: []}
 
-        def search(database: Database, peak: Callable[[int], Report], start: int | None) -> float:
-            if start:
-                return self.highest_rate_near(database, start)
-            return self.highest_rate(database, peak(1)["rate"], curves[database.name])
+        def roughly(database: Database, peak: Callable[[int], Report]) -> float:
+            first = FIRST_SHARE * float(peak(1)["rate"])
+            return self.search(database, first, curves[database.name]) or first / 2
 
+        found: list[list[float]] = []
         with ThreadPoolExecutor(2 if self.given.postgis_cpus else 1) as pool:
-            first, second = pool.map(search, (ours, theirs), peaks, self.given.start_rates or (None, None))
-        if self.given.plot:
+            starts = self.given.start_rates or list(pool.map(roughly, (ours, theirs), peaks))
+            for _ in range(self.given.repeats):
+                found.append(list(pool.map(self.search, (ours, theirs), starts)))
+                starts = [rate or start / 2 for rate, start in zip(found[-1], starts, strict=True)]
+        if self.given.plot and ours.setup.tls == self.given.tls:
             self.given.plot.write_text(plot_latency(curves))
-        target = 8 if self.given.tls or self.given.node_threads > 1 else 10
-        self.add("Highest rate of the mix inside the gates, a second", [first], [second], target)
+        first, second = zip(*found, strict=True)
+        self.add(
+            f"{measure}, a second", first, second, 8 if ours.setup.tls or self.given.node_threads > 1 else 10
+        )
+
+    def real_clients(self, ours: Database, theirs: Postgis) -> None:
+        """PostGIS's clients keep their connections in every row, as QGIS's do."""
+        mix = (*self.saturate, *LONG_EDITS)
+        routed, _ = self.per_cpu(
+            "The mix with TLS, binary, routed",
+            8,
+            self.run(ours, *mix),
+            self.with_best_pool(theirs, *self.saturate),
+        )
+        real = (*mix, "--geojson", "--gzip", "--any-node", "--no-token")
+        for clients, options in REAL_CLIENTS.items():
+            sides = self.per_cpu(
+                f"Real clients, {clients}",
+                None,
+                self.run(ours, *real, *options),
+                self.run(theirs, *self.saturate, "--geojson"),
+            )
+            if not options:
+                times = [a["perCpuSecond"] / b["perCpuSecond"] for a, b in zip(routed, sides[0], strict=True)]
+                self.rows.append(f"| Their cost, in routed operations with TLS | {spread(times)} | | | 2 |")
 
     def heavy(self, ours: Database, theirs: Database) -> None:
         for database in (ours, theirs):
@@ -234,16 +277,18 @@ def main() -> None:
     )
     parser.add_argument("--repeats", type=int, default=3, help="[%(default)s]")
     parser.add_argument("--plot", type=Path, help="write latency against throughput to this SVG file")
-    parser.add_argument("--trials", type=int, default=5, help="short open loops of each [%(default)s]")
+    parser.add_argument(
+        "--trials", type=int, default=6, help="short open loops of each, at most [%(default)s]"
+    )
     parser.add_argument("--trial-seconds", type=int, default=15, help="of a short one [%(default)s]")
     parser.add_argument("--trial-warm-up", type=int, default=10, help="in seconds [%(default)s]")
-    parser.add_argument("--long-trials", type=int, default=5, help="of each, at most [%(default)s]")
+    parser.add_argument("--long-trials", type=int, default=5, help="in each repeat, at most [%(default)s]")
     parser.add_argument(
         "--start-rates",
         type=int,
         nargs=2,
         metavar=("VARDE", "POSTGIS"),
-        help="run no short trials, and all the long ones: from these rates, up after a pass and else down",
+        help="run no short trials, and begin the long ones at these rates",
     )
     parser.add_argument("--long-seconds", type=int, default=120, help="of a long one [%(default)s]")
     parser.add_argument("--only", nargs="+", choices=PARTS, default=PARTS, help="just these parts")
@@ -262,15 +307,25 @@ def main() -> None:
     given = parser.parse_args()
     setup, comparison = Setup.of(given), Comparison(given)
 
+    faster = replace(setup, threads=given.varde_threads)
+    servers, client = given.postgis_cpus or (setup.server_cpus, setup.client_cpus)
+    beside = replace(setup.beside(), server_cpus=servers, client_cpus=client)
     if "costs" in given.only or "gates" in given.only:
-        faster = replace(setup, threads=given.varde_threads)
-        servers, client = given.postgis_cpus or (setup.server_cpus, setup.client_cpus)
-        beside = replace(setup.beside(), server_cpus=servers, client_cpus=client)
         with varde(faster) as ours, postgis(beside) as theirs:
             comparison.load(ours, theirs)
+            comparison.fill_caches(ours, theirs)
             if "costs" in given.only:
                 comparison.costs(ours, theirs)
             if "gates" in given.only:
+                comparison.gates(ours, theirs)
+    if "real" in given.only or "tls-gates" in given.only:
+        with varde(replace(faster, tls=True)) as ours, postgis(replace(beside, tls=True)) as theirs:
+            for database in (ours, theirs):
+                database.load()
+            comparison.fill_caches(ours, theirs)
+            if "real" in given.only:
+                comparison.real_clients(ours, theirs)
+            if "tls-gates" in given.only:
                 comparison.gates(ours, theirs)
     if "heavy" in given.only:
         heavy = replace(

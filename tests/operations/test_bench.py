@@ -39,6 +39,7 @@ def test_a_map_depends_only_on_seed_and_size():
     [
         (),
         ("--geojson", "--gzip", "--any-node", "--no-token"),
+        ("--geojson", "--gzip", "--far", "--reconnect"),
         ("--geojson",),
         ("--own-connections",),
         ("--hot-city", "--inserts", 20),

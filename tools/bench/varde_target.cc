@@ -31,6 +31,7 @@ std::vector<Write> writes_for(const FixPlan& plan, std::vector<Row> rows, const 
 
 ClientOptions with_few_connections(ClientOptions cluster) {
   cluster.http.min_connections = 0;
+  cluster.http.reconnects = false;
   return cluster;
 }
 

@@ -30,6 +30,10 @@ void add_client_options(CLI::App& command, bench::ClusterUnderLoad& target) {
   CLI::App& clients = *command.add_option_group("The clients");
   clients.add_flag("--geojson", target.geojson, "Use GeoJSON instead of the binary encoding");
   clients.add_flag("--gzip", target.cluster.http.gzip, "Ask for GeoJSON to be compressed");
+  clients.add_flag("--far", target.cluster.http.as_a_proxy,
+                   "Pose as a proxy, so that nodes take the clients for distant ones");
+  clients.add_flag("--reconnect", target.cluster.http.reconnects,
+                   "Open a new connection for each search, as QGIS does");
   clients.add_flag_callback(
       "--any-node", [&] { target.cluster.route = false; }, "Send to random nodes instead of leaders");
   clients.add_flag_callback("--no-token", [&] { target.cluster.session = false; }, "Send no session tokens");
@@ -111,9 +115,8 @@ void add_bench_command(CLI::App& app) {
     }
     bench::ClusterUnderLoad& target = options->target;
     target.cluster.urls = {options->remote.url};
-    options->remote.http.gzip = target.cluster.http.gzip;
-    options->remote.http.min_connections = target.cluster.http.min_connections;
-    target.cluster.http = options->remote.http;
+    target.cluster.http.token = options->remote.http.token;
+    target.cluster.http.ca_file = options->remote.http.ca_file;
     if (*features) target.map = options->map;
     bench::Trial trial = std::bind_front(bench::run_on_cluster, target);
     if (!options->floor.empty()) {

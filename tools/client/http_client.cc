@@ -125,6 +125,7 @@ std::string request_head(const HttpRequest& request, const Address& address, con
     if (address.secure || name != "authorization") add(name, value);
   }
   if (options.gzip) add("accept-encoding", "gzip");
+  if (options.as_a_proxy) add("via", "1.1 varde");
   if (thread) add("varde-thread", std::to_string(*thread));
   if (request.method != "GET") add("content-length", std::to_string(request.body.size()));
   return head.append("\r\n");
@@ -477,10 +478,11 @@ Async<Result<HttpResponse>> HttpClient::Origin::exchange(const HttpRequest& requ
     kept->busy.erase(entry);
   });
 
-  std::shared_ptr<Connection> connection = take_idle(options.min_connections, thread);
+  const bool alone = options.reconnects && request.method == "GET";
+  std::shared_ptr<Connection> connection = alone ? nullptr : take_idle(options.min_connections, thread);
   *entry = connection.get();
   if (!connection) {
-    const bool may_share = tls && busy.size() > 1 && options.min_connections == 0;
+    const bool may_share = tls && busy.size() > 1 && options.min_connections == 0 && !options.reconnects;
     Async<Opened> opened = may_share ? await_connection(limit, leash) : open(limit, *entry, leash);
     connection = CO_TRY(co_await std::move(opened));
     *entry = connection.get();
@@ -507,7 +509,7 @@ Async<Result<HttpResponse>> HttpClient::Origin::exchange(const HttpRequest& requ
                    hung_up ? " (a node with TLS needs https://)" : "");
   }
   if (tls && connection->is_open()) pace.note_reply(std::chrono::steady_clock::now());
-  if (connection->is_open()) release(std::move(connection));
+  if (connection->is_open() && !alone) release(std::move(connection));
   HttpResponse& response = parser.response;
   if (!response.body.empty() && find_header(response.headers, "content-encoding") == "gzip")
     response.body = CO_TRY(gunzip(response.body));

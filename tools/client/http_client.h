@@ -29,6 +29,8 @@ struct HttpOptions {
   // Ask for compressed JSON. It takes a quarter of the bytes and a quarter more CPU, so it is for
   // slow or costly networks (journal/plain-clients.md).
   bool gzip = false;
+  // For load tests: each request says that a proxy has passed it on; each GET has a connection to itself.
+  bool as_a_proxy = false, reconnects = false;
   // Whether each piece of a request or reply begins the timeout anew, so that a slow link can carry a large
   // one.
   bool awaits_slow_replies = false;
