@@ -26,3 +26,16 @@ At `118e65c5`, in the same way, no operation failed and no checked answer was wr
 | --- | --- | --- | --- | --- |
 | 0.4.0 | 12,448; 10,874; 13,889 | 4.7; 6.2; 4.0 | 18.2; 20.7; 16.6 | 139; 40; 122 |
 | 0.5.0 | 10,257; 13,325; 13,382 | 6.2; 4.2; 4.1 | 20.5; 17.7; 17.2 | 39; 58; 46 |
+
+## The releases themselves
+
+The tuned 0.5.0 passed the gates at 17,000 a second, where 0.4.0 had passed at 23,800 on another machine. So the plain builds of `d5404c2c` and `f164fdd2` took turns on one idle 32-core AMD EPYC virtual machine, four times.
+Each run had 3 million features, a core for each of three nodes, and filled caches. No operation failed, and no checked answer was wrong.
+
+| Microseconds an operation | 0.4.0 | 0.5.0 | Medians |
+| --- | --- | --- | --- |
+| 12 s at 14,000 a second, with long edits | 132.9; 131.5; 140.0; 131.0 | 130.1; 130.5; 139.2; 131.8 | 1% less |
+| Then 10 s of 96 clients, without | 90.9; 75.4; 89.1; 82.4 | 92.7; 87.3; 92.1; 90.1 | 6% more |
+
+All eight runs at the fixed rate passed the gates. At saturation 0.5.0 was dearer in every pair, by 2 to 16%, but 0.4.0's own runs spread by 18%.
+**So the fixes may cost a few per cent at saturation, and do not explain a fall of 29%.** The machine probably does. The runs were too short for merges and clean-up, and neither build was tuned.
