@@ -1,6 +1,7 @@
 // `varde status`: the cluster's state, then what is wrong with it and what to do.
 #include <fmt/format.h>
 
+#include "base/too_old.h"
 #include "cli/archive.h"
 #include "cli/certificates.h"
 #include "cli/remote.h"
@@ -409,6 +410,10 @@ Status report(const Options& options) {
           asked.is(Errc::unavailable) ? "Requests for the map get 503" : "Not every shard has answered",
           asked.error().detail));
     }
+  } else if (uint64_t format = 0;
+             cluster["format"].get(format) != simdjson::SUCCESS || format < kOldestServedFormat) {
+    problems.insert(problems.begin(),
+                    fmt::format("A node may only seem down, since {}.", kNeedsEveryNodeUpgraded));
   }
   diagnose_old_disks(cluster, problems);
   const bool is_archived = cluster["archive"].is_object();
