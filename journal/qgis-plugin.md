@@ -1,0 +1,75 @@
+# The QGIS plugin
+
+QGIS's own provider for OGC API - Features sends a save as a request or two for each feature. 300 roads took 5.3 s, a refusal left the save half done, and a look-up by an indexed
+number among 3 million features was stopped after 90 s. Workspaces needed a terminal. `src/api/compat` had 2,251 lines of guesses about what QGIS meant, and could do no more.
+
+## A provider, or a cache behind an ordinary layer
+
+Both were built. The cache is `Cache` in `scripts/bench/desktop_session.py`: a layer in memory that is filled for each view, and whose edit buffer is sent with ETags.
+
+| Seconds, over three runs on a crowded machine | Provider | Cache | PostGIS |
+| --- | --: | --: | --: |
+| Save 300 roads | 0.13-0.20 | 0.03-0.05 | 0.07-0.17 |
+| Open and draw 1,000 features of 3 million | 0.6-0.8 | 0.3 | 0.3-0.5 |
+| Open and draw 19,000 | 2.1-3.0 | 1.6-1.8 | 0.6-0.7 |
+| Draw those again | 0.9-1.4 | 0.3-0.4 | 0.4-0.5 |
+| Look up 20 numbers | All, in 0.01 each | None found | All, in 0.002 each |
+
+An earlier set of runs had saves of 0.10-0.20 s, of which three just passed 0.2, and 1.6-2.4 s for the 19,000. Its first view at 1:500,000 took 7.8 s and lacked tiles, since the server was drawing its pyramid.
+The plugin now asks for the pyramid as the layer opens, and draws again when it is there.
+
+The cache redraws in a third of the time, since QGIS calls Python once for each feature of a provider. Its save is quicker because it does less: it checks no neighbours.
+But QGIS takes such a layer for the whole collection. Its count, table, expressions and exports all gave only what had been drawn, with no error: it found 0 or 1 of 20 numbers.
+Mending that means catching each of QGIS's tools. A project would also have to rebuild the layer, and QGIS would clear its buffer before or after our save, with no way for Python to stop it (`setAllowCommit` is not in the bindings).
+So the provider was kept, with a cache of the last eight answers inside it.
+
+## One transaction out of QGIS's many calls
+
+QGIS saves layer by layer, in up to four calls each, and drops each part of its buffer when that call succeeds.
+
+| Option | Verdict |
+| --- | --- |
+| Send from `beforeCommitChanges` | It runs before QGIS's own geometry checks and other plugins' handlers, so the save could be stored and then vetoed |
+| `QgsTransaction` | It is built around SQL and savepoints. Not tried |
+| The first call sends every layer's buffer, and then has the others committed | Another layer's checks would come after its edits were stored |
+| The first call commits the next layer, and the innermost sends | Chosen. Every layer has passed its checks, and none has lost an edit |
+
+## What the user saw
+
+Each write has the ETag of the version that its user first saw since the last save. The layer goes on to show colleagues' changes, but a form or a dragged vertex may rest on the old one,
+and QGIS does not say which. The price is a needless question when the user had seen the new version and changed the same field.
+
+The receipts of the drawn views would have refused a save for any fix on the screen. Instead a save searches once, without fields, for the shapes that touch its old and new ones, compares them with what was shown, and sends that receipt.
+In a workspace that is also all that the edit depends on, so drawing needs no tracking and writes nothing. It costs about 0.07 s of a save of 300 roads.
+
+An unanswered save is withdrawn by its key before the next one. If it had arrived, the next save sends only the difference from it, so the user can go on editing meanwhile.
+
+A clash with an unsaved edit is merged in the plugin, since a transaction does not merge. `/sync` does, and knows pieces, but takes no receipts. With those it could replace `merging.py`.
+
+## What each change gained
+
+| Change | Before | After |
+| --- | --: | --: |
+| Processor time of a save: the boxes of 10,500 seen lines with NumPy, not five calls each into QGIS | 0.15 s | 0.09 s |
+| A city at 1:25,000: no outlines in tiles | 2.4 s | 1.9 s |
+| The same: tiles up to zoom 12, not 13 | 1.9 s | 0.9 s |
+| 15,600 lines and polygons: their two layers share the pages | 1.9-2.1 s | 1.7-1.8 s |
+
+Testing all lines against one prepared geometry gained nothing that showed in the noise. We first blamed slow drawing on threads handing Python's lock to and fro, but drawing two layers in turn takes as long as drawing them together.
+It is plain work: about 30 µs to fetch and decode a feature, and 30 µs more than an ordinary layer to hand it over. That keeps a dense view just inside 1:10,000 above the aim of 2 s.
+Handing QGIS an iterator of its own over a kept answer would mend the second part, but its layers in memory choose their own feature numbers.
+
+## Surprises
+
+- A field whose type is named `json` is saved as null by QGIS's form, although nobody touched it. Such fields are now named `string`.
+- `rollBack(False)` sends `editingStopped` although editing goes on. The plugin then let newer versions replace what had been seen, and overwrote a colleague. The seeded test found it in its first run.
+- That test also found that a piece was no longer known as one after it had been moved. Pieces are now noted when they are made.
+- The bindings never delete the iterator that a Python source returns, which leaked one for each request.
+- QGIS's store of credentials leaves an error in the calling thread's OpenSSL, which failed that thread's next HTTPS read in Python. Tokens are asked for on a thread of their own.
+- `QAction.trigger()` keeps Python's lock. A script that closes the project that way waits for ever for a drawing thread that needs the lock. A click does not.
+- conda-forge's QGIS 3.44.7 crashes in QCA as it exits, also without the plugin.
+- QGIS straightens a drawn or pasted curve before the buffer sees it, unless the layer's type is curved. Declaring that would have made curves of every export, so the plugin watches the tool and the clipboard.
+
+## The seeded test
+
+`tests/qgis_plugin/test_model.py` passed 30 seeds of 40 saves. Seeds 1 to 3 caught each of these when it was taken out: the ETags (3 of 3), remembering an unanswered save (3), passing a colleague's value to pieces (3), and keeping the first version seen (2).
