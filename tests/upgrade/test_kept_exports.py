@@ -1,5 +1,7 @@
 """Exports that a release has made, and imports that it has begun."""
 
+import time
+
 import pytest
 from backup.test_restore_chains import backed_up
 from backup.test_restored_clients import restore
@@ -9,6 +11,7 @@ from bulk.test_bulk_export_identity import Signs
 from bulk.test_bulk_export_values import Wells
 from bulk.test_bulk_formats import refusal
 from bulk.test_bulk_resume import lines, resuming
+from history_helpers import start_with_a_wrong_clock
 from service import Service, point
 
 from upgrade.scenes import revived
@@ -104,8 +107,11 @@ def stopped_import(scene):
     return resuming(stopped)
 
 
-def test_no_undo_is_offered_for_a_part_of_an_import(kept):
+def test_no_undo_is_offered_for_a_part_of_an_import(kept, monkeypatch, tmp_path):
     scene = kept(stopped_import, "0.3.0")
+    # An import can be resumed only for so long, so it is a minute later.
+    stopped_at = (scene.folder / "facts.json").stat().st_mtime
+    start_with_a_wrong_clock(monkeypatch, tmp_path, int(stopped_at + 60 - time.time()))
     cluster, path = scene.upgraded(), scene.folder / "roads.ndjson"
     resumed = load(cluster, "roads", path, *scene.facts, check=False)
     assert len(Service(cluster.url).ids("roads")) == 500 and "varde revert" not in resumed.stderr
