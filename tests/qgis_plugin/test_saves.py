@@ -1,6 +1,7 @@
 """A save is whole or absent, changes only what was touched, and overwrites nothing unseen."""
 
 import json
+import math
 import threading
 
 from qgis.core import NULL, Qgis, QgsFeature, QgsField, QgsGeometry, QgsProject
@@ -168,6 +169,54 @@ def test_untouched_values_and_vertices_keep_every_bit(cluster):
     save(layer)
     stored = live.item(roads, a)["properties"]
     assert stored["tags"] == {"c": None} and "lit" not in stored and stored["big"] == 2**64 - 1
+
+
+def test_every_kind_of_shape_is_saved(cluster):
+    live = Service(cluster.url)
+    ring = ", ".join(f"{20 + math.cos(at / 1500)} {20 + math.sin(at / 1500)}" for at in (*range(9000), 0))
+    shapes = [
+        "Point (179.99 -89)",
+        "MultiPoint Z ((1 2 3), (4 5 6))",
+        "LineString (7 7, 7 7)",
+        "Polygon ((0 0, 1 1, 1 0, 0 1, 0 0))",
+        "MultiPolygon (((0 0, 9 0, 9 9, 0 0), (5 1, 6 1, 6 2, 5 1)), ((10 10, 11 10, 11 11, 10 10)))",
+        f"Polygon (({ring}))",
+        "GeometryCollection (Point (1 1), LineString (2 2, 3 3))",
+        "LineString EMPTY",
+        "",
+    ]
+    things = live.collection(id="things")
+    live.add(things, *(point(at, 0, name=at) for at in range(len(shapes))))
+    layer = add_layer(cluster.url, things)
+    for texts in (shapes, ["LineString (1 1, 2 3)"] * len(shapes)):  # They are the old shapes too.
+        wanted = dict(enumerate(map(QgsGeometry.fromWkt, texts)))
+        for name, number in edit(layer).items():
+            layer.changeGeometry(number, wanted[name])
+        save(layer)
+        found = {one["name"]: one.geometry().asWkb() for one in layer.getFeatures()}
+        assert [at for at in wanted if found[at] != wanted[at].asWkb()] == []
+    layer.changeGeometry(number, QgsGeometry.fromWkt("Point (200 0)"))
+    assert "longitude" in refused(layer) and panel().refused.findings
+
+
+def test_a_polygons_pieces_and_neighbours(cluster):
+    def parcel(west, east, **values):
+        ring = [[X + x, Y + y] for x, y in ((west, -2), (east, -2), (east, 2), (west, 2), (west, -2))]
+        return feature({"type": "Polygon", "coordinates": [ring]}, **values)
+
+    parcels = Roads(Service(cluster.url), parcel(0, 9, name="a", owner="Ola"), parcel(9, 20, name="b"))
+    layer = parcels.layer()
+    edit(layer)
+    split(layer, 4)
+    parcels.change("a", owner="Kari")
+    parcels.commit(
+        {"op": "update", "id": parcels.ids["b"], "patch": {"geometry": parcel(10, 20)["geometry"]}}
+    )
+    refused(layer)
+    assert [one.id for one in panel().refused.findings] == [parcels.ids["b"]]
+    answer(panel().refused, "Keep mine")
+    press("Save again")
+    assert sorted(one["properties"].get("owner", "") for one in parcels.features()) == ["", "Kari", "Kari"]
 
 
 def test_a_colleagues_other_field_is_kept_also_on_the_pieces_of_a_split(cluster):

@@ -183,7 +183,8 @@ def _update(edit: Edit, values: Mapping[int, Any], shape: QgsGeometry | None, si
         edit.base["geometry"],
         dict(edit.base["properties"]),
     )
-    if 0 in values and values[0] != str(edit.id):
+    # Where users cannot type an id, only a merge can have copied another's.
+    if edit.view.table.has_client_ids and values.get(0, str(edit.id)) != str(edit.id):
         raise Unstorable("Its id cannot be changed")
     for index, value in values.items():
         if 0 < index <= len(columns):
