@@ -23,6 +23,7 @@ from .view import View
 from .waiting import wait
 
 _FILTER_LETTERS = 200_000  # The server takes 256 KiB.
+_EARTH = QgsRectangle(-180, -90, 180, 90)
 
 
 def check(views: list[View], edits: list[Edit], answers: Answers) -> tuple[list[str], list[Finding]]:
@@ -37,7 +38,12 @@ def check(views: list[View], edits: list[Edit], answers: Answers) -> tuple[list[
             for side in (edit.base, edit.mine)
             if side and edit.view.table.crs == crs
         )
-        geometries = [(geometry, shape) for geometry, shape in pairs if not shape.isEmpty()]
+        # A filter cannot name a place off the earth. The write's own refusal says which feature it is.
+        geometries = [
+            (geometry, shape)
+            for geometry, shape in pairs
+            if not shape.isEmpty() and (crs or _EARTH.contains(shape.boundingBox()))
+        ]
         filters = list(_filters([_outline(*pair) for pair in geometries]))
         shapes = [shape for _, shape in geometries]
         found: dict[str, list[Features]] = {}
