@@ -7,6 +7,7 @@
 #include "coordinator/database.h"
 #include "coordinator/tokens.h"
 #include "host/readiness.h"
+#include "host/shares.h"
 #include "shard/overview/remnants.h"
 #include "shard/shards.h"
 
@@ -141,6 +142,10 @@ Task<HttpResponse> Host::handle(const HttpRequest& request) {
       co_return with_blank_session(api::problem(current.error()));
   }
   co_return co_await parts_->api->handle(request, began);
+}
+
+Share Host::share_of(const HttpRequest& request) const {
+  return varde::share_of(request, parts_->member.router().map());
 }
 
 Task<> Host::retire() {

@@ -4,6 +4,7 @@
 #include "api/api.h"
 #include "base/env/async.h"
 #include "base/env/memory_budget.h"
+#include "base/fair_line.h"
 #include "catalog/member.h"
 #include "coordinator/commit/transaction.h"
 #include "shard/read/follower.h"
@@ -46,7 +47,8 @@ class Host {
   // As abrupt as a crash. Destroy the tasks that handle() returned first.
   ~Host();
 
-  Task<HttpResponse> handle(const HttpRequest& request);  // The request outlives the task.
+  Task<HttpResponse> handle(const HttpRequest& request);           // The request outlives the task.
+  [[nodiscard]] Share share_of(const HttpRequest& request) const;  // As in host/shares.h.
   // For a planned stop: hands over what it leads, and lets requests in progress finish.
   Task<> retire();
   // Once all the node's hosts have retired, and just before the exit: as Replicas::seal().

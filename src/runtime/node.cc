@@ -128,7 +128,8 @@ void Node::run_lane(Running& running, uint8_t index, std::promise<Status> opened
   running.service = *std::move(service);
   http_.servers[index] = &running.http.emplace(
       running.lane->loop(), running.lane->metrics(), running.lane->sidelined(), setup_.limits,
-      [this, &running](HttpRequest& request) { return answer(running, request); }, &http_);
+      [this, &running](HttpRequest& request) { return answer(running, request); }, running.service.share_of,
+      &http_);
   opened.set_value(Done{});
   running.lane->loop().run();
 }

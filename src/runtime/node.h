@@ -15,6 +15,7 @@ struct Service {
   std::function<std::vector<Figure>()> figures = [] { return std::vector<Figure>(); };
   std::function<Task<>()> seal = []() -> Task<> { co_return; };  // Once every lane has retired.
   std::function<void()> expelled = [] {};  // The node stops, since it is out of its cluster.
+  HttpServer::Sorter share_of = [](const HttpRequest& /*request*/) { return Share{}; };
 };
 
 struct NodeSetup {

@@ -38,41 +38,36 @@ Task<std::optional<HttpResponse>> RoutedClient::send(HttpRequest request, std::o
   co_return std::nullopt;
 }
 
-RoutedClient::Line& RoutedClient::line_to(const Routes::Trip& trip, const HttpRequest& request) {
+RoutedClient::Line& RoutedClient::line_to(const Routes::Trip& trip, Pursuit pursuit) {
   auto& lines = lines_[trip.place.peer];
   const bool spill = trip.to_follower;
-  const std::tuple key(trip.place.thread.value_or(0), spill, request.method != "GET");
+  const std::tuple key(trip.place.thread.value_or(0), spill, pursuit);
   if (const auto found = lines.find(key); found != lines.end()) return found->second;
   const size_t most = crowd_ > 0 ? crowd_ : ClientOptions().most_under_way;
-  return lines.emplace(key, Line{{never_run_, crowd_ > 0 || spill ? most : 2, most}}).first->second;
-}
-
-void RoutedClient::wake_one(Line& line) {
-  if (line.waiting.empty() || !line.allowance.has_room()) return;
-  line.waiting.front().set(true);
-  line.waiting.pop_front();
+  return lines.emplace(key, Line{{crowd_ > 0 || spill ? most : 2, most}}).first->second;
 }
 
 Task<Result<HttpResponse>> RoutedClient::try_once(HttpRequest request, std::optional<Key> near,
                                                   Answerer answerer) {
   for (Routes::Peer* peer : routes_.begin_probes(now())) probes_.spawn(probe(*peer));
+  const Chore chore = Chore::of(request, answerer);
   Routes::Trip trip;
   Line* line = nullptr;
   for (Line* woken_by = nullptr;; woken_by = line) {
     trip = routes_.plan(near, answerer, now());
-    line = &line_to(trip, request);
-    const bool room = line->allowance.has_room();
-    if (room) line->allowance.take();
-    if (woken_by != nullptr) wake_one(*woken_by);
+    line = &line_to(trip, chore.pursuit);
+    const bool room = line->allowance.try_take(chore);
+    if (woken_by != nullptr) woken_by->allowance.wake_if_room();
     if (room) break;
     if (crowd_ > 0) co_return Error{Errc::overloaded, "every connection is in use"};
-    const Future<bool> turn = line->waiting.emplace_back(cluster_.clients());
+    const Future<bool> turn(cluster_.clients());
+    line->allowance.wait(routes_.shard_of(near.value_or(0)), [turn] { turn.set(true); });
     co_await turn;
   }
 
   const std::optional<Routes::Hedge> plan = routes_.hedge_for(trip, now());
   Scope tries;
-  const Future<Result<HttpResponse>> first = start(cluster_.clients(), tries, exchange(request, trip));
+  const Future<Result<HttpResponse>> first = start(cluster_.clients(), tries, exchange(request, trip, chore));
   if (plan) tries.spawn(hedge(std::move(request), *plan, first));
   co_return co_await first;
 }
@@ -85,17 +80,15 @@ Task<> RoutedClient::probe(Routes::Peer& peer) {
 
 Task<> RoutedClient::hedge(HttpRequest request, Routes::Hedge plan, Future<Result<HttpResponse>> first) {
   co_await sleep(cluster_.clients(), plan.after);
-  Allowance& allowance = line_to(plan.trip, request).allowance;
-  if (!allowance.has_room()) co_return;
-  allowance.take();
-  Result<HttpResponse> reply = co_await exchange(std::move(request), plan.trip);
+  if (!line_to(plan.trip, Pursuit::reading).allowance.try_take({})) co_return;
+  Result<HttpResponse> reply = co_await exchange(std::move(request), plan.trip, {});
   if (reply && reply->status == 200) first.set(std::move(reply));
 }
 
-Task<Result<HttpResponse>> RoutedClient::exchange(HttpRequest request, Routes::Trip trip) {
+Task<Result<HttpResponse>> RoutedClient::exchange(HttpRequest request, Routes::Trip trip, Chore chore) {
   std::ranges::copy(routes_.begin(trip, now()), std::back_inserter(request.headers));
   if (trip.place.thread) request.headers.emplace_back("varde-thread", std::to_string(*trip.place.thread));
-  Line& line = line_to(trip, request);
+  Line& line = line_to(trip, chore.pursuit);
   Scope scope;
   const auto under_way = line.under_way.insert(
       line.under_way.end(),
@@ -106,14 +99,11 @@ Task<Result<HttpResponse>> RoutedClient::exchange(HttpRequest request, Routes::T
     const bool withdrawn = !reply;
     if (withdrawn) reply.emplace(Error{Errc::outcome_unknown});
     const Routes::Lesson lesson = routes_.end(trip, *reply, withdrawn, now());
-    line.allowance.adjust(*reply && (*reply)->status != 429 && now() - trip.sent < 80ms);
+    line.allowance.adjust(*reply && (*reply)->status != 429 && chore.is_prompt(now() - trip.sent));
     line.allowance.give_back();
-    wake_one(line);
     for (auto& [key, expected] : lines_[trip.expected]) {
       if (const bool spill = std::get<1>(key); spill) continue;
-      if (lesson.replaced) {
-        for (const Future<bool>& turn : std::exchange(expected.waiting, {})) turn.set(true);
-      }
+      if (lesson.replaced) expected.allowance.wake_all();
     }
     for (auto& [key, deposed] : lines_[lesson.deposed]) {
       for (const auto& each : deposed.under_way) each.set(Error{Errc::outcome_unknown, "abandoned"});

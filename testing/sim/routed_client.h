@@ -20,26 +20,23 @@ class RoutedClient {
  private:
   struct Line {
     Allowance allowance;
-    std::deque<Future<bool>> waiting;
     std::list<Future<Result<HttpResponse>>> under_way;
   };
 
   Task<Result<HttpResponse>> try_once(HttpRequest request, std::optional<Key> near, Answerer answerer);
   Task<> hedge(HttpRequest request, Routes::Hedge plan, Future<Result<HttpResponse>> first);
   // Its line has been taken.
-  Task<Result<HttpResponse>> exchange(HttpRequest request, Routes::Trip trip);
+  Task<Result<HttpResponse>> exchange(HttpRequest request, Routes::Trip trip, Chore chore);
   Task<> probe(Routes::Peer& peer);
-  static void wake_one(Line& line);
-  Line& line_to(const Routes::Trip& trip, const HttpRequest& request);
+  Line& line_to(const Routes::Trip& trip, Pursuit pursuit);
   [[nodiscard]] Instant now() const { return Instant(cluster_.now()); }
 
   Cluster& cluster_;
   size_t crowd_;
   Random random_;
   Routes routes_;
-  boost::asio::io_context never_run_;
-  // By thread, spill and writing.
-  std::map<const Routes::Peer*, std::map<std::tuple<uint8_t, bool, bool>, Line>> lines_;
+  // By thread, spill and pursuit.
+  std::map<const Routes::Peer*, std::map<std::tuple<uint8_t, bool, Pursuit>, Line>> lines_;
   Scope probes_;
 };
 

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "api/http/triage.h"
 #include "base/numbers.h"
 
 namespace varde::sim {
@@ -56,6 +57,12 @@ SimNode::Image SimNode::image() const {
 uint64_t SimNode::replicas() const {
   uint64_t count = 0;
   for (const Lane& lane : lanes_) count += lane.host->stats().replicas;
+  return count;
+}
+
+uint64_t SimNode::silences() const {
+  uint64_t count = 0;
+  for (const Lane& lane : lanes_) count += lane.host->stats().silences;
   return count;
 }
 
@@ -182,9 +189,12 @@ void SimNode::give(Lane& lane, HttpRequest request, uint64_t number) {
 Task<HttpResponse> SimNode::admit_and_handle(Lane& lane, const HttpRequest& request) {
   lane.env.charge(&CpuCosts::packet);
   lane.env.charge(&CpuCosts::network_byte, request.body.size());
-  auto& door = request.method == "GET" ? lane.intake->reads() : lane.intake->writes();
-  if (!request.target.starts_with("/cluster") && !co_await door.queue().wait())
-    co_return HttpResponse{.status = 429};
+  auto& door = lane.intake->door(entrance_of(request));
+  if (!request.target.starts_with("/cluster")) {
+    co_await lane.intake->deference().wait(has_low_priority(request));
+    if (!co_await door.queue().wait([&] { return lane.host->share_of(request); }))
+      co_return HttpResponse{.status = 429};
+  }
   const Roll::Entry started = door.start();
   lane.env.charge(&CpuCosts::request);
   co_return co_await lane.host->handle(request);

@@ -43,6 +43,7 @@ class SimNode {
   void pause(bool paused);
   [[nodiscard]] Image image() const;
   [[nodiscard]] uint64_t replicas() const;
+  [[nodiscard]] uint64_t silences() const;      // How often it has taken a peer for dead.
   [[nodiscard]] uint64_t copies_taken() const;  // Since it started.
   [[nodiscard]] bool diverged();                // It has marked a disk as one that went on alone.
 

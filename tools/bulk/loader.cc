@@ -95,6 +95,7 @@ ClientOptions telling_of_waits(ClientOptions options) {
 
 ClientOptions for_bulk_work(ClientOptions options) {
   options.patience = 5min;
+  options.low_priority = true;
   options.http = options.http.for_slow_links();
   options.http.timeout = 60s;
   return telling_of_waits(std::move(options));

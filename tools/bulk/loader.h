@@ -95,7 +95,7 @@ HttpRequest transaction_request(const std::string& workspace, std::string retry_
                                 const binary::Transaction& transaction);
 
 ClientOptions telling_of_waits(ClientOptions options);  // On standard error.
-ClientOptions for_bulk_work(ClientOptions options);     // That, and more patience.
+ClientOptions for_bulk_work(ClientOptions options);     // That, more patience and a low priority.
 // Those for bulk work, knowing every node. Fails at once if none of the given ones answers.
 Result<ClientOptions> reach_cluster(const ClientOptions& given);
 

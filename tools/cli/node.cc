@@ -116,8 +116,11 @@ std::vector<Figure> figures_of(const Host& host) {
 Result<Service> open_host(Env& env, HostConfig config) {
   const std::shared_ptr<Host> host = TRY(Host::open(env, std::move(config)));
   return Service{[host](const HttpRequest& request) { return host->handle(request); },
-                 [host] { return host->retire(); }, [host] { return figures_of(*host); },
-                 [host] { return host->seal(); }, [host] { host->hear_of_expulsion(); }};
+                 [host] { return host->retire(); },
+                 [host] { return figures_of(*host); },
+                 [host] { return host->seal(); },
+                 [host] { host->hear_of_expulsion(); },
+                 [host](const HttpRequest& request) { return host->share_of(request); }};
 }
 
 Status run(const NodeOptions& options) {

@@ -13,7 +13,7 @@
 namespace varde {
 namespace {
 
-constexpr Duration kSlowReply = 80ms, kLongestLease = 200ms;
+constexpr Duration kLongestLease = 200ms;
 constexpr size_t kLeastAllowance = 2;
 constexpr Duration kFirstBackoff = 4ms, kLongestBackoff = 250ms;
 constexpr Duration kBackoffWhenOverloaded = 100ms, kLongestWhenOverloaded = 2s;
@@ -169,6 +169,7 @@ Async<Result<HttpResponse>> Client::send(HttpRequest request, CallOptions option
   std::string& token = options.token != nullptr ? *options.token : token_;
   const std::string sent = token;
   if (options_.session && !token.empty()) request.headers.emplace_back(kSessionHeader, token);
+  if (options_.low_priority) request.headers.emplace_back("priority", "u=7");
   if (!options_.route) options.near.reset();
   if (!options_.cluster.empty()) request.headers.emplace_back(kClusterHeader, options_.cluster);
   if (options.near) request.headers.emplace_back("varde-near", format_hex(*options.near));
@@ -201,30 +202,31 @@ Async<Result<HttpResponse>> Client::send(HttpRequest request, CallOptions option
   co_return *wait.last_error;
 }
 
-Allowance& Client::allowance_of(const Routes::Place& place, Path path, bool writes) {
+Allowance& Client::allowance_of(const Routes::Place& place, Path path, Pursuit pursuit) {
   const size_t most = options_.most_under_way;
   return allowances_[place.peer]
-      .try_emplace({place.thread.value_or(0), path, writes}, io_,
+      .try_emplace({place.thread.value_or(0), path, pursuit},
                    options_.patience > 0s && path != Path::spill ? kLeastAllowance : most, most)
       .first->second;
 }
 
-Allowance& Client::allowance_for(const Routes::Trip& trip, bool writes) {
-  if (trip.to_follower) return allowance_of(trip.place, Path::spill, writes);
+Allowance& Client::allowance_for(const Routes::Trip& trip, Pursuit pursuit) {
+  if (trip.to_follower) return allowance_of(trip.place, Path::spill, pursuit);
   Routes::Peer* const leader = routes_.leader_of(trip.near);
-  return leader && leader != trip.place.peer ? allowance_of({leader}, Path::round, writes)
-                                             : allowance_of(trip.place, Path::straight, writes);
+  return leader && leader != trip.place.peer ? allowance_of({leader}, Path::round, pursuit)
+                                             : allowance_of(trip.place, Path::straight, pursuit);
 }
 
-Async<Client::Turn> Client::await_turn(const CallOptions& options, bool writes) {
+Async<Client::Turn> Client::await_turn(const CallOptions& options, Chore chore) {
   for (Allowance* woken_by = nullptr;;) {
     const Routes::Trip trip = routes_.plan(options.near, options.answerer, now());
-    Allowance& allowance = allowance_for(trip, writes);
-    const bool room = allowance.has_room();
-    if (room) allowance.take();
+    Allowance& allowance = allowance_for(trip, chore.pursuit);
+    const bool room = allowance.try_take(chore);
     if (woken_by) woken_by->wake_if_room();
-    if (room) co_return Turn{trip, allowance};
-    co_await (woken_by = &allowance)->wait();
+    if (room) co_return Turn{trip, chore, allowance};
+    const auto bell = std::make_shared<boost::asio::steady_timer>(io_, Instant::max());
+    (woken_by = &allowance)->wait(routes_.shard_of(options.near.value_or(0)), [bell] { bell->cancel(); });
+    co_await bell->async_wait(boost::asio::as_tuple(boost::asio::use_awaitable));
   }
 }
 
@@ -242,7 +244,7 @@ Async<Result<HttpResponse>> Client::try_once(const HttpRequest& request, const C
                                              Wait& wait) {
   const Instant arrived = now();
   prober_.start_due(arrived);
-  const Turn turn = co_await await_turn(options, is_write(request));
+  const Turn turn = co_await await_turn(options, Chore::of(request, options.answerer));
   wait.queued += now() - arrived;
   wait.asked = turn.trip.place.peer;
   const Finally answered([&] { wait.asked = nullptr; });
@@ -253,11 +255,10 @@ Async<Result<HttpResponse>> Client::try_once(const HttpRequest& request, const C
       std::make_shared<Race>(Race{request, options, boost::asio::steady_timer(io_, plan->after)});
   race->timer.async_wait([this, race, trip = plan->trip](boost::system::error_code /*cancelled*/) {
     if (race->first_ended) return;
-    Allowance& allowance = allowance_for(trip, /*writes=*/false);
-    if (!allowance.has_room()) return;
-    allowance.take();
+    Allowance& allowance = allowance_for(trip, Pursuit::reading);
+    if (!allowance.try_take({})) return;
     race->hedging = true;
-    boost::asio::co_spawn(io_, hedge(race, {trip, allowance}), boost::asio::detached);
+    boost::asio::co_spawn(io_, hedge(race, {trip, {}, allowance}), boost::asio::detached);
   });
   Result<HttpResponse> reply = co_await exchange(turn, request, options, &race->first);
   race->first_ended = true;
@@ -313,7 +314,7 @@ Async<Result<HttpResponse>> Client::exchange(Turn turn, const HttpRequest& reque
   }
   if (reply && options_.cluster.empty()) options_.cluster = find_header(reply->headers, kClusterHeader);
   const Routes::Lesson lesson = routes_.end(trip, reply, /*withdrawn=*/leash && leash->pulled(), now());
-  turn.allowance.adjust(/*prompt=*/reply && reply->status != 429 && now() - trip.sent < kSlowReply);
+  turn.allowance.adjust(/*prompt=*/reply && reply->status != 429 && turn.chore.is_prompt(now() - trip.sent));
   give_back();
   if (lesson.replaced) {
     for (auto& [kind, allowance] : allowances_[trip.expected]) {

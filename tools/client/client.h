@@ -15,6 +15,7 @@ struct ClientOptions {
   std::vector<std::string> urls;  // Of some nodes. The rest are learnt from them.
   bool route = true;              // Otherwise each request goes to a random node.
   bool session = true;            // Whether to send session tokens.
+  bool low_priority = false;      // A busy node then serves others first.
   Duration patience = 30s;        // How long to go on retrying one request.
   HttpOptions http;
   size_t most_under_way = 48;  // With one thread of a node. Fewer while it is slow, given patience.
@@ -83,14 +84,15 @@ class Client {
   enum class Path : uint8_t { straight, round, spill };
   struct Turn {
     Routes::Trip trip;
+    Chore chore;
     Allowance& allowance;  // Taken.
   };
   struct Race;
   class Wait;
 
-  Allowance& allowance_for(const Routes::Trip& trip, bool writes);
-  Allowance& allowance_of(const Routes::Place& place, Path path, bool writes);
-  Async<Turn> await_turn(const CallOptions& options, bool writes);
+  Allowance& allowance_for(const Routes::Trip& trip, Pursuit pursuit);
+  Allowance& allowance_of(const Routes::Place& place, Path path, Pursuit pursuit);
+  Async<Turn> await_turn(const CallOptions& options, Chore chore);
   // One try, which may be hedged.
   Async<Result<HttpResponse>> try_once(const HttpRequest& request, const CallOptions& options, Wait& wait);
   Async<> hedge(std::shared_ptr<Race> race, Turn turn);
@@ -105,9 +107,8 @@ class Client {
   ClusterMap map_;
   Routes routes_;
   Prober prober_;
-  // Reads and writes have one each, so that slow commits neither narrow nor fill that of searches.
-  // So has each of a node's threads, or one that is swamped would hold up the requests for all.
-  std::map<const Routes::Peer*, std::map<std::tuple<uint8_t, Path, bool>, Allowance>> allowances_;
+  // Each of a node's threads has its own, or one that is swamped would hold up the requests for all.
+  std::map<const Routes::Peer*, std::map<std::tuple<uint8_t, Path, Pursuit>, Allowance>> allowances_;
   std::string token_;
   ResendBudget budget_{io_};
 };

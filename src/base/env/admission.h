@@ -7,7 +7,8 @@
 #include <optional>
 #include <utility>
 
-#include "base/types.h"
+#include "base/fair_line.h"
+#include "base/function_ref.h"
 
 namespace varde {
 
@@ -29,11 +30,16 @@ inline constexpr AdmissionRules kReadAdmission{
     .slice = 1ms, .refusals_per_start = 0.1, .weight = 2, .longest_slice = 20ms, .ordinary = 4ms};
 inline constexpr AdmissionRules kWriteAdmission{
     .slice = 1ms, .refusals_per_start = 0.1, .weight = 0.25, .longest_slice = 5ms};
+// A fix's commit goes before new reads, since its own read grows stale. Those reads are what limits their
+// number.
+inline constexpr AdmissionRules kFixAdmission{
+    .slice = 4ms, .refusals_per_start = 0.1, .weight = 2, .longest_slice = 20ms, .ordinary = 4ms};
 // For requests that come all at once and then not for hours, so that a long queue of them is no overload.
 inline constexpr AdmissionRules kBurstAdmission{.slice = 1ms, .refusals_per_start = 0.25, .long_wait = 2s};
 
 // Lets requests take only a slice of each turn, so that however many are ready, replication and pings are
-// never far behind. Requests start in order until the oldest has waited a tenth of a second. Then the oldest
+// never far behind. Shares take turns, so only those that ask for more than their part wait long. A share's
+// requests start in order until its oldest has waited a tenth of a second. Then the oldest
 // are refused and the newest start, so those that are served are still served promptly. Those between
 // wait, which keeps their clients from sending more. They get what time is left, but none starts after two
 // seconds or waits over seven, unless few wait. `Loop` is an Env, or the real loop beneath one.
@@ -43,32 +49,39 @@ class AdmissionQueue {
   // Yields whether the request may start.
   class [[nodiscard]] Wait {
    public:
-    explicit Wait(AdmissionQueue& queue) : queue_(queue) {}
+    Wait(AdmissionQueue& queue, std::optional<Share> share) : queue_(queue), share_(share) {}
     Wait(const Wait&) = delete;
     Wait& operator=(const Wait&) = delete;
     ~Wait() {
-      if (request_) queue_.waiting_.erase(place_);
+      if (request_) leave();
     }
-    [[nodiscard]] bool await_ready() const { return queue_.has_room(); }
+    [[nodiscard]] bool await_ready() const { return !share_; }
     void await_suspend(std::coroutine_handle<> request) {
       request_ = request;
       since_ = queue_.loop_.now();
       place_ = queue_.waiting_.insert(queue_.waiting_.end(), this);
+      in_line_ = queue_.lines_.join(*share_, this);
       queue_.schedule(0s);
     }
     [[nodiscard]] bool await_resume() const { return admitted_; }
 
    private:
     friend AdmissionQueue;
+    void leave() {
+      queue_.waiting_.erase(place_);
+      queue_.lines_.leave(in_line_);
+    }
     void end(bool admitted) {
       admitted_ = admitted;
-      queue_.waiting_.erase(place_);
+      leave();
       std::exchange(request_, {}).resume();
     }
 
     AdmissionQueue& queue_;
+    std::optional<Share> share_;  // Absent if it need not wait.
     std::coroutine_handle<> request_;
     typename std::list<Wait*>::iterator place_;
+    typename FairLine<Wait*>::Place in_line_;
     Instant since_;
     bool admitted_ = true;
   };
@@ -82,7 +95,13 @@ class AdmissionQueue {
     if (timer_) loop_.cancel_timer(*timer_);
   }
 
-  Wait wait() { return Wait(*this); }
+  // Await it at once. Its share is worked out only if it has to wait.
+  Wait wait(FunctionRef<Share()> share) {
+    return {*this, has_room() ? std::nullopt : std::optional(share())};
+  }
+  Wait wait() {
+    return wait([] { return Share{}; });
+  }
   // What its requests take outside their slice counts toward their share. If it passed for other work, each
   // slice would earn a longer one, and a commit takes several turns (journal/floods.md).
   void note_own_work(Duration took) { own_work_ += took; }
@@ -109,25 +128,31 @@ class AdmissionQueue {
     const auto share =
         std::chrono::duration_cast<Duration>((began - due - own_work_ - rules_.ordinary) * rules_.weight);
     const Duration slice = std::clamp(share - own_work_, rules_.slice, rules_.longest_slice);
+    // A backlog gets one start a turn, so that it yields to the loop's newer work.
+    bool served_backlog = false;
+    size_t passed_over = 0;
     for (Instant now = began; !waiting_.empty() && now - began < slice; now = loop_.now()) {
       const Duration waited = now - waiting_.front()->since_;
       const bool full = is_full(), standing = waiting_.size() > kShortQueue && waited > rules_.long_wait;
-      const Duration newest_waited = now - waiting_.back()->since_;
       if (full) last_full_ = now;
       // Those in progress may only have met a stall, after which the queue will soon be gone.
       const bool hopeless = waited > kLatestStart || waiting_.front()->since_ > last_full_;
       if (standing ? (hopeless && refusals_ >= 1) || waited > kLongestWait : full && hopeless) {
         refusals_ = std::max(refusals_ - 1, 0.0);
         waiting_.front()->end(false);
-      } else if (full) {
-        return schedule(rules_.slice);
-      } else if (standing && newest_waited > rules_.long_wait) {
-        // One a turn, so that a backlog yields to the loop's newer work.
-        waiting_.back()->end(newest_waited <= kLatestStart);
-        break;
-      } else {
+        continue;
+      }
+      if (full) return schedule(rules_.slice);
+      const std::list<Wait*>& line = lines_.take_turn();
+      const auto is_late = [&](const Wait* one) { return standing && now - one->since_ > rules_.long_wait; };
+      if (!is_late(line.back())) {
+        passed_over = 0;
         refusals_ = std::min(refusals_ + rules_.refusals_per_start, kMostSavedRefusals);
-        (standing ? waiting_.back() : waiting_.front())->end(true);
+        (is_late(line.front()) ? line.back() : line.front())->end(true);
+      } else if (!std::exchange(served_backlog, true)) {
+        line.back()->end(now - line.back()->since_ <= kLatestStart);
+      } else if (++passed_over >= lines_.shares()) {
+        break;
       }
     }
     if (!waiting_.empty()) schedule(0s);
@@ -136,7 +161,8 @@ class AdmissionQueue {
   Loop& loop_;
   AdmissionRules rules_;
   std::function<bool()> full_;
-  std::list<Wait*> waiting_;
+  std::list<Wait*> waiting_;              // Oldest first.
+  FairLine<Wait*> lines_;                 // The same ones.
   double refusals_ = kMostSavedRefusals;  // That may be given early.
   Duration own_work_{};                   // Since the next slice was scheduled.
   Instant last_full_ = Instant::min();

@@ -82,7 +82,9 @@ Router::Router(Rpc& rpc)
 
 Router::~Router() = default;
 
-Task<bool> Router::admit(Key /*key*/) { co_return co_await admission_->wait(); }
+Task<bool> Router::admit(Key key) {
+  co_return co_await admission_->wait([&] { return map_.at(key).shard.id; });
+}
 
 void Router::set_cluster_size(size_t nodes) {
   constexpr int64_t kFewNodes = 16;

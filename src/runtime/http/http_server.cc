@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "api/admin/health.h"
+#include "api/http/triage.h"
 #include "base/env/reply_memory.h"
 #include "base/numbers.h"
 #include "runtime/called_back.h"
@@ -225,13 +226,15 @@ Task<HttpResponse> HttpServer::answer(HttpRequest& request, size_t held) {
   const bool read = request.method == "GET";
   const Charge buffered(metrics_.buffered_bytes, held);
   const bool lists = read && lists_the_cluster(request.target);
-  auto& door = read                              ? intake_.reads()
-               : request.target == "/workspaces" ? intake_.openings()
-                                                 : intake_.writes();
-  AdmissionQueue<Loop>& queue = lists ? listings_ : door.queue();
-  if ((lists || !watches_the_node(request)) && !co_await queue.wait()) {
-    co_return overloaded("requests waiting").response();
+  auto& door = intake_.door(entrance_of(request));
+  bool may_start = true;
+  if (lists) {
+    may_start = co_await listings_.wait();
+  } else if (!watches_the_node(request)) {
+    co_await intake_.deference().wait(has_low_priority(request));
+    may_start = co_await door.queue().wait([&] { return sorter_(request); });
   }
+  if (!may_start) co_return overloaded("requests waiting").response();
   const Instant admitted = std::max(began, loop_.turn_began());
   const Roll::Entry started = door.start();
   const Charge listing(listing_, lists ? 1 : 0);
@@ -277,7 +280,7 @@ Task<bool> HttpServer::reply(Stream& stream, const HttpResponse& response, bool 
   const Instant began = Loop::now();
   Soon<Io> sending = stream.write(std::span(pieces).first(with_body ? 3 : 1), limits_.patience);
   // Polling, receiving, parsing and freeing take about as long again.
-  if (read) intake_.reads().queue().note_own_work((Loop::now() - began) * 2);
+  if (read) intake_.door(Entrance::reads).queue().note_own_work((Loop::now() - began) * 2);
   const Io sent = co_await sending;
   co_return sent == Io::ok&& keep_alive;
 }

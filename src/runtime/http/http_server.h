@@ -39,13 +39,15 @@ struct HttpLanes {
 class HttpServer {
  public:
   using Handler = std::function<Task<HttpResponse>(HttpRequest&)>;  // The request outlives the task.
+  using Sorter = std::function<Share(const HttpRequest&)>;          // For one that must wait.
 
-  HttpServer(Loop& loop, Metrics& metrics, Roll& sidelined, HttpLimits limits, Handler handler,
+  HttpServer(Loop& loop, Metrics& metrics, Roll& sidelined, HttpLimits limits, Handler handler, Sorter sorter,
              HttpLanes* lanes = nullptr)
       : loop_(loop),
         metrics_(metrics),
         limits_(limits),
         handler_(std::move(handler)),
+        sorter_(std::move(sorter)),
         lanes_(lanes),
         intake_(loop, sidelined, limits.requests) {}
 
@@ -88,6 +90,7 @@ class HttpServer {
   Metrics& metrics_;
   HttpLimits limits_;
   Handler handler_;
+  Sorter sorter_;
   HttpLanes* lanes_;
   LaneLoads loads_{lanes_ ? std::span(lanes_->metrics) : std::span<const Metrics*>(), metrics_, Loop::now()};
   bool winding_down_ = false;

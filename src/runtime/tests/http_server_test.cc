@@ -41,8 +41,10 @@ class HttpServerTest : public testing::Test {
 
   Fd connect() {
     if (!server_) {
-      server_.emplace(loop_, metrics_, sidelined_, limits_,
-                      [this](HttpRequest request) { return echo(std::move(request)); });
+      server_.emplace(
+          loop_, metrics_, sidelined_, limits_,
+          [this](HttpRequest request) { return echo(std::move(request)); },
+          [](const HttpRequest& /*request*/) { return Share{}; });
     }
     std::array<int, 2> ends{};
     EXPECT_EQ(socketpair(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK, 0, ends.data()), 0);

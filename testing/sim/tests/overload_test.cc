@@ -125,5 +125,72 @@ TEST_F(Crowd, OfImpatientWritersOfOneHouseCommitsAsMuchAsAFew) {
   EXPECT_LT(sent_[VoteRequest::kVerb] + sent_[TurnRequest::kVerb], 6 * peak);
 }
 
+// Work takes time, and a crowd asks one node for several times what it can do.
+class Saturated : public Crowd {
+ protected:
+  Saturated() { stage_.world.costs.emplace(); }
+
+  // The longest that any of some requests takes, one after another.
+  Duration slowest_of(FunctionRef<void()> ask) {
+    Duration slowest{};
+    for (int i = 0; i < 20; ++i) {
+      const Duration began = stage_.world.now();
+      ask();
+      slowest = std::max(slowest, stage_.world.now() - began);
+      stage_.world.run_for(50ms);
+    }
+    return slowest;
+  }
+
+  static HttpRequest search_in(int32_t town_index) {
+    return check::get(check::items_target({.area = town(town_index)}, 10));
+  }
+
+  NodeId leader_ = stage_.shard_of(0).leader;
+};
+
+TEST_F(Saturated, ByOneTownItServesTheOthersPromptly) {
+  gather(200, leader_, search_in(0), 3s);
+  stage_.world.run_for(500ms);
+  const Duration in_the_town = slowest_of([&] { EXPECT_EQ(stage_.search(leader_, town(0)).status, 200); });
+  EXPECT_GT(in_the_town, 50ms);
+  gather(200, leader_, search_in(0), 3s);
+  EXPECT_LT(slowest_of([&] { EXPECT_EQ(stage_.search(leader_, town(3)).status, 200); }), 25ms);
+}
+
+TEST_F(Saturated, ByBlindWritesItCommitsAFixPromptly) {
+  const std::string receipt = stage_.search(leader_, town(3)).document.receipt;
+  gather(2000, leader_, check::post("/transactions", check::transaction_body({}, {house_in(town(0))})), 5s);
+  stage_.world.run_for(500ms);
+  const auto fix = [&] { EXPECT_EQ(stage_.commit(leader_, {house_in(town(2))}, {receipt}).status, 200); };
+  EXPECT_LT(slowest_of(fix), 100ms);
+}
+
+TEST_F(Saturated, ItLetsWorkOfLowPriorityWaitButRefusesNone) {
+  HttpRequest bulk = search_in(0);
+  bulk.headers.emplace_back("priority", "u=7");
+  const auto time_of_bulk = [&] {
+    const Duration began = stage_.world.now();
+    EXPECT_EQ(stage_.ask(leader_, bulk).status, 200);
+    return stage_.world.now() - began;
+  };
+  EXPECT_LT(time_of_bulk(), 10ms);
+  gather(1000, leader_, search_in(0), 4s);
+  stage_.world.run_for(1s);
+  EXPECT_THAT(time_of_bulk(), testing::AllOf(testing::Ge(2s), testing::Lt(2100ms)));
+}
+
+TEST_F(Saturated, EverywhereNoNodeIsTakenForDead) {
+  stage_.for_each_env([](SimEnv& env) { env.processor.speed = 0.3; });
+  for (NodeId node = 1; node <= kNodes; ++node) {
+    gather(1500, node, search_in(0), 6s);
+    gather(1500, node, check::post("/transactions", check::transaction_body({}, {river()})), 6s);
+  }
+  stage_.world.run_for(15s);
+  EXPECT_GT(statuses_[200], 1000);
+  EXPECT_EQ(statuses_[503] + statuses_[504], 0);
+  for (NodeId node = 1; node <= kNodes; ++node) EXPECT_EQ(stage_.cluster.node(node).silences(), 0) << node;
+}
+
 }  // namespace
 }  // namespace varde::sim

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/env/deference.h"
 #include "base/task.h"
 
 namespace varde {
@@ -14,6 +15,7 @@ struct CountedLoop {
   using TimerId = int;
   [[nodiscard]] Instant now() const { return time; }
   [[nodiscard]] Instant turn_began() const { return began; }
+  [[nodiscard]] Duration busy_time() const { return busy; }
   TimerId start_timer(Duration /*delay*/, std::function<void()> callback) {
     timer = std::move(callback);
     return 0;
@@ -21,6 +23,7 @@ struct CountedLoop {
   void cancel_timer(TimerId /*id*/) { timer = nullptr; }
 
   Instant time, began;
+  Duration busy{};
   std::function<void()> timer;
 };
 
@@ -86,6 +89,23 @@ TEST_F(AdmissionTest, TenTimesTheCapacityLeavesMostOfItForWorkAndTurnsShort) {
   EXPECT_LT(longest_turn_, 3ms);
 }
 
+TEST_F(AdmissionTest, AShareThatAsksForLittleHardlyWaitsBesideACrowd) {
+  std::vector<Duration> waits;
+  const auto bystander = [&](Share share) -> Task<> {
+    const Instant arrived = loop_.time;
+    EXPECT_TRUE(co_await queue_.wait([&] { return share; }));
+    waits.push_back(loop_.time - arrived);
+  };
+  Scope bystanders;
+  for (Share round = 0; round < 100; ++round) {
+    offer(10, 50ms);
+    for (int i = 0; i < 3; ++i) bystanders.spawn(bystander(1 + round % 7));
+  }
+  offer(0.01, 5ms);
+  ASSERT_EQ(waits.size(), 300);
+  EXPECT_LT(std::ranges::max(waits), 5ms);
+}
+
 TEST_F(AdmissionTest, AWaitingRequestMayBeDestroyed) {
   loop_.time += 1s;
   Scope().spawn(request());
@@ -121,6 +141,37 @@ TEST_F(ReadAdmissionTest, ACrowdAddsLittleToATurnThatIsLongAlready) {
   other_work_ = 200ms;
   offer(10, 10s);
   EXPECT_LT(longest_turn_, 225ms);
+}
+
+class DeferenceTest : public testing::Test {
+ protected:
+  // How long a request of low priority waits on a loop that is so busy, with so many others a second.
+  Duration wait_beside(double busy, int others) {
+    std::optional<Duration> waited;
+    const auto ask = [&](bool is_low) -> Task<> {
+      const Instant arrived = loop_.time;
+      co_await deference_.wait(is_low);
+      is_low ? void(waited = loop_.time - arrived) : EXPECT_EQ(loop_.time, arrived);
+    };
+    Scope requests;
+    for (int step = 0; !waited; ++step) {
+      loop_.time += 20ms;
+      loop_.busy += std::chrono::duration_cast<Duration>(20ms * busy);
+      for (int i = 0; i < others / 50; ++i) requests.spawn(ask(false));
+      if (loop_.timer) std::exchange(loop_.timer, nullptr)();
+      if (step == 100) requests.spawn(ask(true));
+    }
+    return *waited;
+  }
+
+  CountedLoop loop_;
+  Deference<CountedLoop> deference_{loop_};
+};
+
+TEST_F(DeferenceTest, BulkWorkWaitsOnlyOnABusyLoopWithOtherRequestsAndNeverLong) {
+  EXPECT_EQ(wait_beside(1, 0), 0s);
+  EXPECT_EQ(wait_beside(0.4, 1000), 0s);
+  EXPECT_EQ(wait_beside(0.9, 1000), 2s);
 }
 
 }  // namespace
