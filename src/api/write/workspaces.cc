@@ -207,11 +207,15 @@ Reply open_workspace(Call& call) {
   if (!parsed || parsed->bbox || parsed->tracking.collections || parsed->tracking.area ||
       !parsed->reviewers.empty() || !parsed->editors.empty()) {
     const Instant began = call.env.now();
-    const Status fresh = co_await call.catalog.refresh(began + kRefreshPatience);
+    const auto needs_it = [&] {
+      return parsed ? parsed->bbox || parsed->tracking.collections : parsed.is(Errc::not_found);
+    };
+    // A refusal would only bring the request back to a catalogue that is slow already.
+    const Status fresh =
+        co_await call.catalog.refresh(began + (needs_it() ? kRequestTime / 2 : kRefreshPatience));
     call.session.spent += call.env.now() - began;
     parsed = parse_workspace(call);
-    if (!fresh && (parsed ? parsed->bbox || parsed->tracking.collections : parsed.is(Errc::not_found)))
-      co_return Error{Errc::unavailable, fresh.error().detail};
+    if (!fresh && needs_it()) co_return Error{Errc::unavailable, fresh.error().detail};
   }
   Workspace wanted = CO_TRY(std::move(parsed));
   const std::string key = CO_TRY(call.retry_key_with_body());

@@ -3,7 +3,8 @@
 namespace varde::catalog {
 namespace {
 
-constexpr Duration kRoundTime = 2s, kShunningTime = 10s;
+constexpr Duration kUsualRound = 2s, kLongestRound = 8s, kShunningTime = 10s;
+constexpr Duration kLookAfter = 250ms, kTimeForASignOfLife = 1500ms;
 // After a burst of rounds, it waits so long between them.
 constexpr Duration kRoundGap = 50ms;
 constexpr int kBurst = 8;
@@ -29,9 +30,16 @@ bool Courier::has_relay() const {
 Task<Result<Verdict>> Courier::send(std::optional<Order> order, Instant deadline) {
   Parcel parcel{.refreshes = !order};
   if (order) parcel.orders.push_back(*std::move(order));
-  const Duration patience = std::min(kRoundTime, (deadline - env_.now()) / 2);
-  const Verdicts verdicts = CO_TRY(
-      co_await within(env_, patience, join_next_round(std::move(parcel)), Error{Errc::outcome_unknown}));
+  const Future<Result<Verdicts>> answer = join_next_round(std::move(parcel));
+  // If callers went round a slow relay, the leader would get each of them alone, just when it can least bear
+  // it.
+  Timer patience(env_);
+  const std::function<void()> look = [&] {
+    const Duration more = std::min(slow_until_, deadline) - env_.now();
+    more > 0ns ? patience.start(more, look) : answer.set(Error{Errc::outcome_unknown});
+  };
+  patience.start(std::min(kUsualRound, (deadline - env_.now()) / 2), look);
+  const Verdicts verdicts = CO_TRY(co_await answer);
   co_return verdicts.empty() ? Verdict() : verdicts.front();
 }
 
@@ -69,17 +77,46 @@ Task<> Courier::run_rounds() {
 }
 
 Task<Result<Courier::Verdicts>> Courier::pass_up(Parcel parcel) {
-  const Instant deadline = env_.now() + kRoundTime;
   const size_t orders = parcel.orders.size();
-  const bool by_relay = has_relay();
+  const HostId relay = has_relay() ? relay_ : kNoHost;
   parcel.edition = cache_.edition();
-  Result<Parcel::Reply> reply =
-      co_await (by_relay ? rpc_.call(relay_, PassParcel{std::move(parcel)}, kRoundTime)
-                         : link_.call(DeliverParcel{std::move(parcel)}, deadline));
-  if (reply && reply->verdicts.size() == orders && co_await accept_(reply->update, deadline))
+  PassParcel request{std::move(parcel)};
+  const Answer answer(env_);
+  std::optional<Scope> round(std::in_place);
+  round->spawn(relay != kNoHost ? offer_to(relay, request, answer)
+                                : detail::fulfil(link_.call(DeliverParcel{std::move(request.parcel)},
+                                                            env_.now() + kLongestRound),
+                                                 answer));
+  round->spawn(watch(relay, answer));
+  Result<Parcel::Reply> reply = co_await answer;
+  round.reset();
+  if (reply && reply->verdicts.size() == orders && co_await accept_(reply->update, env_.now() + kUsualRound))
     co_return std::move(reply->verdicts);
-  if (by_relay) shun_relay_until_ = env_.now() + kShunningTime;
+  slow_until_ = {};
+  if (relay != kNoHost) shun_relay_until_ = env_.now() + kShunningTime;
   co_return Error{Errc::outcome_unknown};
+}
+
+// Again and again, in case it was lost. The relay ignores that while it is at work on it.
+Task<> Courier::offer_to(HostId relay, const PassParcel& request, Answer answer) {
+  const Instant deadline = env_.now() + kLongestRound;
+  const uint64_t errand = env_.random().next() | 1;
+  for (Scope tries;; co_await sleep(env_, kUsualRound)) {
+    tries.spawn(detail::fulfil(
+        rpc_.call_remote<const PassParcel&, Parcel::Reply>(relay, request, deadline - env_.now(), errand),
+        answer));
+  }
+}
+
+Task<> Courier::watch(HostId relay, Answer answer) {
+  for (;;) {
+    co_await sleep(env_, kLookAfter);
+    const bool lives = relay == kNoHost
+                           ? co_await link_.is_led(env_.now() + kTimeForASignOfLife)
+                           : static_cast<bool>(co_await rpc_.call(relay, WhoLeads{}, kTimeForASignOfLife));
+    if (!lives) co_return answer.set(Error{Errc::outcome_unknown});
+    slow_until_ = env_.now() + kLookAfter + kTimeForASignOfLife;
+  }
 }
 
 }  // namespace varde::catalog

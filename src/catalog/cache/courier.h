@@ -16,8 +16,9 @@ class Courier {
   void set_relay(HostId relay) { relay_ = relay; }
   [[nodiscard]] bool is_in_use() const;  // Not in a small cluster.
 
-  // Without an order it is a refresh. On success the cache is as after a Submit or a Refresh. It fails in
-  // time for the caller to ask the leader itself, and the order may then have been carried out.
+  // Without an order it is a refresh. On success the cache is as after a Submit or a Refresh. Unless the way
+  // up is merely slow, it fails in time for the caller to ask the leader itself. The order may then have been
+  // carried out.
   Task<Result<Verdict>> send(std::optional<Order> order, Instant deadline);
 
  private:
@@ -32,6 +33,10 @@ class Courier {
   Future<Result<Verdicts>> join_next_round(Parcel parcel);
   Task<> run_rounds();
   Task<Result<Verdicts>> pass_up(Parcel parcel);
+  using Answer = Future<Result<Parcel::Reply>>;
+  Task<> offer_to(HostId relay, const PassParcel& request, Answer answer);
+  // Fails the answer once the relay, or without one the leader, shows no sign of life.
+  Task<> watch(HostId relay, Answer answer);
 
   Rpc& rpc_;
   Env& env_;
@@ -40,6 +45,7 @@ class Courier {
   Accept accept_;
   HostId relay_ = kNoHost;
   Instant shun_relay_until_, next_round_;
+  Instant slow_until_;  // A round is overdue at a host that is known to be alive.
   Parcel gathered_;
   std::vector<Caller> callers_;
   Scope rounds_;

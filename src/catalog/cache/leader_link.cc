@@ -18,6 +18,13 @@ LeaderLink::LeaderLink(Rpc& rpc, Replicas& replicas, const CatalogState& state,
   });
 }
 
+Task<bool> LeaderLink::is_led(Instant deadline) {
+  if (!co_await find(deadline)) co_return false;
+  const HostId asked = leader_;
+  const Result<HostAddress> named = co_await rpc_.call(asked, WhoLeads{}, deadline - rpc_.env().now());
+  co_return named && named->host == asked;
+}
+
 void LeaderLink::hear_from_leader(HostId leader) {
   if (leader_ != kNoHost) return;
   leader_ = leader;

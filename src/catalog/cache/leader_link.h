@@ -34,6 +34,7 @@ class LeaderLink {
     co_return Error{in_doubt ? Errc::outcome_unknown : Errc::unavailable, why_unreachable()};
   }
 
+  Task<bool> is_led(Instant deadline);  // Whether some host says by then that it leads.
   void hear_from_leader(HostId leader);
   void learn_address(const HostAddress& address);
   // The first host of a seed or of a listed node. Successive turns name them all.

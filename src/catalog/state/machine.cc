@@ -76,6 +76,7 @@ class CatalogMachine final : public Machine {
   }
   ~CatalogMachine() override {
     CatalogMachine::follow();
+    while (!proposed_.empty()) settle(proposed_.begin()->first, lost_lead());
     if (server_.machine_ == this) server_.machine_ = nullptr;
   }
 
@@ -137,6 +138,34 @@ class CatalogMachine final : public Machine {
   Future<Status> propose(Command command) {
     return group_.propose(encode(LogEntry{.command = std::move(command), .imprint = editions_.imprint()}),
                           /*urgent=*/true);
+  }
+
+  [[nodiscard]] bool knows(const Ticket& ticket) const {
+    return verdicts_.contains(ticket) || proposed_.contains(ticket);
+  }
+
+  // A slow leader is asked again, and would only become slower if it logged each repeat.
+  Future<Status> propose_once(Submit submit) {
+    const auto [waiting, is_first] = proposed_.try_emplace(submit.ticket);
+    const Future<Status> applied = waiting->second.emplace_back(server_.rpc_.env());
+    if (is_first) scope_.spawn(see_through(std::move(submit)));
+    return applied;
+  }
+
+  Task<> see_through(Submit submit) {
+    // Growing the cluster and releasing pins are how a full disk is cured.
+    const bool urgent = !std::holds_alternative<command::AddPin>(submit.command) &&
+                        !std::holds_alternative<command::CreateCollection>(submit.command);
+    const Future<Status> applied =
+        group_.propose(encode(LogEntry{submit.ticket, std::move(submit.command), std::move(submit.request),
+                                       editions_.imprint()}),
+                       urgent);
+    settle(submit.ticket, co_await within(server_.rpc_.env(), kLongestRound, applied, lost_lead()));
+  }
+
+  void settle(Ticket ticket, const Status& applied) {
+    const auto waiting = proposed_.extract(ticket);
+    for (const Future<Status>& one : waiting.mapped()) one.set(applied);
   }
 
   void take_office() {
@@ -241,6 +270,7 @@ class CatalogMachine final : public Machine {
   Group& group_;
   Editions editions_;
   Verdicts verdicts_;
+  std::map<Ticket, std::vector<Future<Status>>> proposed_;  // Who waits for each.
   std::optional<Controller> controller_;
   std::optional<std::pair<uint32_t, HostId>> dissenter_;  // The one with the most redefinitions.
   FileHandle descriptions_;  // Serves every checkpoint until one of them changes.
@@ -320,10 +350,8 @@ Task<Result<Submit::Reply>> CatalogServer::answer(HostId /*from*/, Submit submit
 }
 
 Task<Result<Parcel::Reply>> CatalogServer::answer(HostId /*from*/, DeliverParcel request) {
-  // An entry that commits from now on confirms the leader too.
-  const auto is_new = [&](const Order& order) {
-    return leader_ && !leader_->verdicts_.contains(order.ticket);
-  };
+  // An entry that is proposed from now on confirms the leader too.
+  const auto is_new = [&](const Order& order) { return leader_ && !leader_->knows(order.ticket); };
   if (request.parcel.refreshes && std::ranges::none_of(request.parcel.orders, is_new))
     CO_TRY(co_await confirm());
   std::vector<Task<Result<Verdict>>> deciding;
@@ -348,21 +376,17 @@ Task<Result<Verdict>> CatalogServer::decide(Submit submit) {
        describes(submit.command) && far_ahead() && rpc_.env().now() < until;)
     co_await sleep(rpc_.env(), 20ms);
   if (!leader_) co_return not_leading();
-  if (!leader_->verdicts_.contains(submit.ticket)) {
+  const Ticket ticket = submit.ticket;
+  if (!leader_->knows(ticket)) {
     if (has_lapsed(submit.expiry, rpc_.clock()))
       co_return Error{Errc::unavailable, "the request took too long to reach the catalogue"};
     if (Status vetted = leader_->controller_->vet(submit.command); !vetted) co_return Verdict(vetted.error());
-    // Growing the cluster and releasing pins are how a full disk is cured.
-    const bool urgent = !std::holds_alternative<command::AddPin>(submit.command) &&
-                        !std::holds_alternative<command::CreateCollection>(submit.command);
-    const Future<Status> applied =
-        leader_->group_.propose(encode(LogEntry{submit.ticket, std::move(submit.command), submit.request,
-                                                leader_->editions_.imprint()}),
-                                urgent);
-    CO_TRY(co_await within(rpc_.env(), kLongestRound, applied, lost_lead()));
+  }
+  if (!leader_->verdicts_.contains(ticket)) {
+    CO_TRY(co_await leader_->propose_once(std::move(submit)));
     if (!leader_) co_return lost_lead();
   }
-  const auto verdict = leader_->verdicts_.find(submit.ticket);
+  const auto verdict = leader_->verdicts_.find(ticket);
   if (verdict != leader_->verdicts_.end()) co_return verdict->second;
   co_return Verdict(Error{Errc::outcome_unknown, "the request took too long to reach the catalogue"});
 }

@@ -22,6 +22,33 @@ Change claim_on(WorkspaceId id) {
   return make_retry_record(fmt::format("claim {}", id), record_row(id).id.home, encode(id));
 }
 
+struct Naming {
+  WorkspaceId id = 0;
+  std::optional<Timestamp> pinned_base;  // By an earlier try.
+};
+
+// The tries of one opening share an id, and so a pin, if they come within a period of each other. Its claim
+// lets only one of them open. No id is used once its pin may count as an orphan, or its claim have expired.
+Naming name_for_every_try(const Catalog& catalog, const WorkspaceRecord& record, bool projected,
+                          const std::string& retry_key) {
+  const CatalogView& view = catalog.view();
+  const int64_t period =
+      std::clamp<Duration>(std::min(view.settings.recent_window, view.settings.retry_window) / 4, 1ns, 30s)
+          .count();
+  const auto id_in = [&](uint64_t number) {
+    const GridBox area = record.pinned.value_or(GridBox{});
+    const Bytes request = fmt::format("{} {} {} {} {} {} {} {} {} {}", period, number, projected,
+                                      record.pinned.has_value(), area.min_x, area.min_y, area.max_x,
+                                      area.max_y, record.about.owner.size(), record.about.owner + retry_key);
+    return hash128(view.secret + request)[0] | 1;
+  };
+  const uint64_t present = raw(record.about.base) / period;
+  for (const WorkspaceId id : {id_in(present - 1), id_in(present)}) {
+    if (const std::optional<Pin> pin = catalog.pin_of(Pin::Kind::workspace, id)) return {id, pin->at};
+  }
+  return {id_in(present)};
+}
+
 }  // namespace
 
 Workspaces::Workspaces(const Context& context, Committer& committer)
@@ -32,7 +59,6 @@ Workspaces::Workspaces(const Context& context, Committer& committer)
 Task<Result<Workspace>> Workspaces::open(Session& session, Workspace workspace, PinScope scope,
                                          std::string retry_key, Instant deadline, Edit first) {
   workspace.editors.erase(session.user);
-  workspace.id = context_.env.random().next() | 1;
   workspace.owner = session.user;
   const Duration more =
       time_for_shards(context_, scope.box && !scope.projected ? to_grid(*scope.box) : kEverywhere);
@@ -45,7 +71,7 @@ Task<Result<Workspace>> Workspaces::open(Session& session, Workspace workspace, 
   const std::optional<Workspace> earlier = CO_TRY(
       co_await opened_with(session, retry_key, last_look_deadline(context_.env, deadline, opened.error())));
   if (!earlier) co_return opened;
-  if (opened.is(Errc::exists)) chores_.spawn(release_pins(workspace.id));
+  if (opened.is(Errc::exists) && earlier->id != workspace.id) chores_.spawn(release_pins(workspace.id));
   co_return *earlier;
 }
 
@@ -77,16 +103,26 @@ Task<Result<Workspace>> Workspaces::refuse_opening(Session& session, const std::
   co_return recorded.error();
 }
 
-Task<Result<Workspace>> Workspaces::create(Session& session, Workspace workspace, PinScope scope,
+Task<Result<Workspace>> Workspaces::create(Session& session, Workspace& workspace, PinScope scope,
                                            std::string retry_key, Instant deadline, const Edit& first) {
-  WorkspaceRecord record{.about = std::move(workspace)};
+  WorkspaceRecord record{.about = workspace};
   if (scope.box) record.pinned = to_grid(*scope.box);
   context_.clock.observe(session.token.value_or(kNever));
   record.about.base = CO_TRY(
       co_await Reader(context_, deadline).settled_time(scope.projected ? std::nullopt : record.pinned));
-  const Status pinned = harmless(co_await context_.catalog.add_pin(base_pin(record), deadline));
-  if (pinned.is(Errc::history_gone)) co_return too_slow_to_commit();
-  CO_TRY(pinned);
+  // A revert's rows depend on its base, and may be staged under its id.
+  const Naming naming = retry_key.empty() || first
+                            ? Naming{context_.env.random().next() | 1}
+                            : name_for_every_try(context_.catalog, record, scope.projected, retry_key);
+  record.about.id = workspace.id = naming.id;
+  if (naming.pinned_base && *naming.pinned_base >= session.token.value_or(kNever)) {
+    record.about.base = *naming.pinned_base;
+    context_.clock.observe(record.about.base);
+  } else {
+    const Status pinned = harmless(co_await context_.catalog.add_pin(base_pin(record), deadline));
+    if (pinned.is(Errc::history_gone)) co_return too_slow_to_commit();
+    CO_TRY(pinned);
+  }
 
   Draft draft = Draft::unopened(record);
   const auto earned = [&] { return session.more_time ? *session.more_time : Duration(); };

@@ -48,8 +48,9 @@ class Workspaces {
                                  std::vector<Change> also = {});
   Task<Result<Workspace>> revise_record(Session& session, WorkspaceId id,
                                         std::function<Status(WorkspaceRecord&)> edit);
-  Task<Result<Workspace>> create(Session& session, Workspace workspace, PinScope scope, std::string retry_key,
-                                 Instant deadline, const Edit& first);
+  // Gives `workspace` its id, also if it fails.
+  Task<Result<Workspace>> create(Session& session, Workspace& workspace, PinScope scope,
+                                 std::string retry_key, Instant deadline, const Edit& first);
   Task<> release_orphaned_pins();
   Task<bool> stays_closed(WorkspaceId id);
 

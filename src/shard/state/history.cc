@@ -8,10 +8,14 @@
 namespace varde {
 
 const std::vector<Retention::Pin>& PinList::of(const CatalogView& view) {
-  if (std::exchange(edition_, view.edition) == view.edition) return pins_;
-  charge(50ns * view.pins.size());
+  Basis basis{view.horizon, view.history.horizons, view.restore ? view.restore->edition : 0,
+              view.history.overrides.size()};
+  if (basis_ == basis) return pins_;
+  basis_ = std::move(basis);
   pins_.clear();
-  for (const auto& [at, pin] : view.pins) pins_.push_back({at, pin.area.value_or(kEverywhere), pin.until});
+  for (const auto& [at, pin] : std::ranges::subrange(view.pins.begin(), view.pins.upper_bound(view.horizon)))
+    pins_.push_back({at, pin.area.value_or(kEverywhere), pin.until});
+  charge(50ns * pins_.size());
   return pins_;
 }
 

@@ -8,12 +8,16 @@
 namespace varde {
 
 // A view's pins as a store wants them. A host's hundreds of shards all ask, and there may be thousands.
+// Only those up to the horizon matter, and while no horizon moves, a new one of those keeps nothing that was
+// not kept already. So workspaces that open cost nothing here, and one that closes counts from the next tick.
 class PinList {
  public:
   const std::vector<Retention::Pin>& of(const CatalogView& view);
 
  private:
-  std::optional<uint64_t> edition_;
+  // The horizons, and how many restores and overrides may have brought other pins.
+  using Basis = std::tuple<Timestamp, decltype(LongHistory::horizons), uint64_t, size_t>;
+  std::optional<Basis> basis_;
   std::vector<Retention::Pin> pins_;
 };
 

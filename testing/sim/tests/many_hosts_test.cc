@@ -66,6 +66,57 @@ TEST_F(ManyHosts, OpenWorkspacesPastARelayThatHasStopped) {
   EXPECT_EQ(open_workspaces(300, 20), 300);
 }
 
+TEST_F(ManyHosts, OpenWorkspacesOnceEachAtASlowCatalogue) {
+  constexpr int kWorkspaces = 1000;
+  const NodeId leader = catalogue_leader();
+  // Its replicas keep stalling, each time for too short to be taken for dead.
+  const std::set<NodeId> replicas = cluster_.run(cluster_.survey(kNodes, 10s))->value().catalogue;
+  const auto stall = [&]() -> Task<> {
+    for (;; co_await cluster_.sleep(1ms)) {
+      for (const NodeId node : replicas) cluster_.node(node).pause(true);
+      co_await cluster_.sleep(450ms);
+      for (const NodeId node : replicas) cluster_.node(node).pause(false);
+    }
+  };
+  Scope stalls;
+  stalls.spawn(stall());
+  const auto entries = [&] {
+    uint64_t index = 0;
+    cluster_.node(leader).for_each_group([&](const Group& group) {
+      if (group.id() == kCatalogGroup) index = group.applied_index();
+    });
+    return index;
+  };
+  const uint64_t before = entries();
+  int alone = 0;
+  world_.watch = [&](HostId /*from*/, HostId /*to*/, BytesView message) {
+    alone += Decoder(message).read<Verb>() == catalog::Submit::kVerb;
+  };
+  EXPECT_EQ(open_workspaces(kWorkspaces, 20), kWorkspaces);
+  world_.watch = {};
+  world_.run_for(5s);
+  EXPECT_LT(entries() - before, kWorkspaces * 105 / 100);
+  EXPECT_LT(alone, kWorkspaces / 100);
+}
+
+TEST(Opening, MakesOnePinHoweverOftenItIsSent) {
+  Stage stage;
+  HttpRequest request = check::post("/workspaces", R"({"name":"w"})");
+  request.headers.emplace_back("idempotency-key", "once");
+  const auto edition = [&] {
+    uint64_t newest = 0;
+    stage.cluster.node(1).for_each_catalogue(
+        [&](const catalog::Editions& copy) { newest = std::max(newest, copy.edition()); });
+    return newest;
+  };
+  const Answered first = stage.ask(1, request);
+  ASSERT_EQ(first.status, 201);
+  const uint64_t before = edition();
+  for (NodeId repeat = 0; repeat < 30; ++repeat) EXPECT_EQ(stage.ask(1, request).body, first.body);
+  stage.world.run_for(100ms);
+  EXPECT_LT(edition() - before, 5);
+}
+
 TEST_F(ManyHosts, AreAllCountedJustAfterTheCatalogueHasChangedItsLeader) {
   cluster_.node(catalogue_leader()).crash(Crash::process);
   const Survey survey = cluster_.run(cluster_.survey(kNodes, 10s))->value();
