@@ -197,6 +197,9 @@ Task<HttpResponse> SimNode::admit_and_handle(Lane& lane, const HttpRequest& requ
   }
   const Roll::Entry started = door.start();
   lane.env.charge(&CpuCosts::request);
+  if (request.method == "GET" && world_.costs)
+    door.queue().note_own_work(
+        std::chrono::duration_cast<Duration>(world_.costs->packet / lane.env.processor.speed));
   co_return co_await lane.host->handle(request);
 }
 

@@ -60,6 +60,7 @@ class AdmissionQueue {
       request_ = request;
       since_ = queue_.loop_.now();
       place_ = queue_.waiting_.insert(queue_.waiting_.end(), this);
+      if (std::exchange(queue_.last_share_, *share_) != *share_) queue_.shared_at_ = since_;
       in_line_ = queue_.lines_.join(*share_, this);
       queue_.schedule(0s);
     }
@@ -107,7 +108,7 @@ class AdmissionQueue {
   void note_own_work(Duration took) { own_work_ += took; }
 
  private:
-  static constexpr Duration kLatestStart = 2s, kLongestWait = 7s;
+  static constexpr Duration kLatestStart = 2s, kLongestWait = 7s, kSliceOfAShare = 2ms;
   static constexpr size_t kShortQueue = 64;  // A few clients with heavy requests are slow, but no overload.
   static constexpr double kMostSavedRefusals = 4096;
 
@@ -122,6 +123,13 @@ class AdmissionQueue {
     timer_ = loop_.start_timer(delay, [this, due = loop_.now() + delay] { run_slice(due); });
   }
 
+  // A crowd's later work passes for other work, and would earn it slices that every other share waits behind,
+  // at each of its steps.
+  [[nodiscard]] Duration longest_slice(Instant now) const {
+    if (now >= shared_at_ + 1s) return rules_.longest_slice;
+    return std::max(rules_.slice, kSliceOfAShare * static_cast<int64_t>(lines_.shares()));
+  }
+
   void run_slice(Instant due) {
     timer_.reset();
     const Instant began = loop_.now();
@@ -131,7 +139,8 @@ class AdmissionQueue {
     // A backlog gets one start a turn, so that it yields to the loop's newer work.
     bool served_backlog = false;
     size_t passed_over = 0;
-    for (Instant now = began; !waiting_.empty() && now - began < slice; now = loop_.now()) {
+    for (Instant now = began; !waiting_.empty() && now - began < std::min(slice, longest_slice(now));
+         now = loop_.now()) {
       const Duration waited = now - waiting_.front()->since_;
       const bool full = is_full(), standing = waiting_.size() > kShortQueue && waited > rules_.long_wait;
       if (full) last_full_ = now;
@@ -165,6 +174,8 @@ class AdmissionQueue {
   FairLine<Wait*> lines_;                 // The same ones.
   double refusals_ = kMostSavedRefusals;  // That may be given early.
   Duration own_work_{};                   // Since the next slice was scheduled.
+  Share last_share_ = 0;
+  Instant shared_at_ = Instant::min();  // When a request of another share than the last had to wait.
   Instant last_full_ = Instant::min();
   std::optional<typename Loop::TimerId> timer_;
 };

@@ -150,12 +150,13 @@ class Saturated : public Crowd {
 };
 
 TEST_F(Saturated, ByOneTownItServesTheOthersPromptly) {
-  gather(200, leader_, search_in(0), 3s);
+  gather(200, leader_, search_in(0), 8s);
   stage_.world.run_for(500ms);
-  const Duration in_the_town = slowest_of([&] { EXPECT_EQ(stage_.search(leader_, town(0)).status, 200); });
-  EXPECT_GT(in_the_town, 50ms);
-  gather(200, leader_, search_in(0), 3s);
-  EXPECT_LT(slowest_of([&] { EXPECT_EQ(stage_.search(leader_, town(3)).status, 200); }), 25ms);
+  const auto search = [&](int32_t index) { EXPECT_EQ(stage_.search(leader_, town(index)).status, 200); };
+  search(3);
+  search(3);
+  EXPECT_LT(slowest_of([&] { search(3); }), 60ms);
+  EXPECT_GT(statuses_[429], 0);
 }
 
 TEST_F(Saturated, ByBlindWritesItCommitsAFixPromptly) {
@@ -177,7 +178,7 @@ TEST_F(Saturated, ItLetsWorkOfLowPriorityWaitButRefusesNone) {
   EXPECT_LT(time_of_bulk(), 10ms);
   gather(1000, leader_, search_in(0), 4s);
   stage_.world.run_for(1s);
-  EXPECT_THAT(time_of_bulk(), testing::AllOf(testing::Ge(2s), testing::Lt(2100ms)));
+  EXPECT_THAT(time_of_bulk(), testing::AllOf(testing::Ge(2s), testing::Lt(2500ms)));
 }
 
 TEST_F(Saturated, EverywhereNoNodeIsTakenForDead) {

@@ -151,7 +151,8 @@ class DeferenceTest : public testing::Test {
     const auto ask = [&](bool is_low) -> Task<> {
       const Instant arrived = loop_.time;
       co_await deference_.wait(is_low);
-      is_low ? void(waited = loop_.time - arrived) : EXPECT_EQ(loop_.time, arrived);
+      if (is_low) waited = loop_.time - arrived;
+      EXPECT_TRUE(is_low || loop_.time == arrived);
     };
     Scope requests;
     for (int step = 0; !waited; ++step) {
