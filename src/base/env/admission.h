@@ -146,7 +146,10 @@ class AdmissionQueue {
       if (full) last_full_ = now;
       // Those in progress may only have met a stall, after which the queue will soon be gone.
       const bool hopeless = waited > kLatestStart || waiting_.front()->since_ > last_full_;
-      if (standing ? (hopeless && refusals_ >= 1) || waited > kLongestWait : full && hopeless) {
+      // One share's refusals must leave time for the others.
+      const bool may_refuse = full || lines_.shares() == 1 || 2 * (now - began) < rules_.slice;
+      if (standing ? may_refuse && ((hopeless && refusals_ >= 1) || waited > kLongestWait)
+                   : full && hopeless) {
         refusals_ = std::max(refusals_ - 1, 0.0);
         waiting_.front()->end(false);
         continue;
