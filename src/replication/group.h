@@ -28,6 +28,8 @@ class Machine {
   }
   // More of the log has been applied, which need not have held a command.
   virtual void caught_up() {}
+  // Likewise comes before lead(), until it returns no wait.
+  virtual std::optional<Task<Status>> prepare_to_lead() { return std::nullopt; }
   // This replica leads, and has applied everything that earlier leaders committed.
   virtual void lead() = 0;
   // Whether it serves reads beneath Group::await_ceiling(). If so, the clock is above those of all earlier

@@ -26,13 +26,8 @@ void Shard::apply(BytesView command) { apply(decode(command)); }
 
 std::optional<Task<Status>> Shard::try_apply(BytesView command) {
   const Command decoded = decode(command);
-  if (!state_.fold_some_for(decoded)) {
-    return [](Env& env) -> Task<Status> {
-      co_await give_way(env);
-      co_return Done{};
-    }(context_.env);
-  }
-  if (!patient_.attempt(state_.store(), [&] { state_.rehearse(decoded); })) return patient_.fetch();
+  if (!state_.fold_some_for(decoded) || !state_.store().has_at_hand([&] { state_.rehearse(decoded); }))
+    return state_.store().fetched();
   apply(decoded);
   return std::nullopt;
 }
@@ -78,6 +73,11 @@ bool Shard::awaits_mending() const {
 bool Shard::has_unreported_override() const {
   return !std::ranges::includes(std::views::keys(context_.catalog.view().history.overrides),
                                 group_.overrides());
+}
+
+std::optional<Task<Status>> Shard::prepare_to_lead() {
+  if (state_.store().has_at_hand([&] { state_.rehearse_prepared(); })) return std::nullopt;
+  return state_.store().fetched();
 }
 
 void Shard::lead() {
@@ -159,13 +159,15 @@ void Shard::tick(Timestamp long_ago) {
 
 bool Shard::may_rest() const {
   constexpr double kNoLoad = 2e-5;
-  if (group_.leader() == kNoHost || group_.is_dismissed() || !group_.overrides().empty()) return false;
+  if (group_.leader() == kNoHost || group_.is_dismissed() || !group_.overrides().empty() ||
+      state_.store().is_fetching())
+    return false;
   return !leader_ ||
          (!leader_->superseded() && ledger().prepared.empty() && leader_->demand().estimate() < kNoLoad);
 }
 
 bool Shard::fold_some() {
-  if (!folding() || !group_.has_room(/*bulky=*/true)) return false;
+  if (!folding() || state_.store().is_fetching() || !group_.has_room(/*bulky=*/true)) return false;
   try {
     state_.fold_some();
   } catch (const Damaged& damage) {

@@ -2,7 +2,6 @@
 
 #include "shard/leader/leader.h"
 #include "shard/read/follower.h"
-#include "store/cache/patient_read.h"
 
 namespace varde {
 
@@ -16,6 +15,7 @@ class Shard : public Machine {
 
   void apply(BytesView command) override;
   std::optional<Task<Status>> try_apply(BytesView command) override;
+  std::optional<Task<Status>> prepare_to_lead() override;
   void lead() override;
   void follow() override;
   [[nodiscard]] bool reads_beneath_ceilings() const override { return true; }
@@ -40,7 +40,7 @@ class Shard : public Machine {
   void tick(Timestamp long_ago);
   [[nodiscard]] bool may_rest() const;  // Nothing that tick() would do is urgent.
   [[nodiscard]] bool folding() const { return state_.folding() && !damaged_; }
-  bool fold_some();  // False if there was nothing to fold, or no memory for that.
+  bool fold_some();  // False if there was nothing to fold, no memory for that, or it waits for the disk.
   [[nodiscard]] const ShardState& state() const { return state_; }
   [[nodiscard]] const Ledger& ledger() const { return state_.ledger(); }
   [[nodiscard]] const Membership& members() const { return group_.members(); }
@@ -64,7 +64,6 @@ class Shard : public Machine {
   ShardState state_;
   std::shared_ptr<Leader> leader_;
   std::shared_ptr<Follower> follower_;
-  PatientRead patient_{context_.env, SIZE_MAX};
   Seat seat_;                    // While it leads.
   Timestamp cleaned_horizon_{};  // At the last tick.
   bool damaged_ = false, unreported_ = false;

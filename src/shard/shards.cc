@@ -284,7 +284,16 @@ void Shards::fold_soon() {
 
 Task<> Shards::fold() {
   for (bool folded = true; folded || std::ranges::any_of(replicas_, &Shard::folding);) {
-    co_await (folded ? give_way(context_.env) : sleep(context_.env, kWaitForRoom));
+    const auto fetches = [](const Shard* shard) {
+      return shard->folding() && shard->state().store().is_fetching();
+    };
+    if (const auto waiting = folded ? replicas_.end() : std::ranges::find_if(replicas_, fetches);
+        waiting != replicas_.end()) {
+      std::ignore =
+          co_await within(context_.env, kWaitForRoom, (*waiting)->state().store().fetched(), Done{});
+    } else {
+      co_await (folded ? give_way(context_.env) : sleep(context_.env, kWaitForRoom));
+    }
     const Duration before = context_.env.busy_time();
     folded = std::ranges::any_of(replicas_, &Shard::fold_some);
     // Folding fills spare time, and is no reason to take the host's shards for hot.

@@ -51,6 +51,7 @@ inline constexpr uint32_t kOutlinesPerRun = 64;
 struct Side {
   KeyRange keys;
   Bitmap residents;
+  bool is_a_rehearsal = false;  // Then it need only read the blocks.
 
   enum class Overlap : uint8_t { none, partial, whole };
   [[nodiscard]] Overlap overlap(const GridBox& box) const {
@@ -100,8 +101,8 @@ class Run {
   // Visits the rows that may have this id, by the index alone.
   virtual void suggest(const Layer& layer, FeatureId id, const Bitmap& dead,
                        FunctionRef<void(RowNumber)> visit) const = 0;
-  [[nodiscard]] virtual Version read(RowNumber row) const = 0;
-  // About kOutlinesPerRun rows, spread evenly.
+  [[nodiscard]] virtual std::optional<Version> try_read(RowNumber row) const = 0;  // None only after a miss.
+  // About kOutlinesPerRun rows, spread evenly, unless the run has no row that can expire.
   [[nodiscard]] virtual std::vector<std::pair<Layer, Outline>> outlines() const = 0;
 
   virtual void add_rows_of(const Layer& layer, Bitmap& rows) const = 0;

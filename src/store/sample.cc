@@ -20,7 +20,7 @@ std::optional<uint64_t> Store::sample_the_map(uint64_t position, uint64_t every,
     for (int reads = 0; position < end && reads < kMostReads; position += every) {
       const auto row = static_cast<storage::RowNumber>(position - first);
       if (dead.contains(row) || !of_the_map.contains(row)) continue;
-      visit(run->read(row).feature.box());
+      if (const std::optional<Version> version = run->try_read(row)) visit(version->feature.box());
       reads += run->on_disk() ? 1 : 0;
     }
     return position;

@@ -3,6 +3,10 @@
 //
 // Any call may throw Damaged. Views that a call hands out stay valid until this store is next changed or
 // control returns to the event loop, whichever is first.
+//
+// A call that needs a block which is not cached blocks its thread, and the simulator fails a loop that lets
+// that happen. So reads are made within has_at_hand() or the attempt of a PatientRead, and what a change will
+// read is rehearsed there first, in the same turn.
 #pragma once
 
 #include <map>
@@ -127,6 +131,20 @@ class Store {
   Store(const Store&) = delete;
   Store& operator=(const Store&) = delete;
   ~Store();
+
+  // Runs `read`, in which reads leave out whatever only the disk has. False if they did: its findings are
+  // then void, and the blocks are on their way. Within another attempt, it is part of that one.
+  [[nodiscard]] bool has_at_hand(FunctionRef<void()> read) const;
+  [[nodiscard]] bool is_fetching() const;
+  // Waits until they have come, or if none is, lets other work go first. The store need not outlive the task.
+  [[nodiscard]] Task<Status> fetched() const;
+  // These read what changes will. Without the first, any change of a restored store may block.
+  void open_files() const;
+  void rehearse(Layer layer, FeatureId id,
+                Timestamp since = kLatest) const;  // Its versions beyond that time.
+  void rehearse_split(KeyRange left, KeyRange right) const;
+  void rehearse_absorb(BytesView dump) const;
+  void rehearse_adopt(std::span<const LayerVersion> versions) const;
 
   // Both end the id's live version, if there is one, at `at`. Timestamps rise for each id, but not overall.
   void put(Layer layer, Feature feature, Timestamp at);

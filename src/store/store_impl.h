@@ -2,6 +2,7 @@
 
 #include <forward_list>
 
+#include "store/cache/patient_read.h"
 #include "store/memory/memtable.h"
 #include "store/merge/rewrite.h"
 
@@ -77,6 +78,9 @@ struct Store::Impl : std::enable_shared_from_this<Impl> {
       kNever;  // No version has ended after this, so a later search looks at no run of history.
   storage::Cleaned cleaned;
   storage::FileUsage::Claims claims;
+  bool files_are_open = false;
+  PatientRead errands{context.env, SIZE_MAX};  // For has_at_hand().
+  Timer end_of_errands{context.env};
   std::shared_ptr<const WantedIndexes> wanted_indexes;
 
   bool checkpointing = false;

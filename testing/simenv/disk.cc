@@ -5,6 +5,7 @@
 
 #include "base/codec.h"
 #include "base/env/file_pool.h"
+#include "base/env/known_to_block.h"
 
 namespace varde::sim {
 
@@ -34,6 +35,12 @@ class SimDisk::Inode final : public File {
   [[nodiscard]] const Contents& contents() const { return cached_; }
 
   Status read(uint64_t offset, char* into, size_t size) const override {
+    const bool a_read_blocks_the_loop = is_data && disk_.on_the_loop && !KnownToBlock::now();
+    VARDE_CHECK(!a_read_blocks_the_loop);  // See the top of store/store.h.
+    return copy_out(offset, into, size);
+  }
+
+  Status copy_out(uint64_t offset, char* into, size_t size) const {
     if (offset > cached_.size || size > cached_.size - offset) return Error{Errc::io, "read past the end"};
     if (is_data && disk_.within_data_read) std::exchange(disk_.within_data_read, nullptr)();
     TRY(disk_.spend_read());
@@ -49,7 +56,7 @@ class SimDisk::Inode final : public File {
   }
 
   bool read_if_cached(uint64_t offset, char* into, size_t size) const override {
-    return !disk_.random_.chance(disk_.faults.cache_miss) && read(offset, into, size);
+    return !disk_.random_.chance(disk_.faults.cache_miss) && copy_out(offset, into, size);
   }
 
   Status write(uint64_t offset, BytesView bytes) override {
@@ -105,7 +112,7 @@ class SimDisk::Inode final : public File {
     char byte = 0;
     for (int tries = 0; tries < 100 && byte == 0; ++tries) {
       offset = disk_.random_.below(cached_.size);
-      VARDE_CHECK(read(offset, &byte, 1));
+      VARDE_CHECK(copy_out(offset, &byte, 1));
     }
     auto bit = static_cast<char>(1 << disk_.random_.below(8));
     // Data files are sent as they are, and no watcher could tell another real format from a field sent too
@@ -121,7 +128,7 @@ class SimDisk::Inode final : public File {
     constexpr uint64_t kBefore = codec::kStampFormatShift / 8,
                        kFormatAndHeight = 0xffffULL << codec::kStampFormatShift;
     uint64_t word = 0;
-    return offset >= kBefore && read(offset - kBefore, reinterpret_cast<char*>(&word), sizeof word) &&
+    return offset >= kBefore && copy_out(offset - kBefore, reinterpret_cast<char*>(&word), sizeof word) &&
            (word & ~kFormatAndHeight) == codec::kStamp;
   }
 

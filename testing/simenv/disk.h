@@ -45,6 +45,8 @@ class SimDisk final : public Disk {
   uint64_t free_bytes() override;
 
   DiskFaults faults;
+  // While the host's event loop runs. A read of a data file that could block it then stops the simulation.
+  bool on_the_loop = false;
   // Called within the next sync or read of a data file, so that a test can let time pass meanwhile.
   std::function<void()> within_data_sync, within_data_read;
   [[nodiscard]] uint64_t used_bytes() const;

@@ -111,7 +111,9 @@ void SimEnv::finish_job(Work kind) {
   jobs.pop_front();
   const Effort of_the_loop = effort;
   const uint64_t moved_before = disk_.bytes_moved(world_.thinning);
+  disk_.on_the_loop = false;
   job.run();
+  disk_.on_the_loop = in_turn_;
   effort = of_the_loop;
   if (world_.costs && (kind == Work::background || kind == Work::spare)) {
     const uint64_t bytes = disk_.bytes_moved(world_.thinning) - moved_before;
@@ -200,7 +202,7 @@ void SimEnv::want_turn() {
 }
 
 void SimEnv::run_turn() {
-  in_turn_ = true;
+  in_turn_ = disk_.on_the_loop = true;
   world_.running_ = id_;
   turn_wanted_ = false;
   charge(&CpuCosts::turn);
@@ -224,7 +226,7 @@ void SimEnv::run_turn() {
     world_.transmit(id_, to, std::move(packet), local_time() - world_.now() + (remote ? send_delay : 0ns));
   }
   outbox_.clear();
-  in_turn_ = false;
+  in_turn_ = disk_.on_the_loop = false;
 }
 
 void SimEnv::pause(bool paused) {

@@ -6,6 +6,7 @@
 #include <mutex>
 
 #include "base/env/env.h"
+#include "base/finally.h"
 
 namespace varde {
 
@@ -13,14 +14,15 @@ class DiskWatch {
  public:
   // On any thread. The call may have to move so many bytes.
   template <class Call>
-  Status during(uint64_t bytes, Call call) {
+  auto during(uint64_t bytes, Call call) {
     std::unique_lock lock(mutex_);
     const auto left = patience_.insert(patience_.end(), kPatience + 1s * (bytes / kLeastBytesPerSecond));
     lock.unlock();
-    Status status = call();
-    lock.lock();
-    patience_.erase(left);
-    return status;
+    const Finally end([&] {
+      lock.lock();
+      patience_.erase(left);
+    });
+    return call();
   }
 
   // For each tick. True while some call has lasted too long. It never waits for a thread of lower priority.

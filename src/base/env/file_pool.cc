@@ -59,10 +59,6 @@ void empty_in_steps(File& file) {
 
 }  // namespace
 
-Status DataFile::read_awaited(uint64_t offset, char* into, size_t size) const {
-  return reads->during(size, [&] { return file->read(offset, into, size); });
-}
-
 FilePool::FilePool(Env& env)
     : env_(env), reads_(std::make_shared<DiskWatch>()), writes_(std::make_shared<DiskWatch>()) {}
 

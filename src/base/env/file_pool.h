@@ -2,7 +2,6 @@
 // anything holds a handle to it: an open store, a durable checkpoint, a snapshot on its way out.
 #pragma once
 
-#include <atomic>
 #include <map>
 
 #include "base/env/env.h"
@@ -15,11 +14,7 @@ class DiskWatch;
 struct DataFile {
   uint64_t id = 0;  // Unique on this host only.
   std::shared_ptr<File> file;
-  std::shared_ptr<DiskWatch> reads;
-  mutable std::atomic<bool> read_has_failed = false;  // On another thread, and nobody has been told yet.
-
-  // For a worker's read that a request or a command waits for. The pool notices if it hangs.
-  Status read_awaited(uint64_t offset, char* into, size_t size) const;
+  std::shared_ptr<DiskWatch> reads;  // For a worker's read that a request or a command waits for.
 };
 // Drop the last handle on the host's thread.
 using FileHandle = std::shared_ptr<const DataFile>;

@@ -1,6 +1,7 @@
 #include "catalog/state/piece_file.h"
 
 #include "base/codec.h"
+#include "base/env/known_to_block.h"
 #include "base/function_ref.h"
 #include "base/hash.h"
 
@@ -61,6 +62,7 @@ bool holds_pieces(const File& file) {
 }
 
 Status read_pieces(const File& file, Pieces& onto) {
+  const KnownToBlock loading;
   return for_each_piece(file, [&](BytesView piece) { onto.emplace_back(piece); });
 }
 

@@ -364,6 +364,12 @@ void Replica::take_machine(std::unique_ptr<Machine> machine) {
 void Replica::start_leading() {
   VARDE_CHECK(std::holds_alternative<Applying>(phase_) && core_.sound());
   if (machine_->reads_beneath_ceilings() && !pledges_.try_to_reach_floor()) return hub_.advance_later(*this);
+  if (!awaiting_disk_) {
+    guarded([&] {
+      if (auto wait = machine_->prepare_to_lead()) machine_tasks_->spawn(await_disk(*std::move(wait)));
+    });
+  }
+  if (awaiting_disk_ || !is<Staying>()) return;
   phase_ = Leading{core_.term()};
   ++hub_.stats.elections;
   hub_.quorums.forget();

@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest-spi.h>
 
+#include "base/env/disk_watch.h"
 #include "replication/tests/test_cluster.h"
 
 namespace varde::replica::test {
@@ -224,7 +225,7 @@ TEST(BadDisk, ALeaderWhoseReadHangsSaysSoAndHandsOverIfItCan) {
       EXPECT_TRUE(cluster.write());
     };
     char byte = 0;
-    ASSERT_TRUE(data->read_awaited(0, &byte, 1));
+    ASSERT_TRUE(data->reads->during(1, [&] { return data->file->read(0, &byte, 1); }));
     ASSERT_FALSE(cluster.disk(1).within_data_read);
     cluster.world.run_for(1s);
     EXPECT_EQ(cluster.replicas(1).trouble(), "");
@@ -257,7 +258,7 @@ TEST(OpenBadDisk, ALeaderWhoseEveryReadTakesTwelveSecondsHandsOver) {
   for (int reads = 0; reads < 10; ++reads) {
     cluster.disk(1).within_data_read = [&] { cluster.world.run_for(12s); };
     char byte = 0;
-    ASSERT_TRUE(data->read_awaited(0, &byte, 1));
+    ASSERT_TRUE(data->reads->during(1, [&] { return data->file->read(0, &byte, 1); }));
     ASSERT_FALSE(cluster.disk(1).within_data_read);
   }
   EXPECT_NONFATAL_FAILURE(EXPECT_NE(cluster.leader(), 1), "");

@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 #include <spdlog/spdlog.h>
 
+#include "base/env/known_to_block.h"
 #include "base/hash.h"
 #include "replication/replicas.h"
 #include "replication/restart/override_names.h"
@@ -34,6 +35,7 @@ class ListMachine : public Machine {
 
   static Result<std::vector<uint64_t>> load(const File& file) {
     Bytes bytes(file.size(), '\0');
+    const KnownToBlock loading;
     TRY(file.read(0, bytes.data(), bytes.size()));
     const auto [crc, list] = TRY(decode<std::pair<uint32_t, BytesView>>(bytes));
     if (crc != crc32c(list)) return Error{Errc::io, "bad checksum"};

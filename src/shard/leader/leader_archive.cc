@@ -36,8 +36,9 @@ Task<Result<ArchiveRequest::Reply>> Leader::serve(const ArchiveRequest& request)
   concurrency_.lock_all(request.at);
   const auto any = [](const Pending& /*pending*/) { return true; };
   CO_TRY(co_await admit(request.key, request.at, any, [&] { return state_.fold_some(); }));
-  const LongRetention longer =
-      request.since ? LongRetention{} : long_retention_for(catalog_.view(), state_.store());
+  LongRetention longer;
+  const auto look = [&] { longer = long_retention_for(catalog_.view(), state_.store()); };
+  while (!request.since && !state_.store().has_at_hand(look)) CO_TRY(co_await tenure_.pause(request.key));
 
   const Instant enough = env_.now() + kPageTime;
   ArchiveRequest rest = request;

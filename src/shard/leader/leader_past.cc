@@ -17,10 +17,7 @@ Task<Result<VersionsRequest::Reply>> Leader::serve(const VersionsRequest& reques
   const Blocks writes_it(Region::of(row));
   const Timestamp at = CO_TRY(co_await choose_time(request.key, request.time, writes_it));
   concurrency_.lock(Region::of(row), at);
-  CO_TRY(co_await admit(request.key, at, writes_it, [&] {
-    state_.fold(row);
-    return true;
-  }));
+  CO_TRY(co_await admit(request.key, at, writes_it, [&] { return state_.try_to_fold(row); }));
 
   VersionList list(request, std::min(request.before, at + 1ns));
   list.reply.at = at;

@@ -234,7 +234,10 @@ Task<Result<FetchRequest::Reply>> Leader::serve(const FetchRequest& request) {
     const Timestamp at = one.at.value_or(reply.at);
     CO_TRY(check_open(one.row.layer.space));
     if (at != kLatest) CO_TRY(check_history(at, std::nullopt, one.row.layer));
-    state_.fold(one.row);
+    if (!state_.try_to_fold(one.row)) {
+      CO_TRY(co_await tenure_.pause(request.key));
+      continue;
+    }
     std::optional<Version> version;
     const auto find = [&] {
       version = state_.store().find(one.row.layer, one.row.id, at);
@@ -317,21 +320,29 @@ Task<Result<ReviewRequest::Reply>> Leader::serve(const ReviewRequest& request) {
 }
 
 Task<Result<DependenciesRequest::Reply>> Leader::serve(const DependenciesRequest& request) {
+  const uint64_t epoch = ledger().epoch;
   clock_.observe(request.at);
   const Blocks writes_overlay(request.space);
   CO_TRY(co_await admit(request.key, request.at, writes_overlay,
                         [&] { return state_.deliver_some(request.space); }));
-  CO_TRY(check_history_of(request.space, request.at));
-  DependenciesRequest::Reply reply{.end = ledger().keys.end};
-  for (const auto& [layer, info] : Overlay(state_.store(), request.space).layers()) {
-    if (layer.kind != Layer::Kind::dependencies && layer.kind != Layer::Kind::lookups) continue;
-    state_.store().scan(layer, kEverywhere, Lifetimes::visible_at(request.at), {}, [&](const Version& note) {
-      if (ledger().keys.contains(note.feature.id().home))
-        reply.notes.emplace_back(layer, note.feature.bytes());
-      return true;
-    });
+  for (Evaluator evaluator(env_, SIZE_MAX, SIZE_MAX);;) {
+    CO_TRY(check_history_of(request.space, request.at));
+    DependenciesRequest::Reply reply{.end = ledger().keys.end};
+    const auto list = [&] {
+      for (const auto& [layer, info] : Overlay(state_.store(), request.space).layers()) {
+        if (layer.kind != Layer::Kind::dependencies && layer.kind != Layer::Kind::lookups) continue;
+        state_.store().scan(layer, kEverywhere, Lifetimes::visible_at(request.at), {},
+                            [&](const Version& note) {
+                              if (ledger().keys.contains(note.feature.id().home))
+                                reply.notes.emplace_back(layer, note.feature.bytes());
+                              return true;
+                            });
+      }
+    };
+    if (evaluator.attempt(state_.store(), list)) co_return reply;
+    CO_TRY(co_await next_slice(request.key, evaluator));
+    if (ledger().epoch != epoch) co_return Error{Errc::moved, "it split or merged"};
   }
-  co_return reply;
 }
 
 Task<Result<ChangesRequest::Reply>> Leader::serve(const ChangesRequest& request) {
@@ -372,11 +383,18 @@ Task<Result<AuthorsRequest::Reply>> Leader::serve(const AuthorsRequest& request)
   clock_.observe(span.begun_by);
   CO_TRY(co_await admit(request.key, span.begun_by, may_be_one, kNothingToFold));
   AuthorsRequest::Reply reply{.end = ledger().keys.end};
-  for (const GridBox& area : request.areas) {
-    state_.store().scan(kAuthorsLayer, area, span, {}, [&](const Version& note) {
-      if (request.commits.contains(note.begin)) reply.authors.emplace(note.begin, note.feature.payload());
-      return true;
-    });
+  const auto list = [&] {
+    for (const GridBox& area : request.areas) {
+      state_.store().scan(kAuthorsLayer, area, span, {}, [&](const Version& note) {
+        if (request.commits.contains(note.begin)) reply.authors.emplace(note.begin, note.feature.payload());
+        return true;
+      });
+    }
+  };
+  const uint64_t epoch = ledger().epoch;
+  for (Evaluator evaluator(env_); !evaluator.attempt(state_.store(), list);) {
+    CO_TRY(co_await next_slice(request.key, evaluator));
+    if (ledger().epoch != epoch) co_return Error{Errc::moved, "it split or merged"};
   }
   co_return reply;
 }

@@ -129,12 +129,16 @@ Task<Result<Leader::Cast>> Leader::deliberate(const VoteRequest& request, Instan
       } else if (has_lapsed(request.expiry, clock_)) {
         co_return refuse(key, {aborted, {}, "it took too long to get a vote"});
       } else if (held && validation.step()) {
-        Pending mine(state_.store(), request.txn, request.part, validation.regions());
-        obstacle = concurrency_.find_obstacle(mine, evaluator);
-        if (!obstacle) {
-          Vote vote = concurrency_.evaluate(mine, validation);
-          if (vote.kind != accepted) co_return refuse(key, std::move(vote));
-          co_return accept(key, std::move(vote), mine, std::move(logged));
+        std::optional<Pending> mine;
+        std::optional<Vote> vote;
+        const auto judge = [&] {
+          mine.emplace(state_.store(), request.txn, request.part, validation.regions());
+          if (!evaluator.missed()) obstacle = concurrency_.find_obstacle(*mine, evaluator);
+          if (!evaluator.missed() && !obstacle) vote = concurrency_.evaluate(*mine, validation);
+        };
+        if (evaluator.attempt(state_.store(), judge) && vote) {
+          if (vote->kind != accepted) co_return refuse(key, *std::move(vote));
+          co_return accept(key, *std::move(vote), *mine, std::move(logged));
         }
       }
       if (!obstacle || evaluator.missed()) {
@@ -171,13 +175,13 @@ std::optional<Vote> Leader::recorded_vote(const VoteKey& key) {
 bool Leader::fold_for(const Part& part) {
   if (!state_.folding()) return true;
   if (part.landing) return state_.fold_some();
-  for (const RowWrite& write : part.writes) state_.fold(write.row);
-  return std::ranges::all_of(part.premises, [&](const Premise& premise) {
-    const Query& query = premise.query;
-    if (!query.id) return state_.fold_some(query.collection, Predicate::area_of(query));
-    state_.fold({live_layer(query.collection), *query.id});
-    return true;
-  });
+  bool folded = true;
+  for (const RowWrite& write : part.writes) folded &= state_.try_to_fold(write.row);
+  return folded && std::ranges::all_of(part.premises, [&](const Premise& premise) {
+           const Query& query = premise.query;
+           if (!query.id) return state_.fold_some(query.collection, Predicate::area_of(query));
+           return state_.try_to_fold({live_layer(query.collection), *query.id});
+         });
 }
 
 Leader::Cast Leader::accept(VoteKey key, Vote vote, Pending& pending, std::shared_ptr<const Part> logged) {

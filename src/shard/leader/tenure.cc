@@ -59,7 +59,8 @@ Task<Status> Tenure::wait(Key key, Awaited awaited, Instant until) {
 }
 
 Task<Status> Tenure::pause(Key key) {
-  co_await give_way(env_);
+  CO_TRY(owns(key));
+  CO_TRY(co_await state_.store().fetched());
   co_return owns(key);
 }
 

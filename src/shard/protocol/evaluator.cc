@@ -58,19 +58,15 @@ QuerySet::Members first_affected(const QuerySet& reads, std::span<const uint32_t
 
 bool Evaluator::attempt(const Store& store, FunctionRef<void()> step) {
   awaited_ = nullptr;
-  if (patient_) {
-    patient_->attempt(store, step);
-  } else {
-    step();
-  }
+  patient_.attempt(store, step);
   return !missed();
 }
 
 Task<Status> Evaluator::wait() {
   if (failure_) co_return *failure_;
   const std::function<Task<>()> awaited = std::exchange(awaited_, nullptr);
-  if (missed()) {
-    CO_TRY(co_await patient_->fetch());
+  if (patient_.missed()) {
+    CO_TRY(co_await patient_.fetch());
   } else if (awaited) {
     co_await awaited();
   } else {

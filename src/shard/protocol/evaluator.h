@@ -15,16 +15,15 @@ namespace varde {
 
 class Evaluator {
  public:
-  // Without `rows_wanted` (see PatientRead) the store waits for the disk by itself.
-  explicit Evaluator(Env& env, std::optional<size_t> rows_wanted = {}) : env_(env), meter_(env) {
-    if (rows_wanted) patient_.emplace(env, *rows_wanted);
-  }
+  // See PatientRead for the other two.
+  explicit Evaluator(Env& env, size_t rows_wanted = SIZE_MAX, size_t bytes_wanted = PatientRead::kUsualBytes)
+      : env_(env), meter_(env), patient_(env, rows_wanted, bytes_wanted) {}
 
   [[nodiscard]] Env& env() const { return env_; }
   Meter& meter() { return meter_; }
 
   bool attempt(const Store& store, FunctionRef<void()> step);  // False if it missed something.
-  [[nodiscard]] bool missed() const { return awaited_ || failure_ || (patient_ && patient_->missed()); }
+  [[nodiscard]] bool missed() const { return awaited_ || failure_ || patient_.missed(); }
   // For what was missed, or else for the next slice.
   Task<Status> wait();
 
@@ -57,7 +56,7 @@ class Evaluator {
 
   Env& env_;
   Meter meter_;
-  std::optional<PatientRead> patient_;
+  PatientRead patient_;
   std::function<Task<>()> awaited_;
   std::set<FeatureId> intricate_;  // Those that try_here() has given up on.
   std::optional<Error> failure_;

@@ -25,10 +25,6 @@ std::set<CollectionId> Overlay::collections() const {
   return collections;
 }
 
-bool Overlay::writes_anything() const {
-  return std::ranges::any_of(collections(), [&](CollectionId c) { return writes(c, kEverywhere); });
-}
-
 std::optional<GridBox> Overlay::reach(CollectionId collection) const {
   std::optional<GridBox> reach;
   for (const auto& [layer, info] : layers()) {

@@ -68,7 +68,6 @@ class Overlay {
 
   [[nodiscard]] std::vector<std::pair<Layer, Store::LayerInfo>> layers() const;
   [[nodiscard]] std::set<CollectionId> collections() const;
-  [[nodiscard]] bool writes_anything() const;
   // Every change to the collection that can have an effect has an image that touches this.
   [[nodiscard]] std::optional<GridBox> reach(CollectionId collection) const;
 

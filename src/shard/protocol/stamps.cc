@@ -52,6 +52,14 @@ void stamp_writes(Store& store, const Part& part, std::span<const RowWrite> writ
   }
 }
 
+FeatureId id_of_landing(const Part& part) {
+  return {*next_key_in(kEverywhere, part.keys.begin), part.signature->commit};
+}
+
+bool is_noted_as_a_landing(const Part& part) {
+  return part.signature && (part.landing || part.signature->credits.batch != 0);
+}
+
 void note_landing(Store& store, const Part& part, Timestamp at) {
   Signature signature = *part.signature;
   std::set<CollectionId> written(signature.collections.begin(), signature.collections.end());
@@ -63,7 +71,7 @@ void note_landing(Store& store, const Part& part, Timestamp at) {
   }
   if (written.empty()) return;
   signature.collections.assign(written.begin(), written.end());
-  const FeatureId id{*next_key_in(kEverywhere, part.keys.begin), signature.commit};
+  const FeatureId id = id_of_landing(part);
   // Two commits of a batch may share a timestamp.
   if (const std::optional<Version> twin = store.find(kLandingsLayer, id, at); twin && twin->begin == at)
     return;
@@ -110,7 +118,30 @@ void stamp_part(Store& store, const Part& part, Timestamp at) {
     stamp_writes(store, part, writes, at);
     rest = rest.subspan(writes.size());
   }
-  if (part.signature && (part.landing || part.signature->credits.batch != 0)) note_landing(store, part, at);
+  if (is_noted_as_a_landing(part)) note_landing(store, part, at);
+}
+
+void rehearse_stamps(const Store& store, const Part& part, Timestamp at) {
+  const Signature* signature = part.signature.get();
+  const Timestamp since = stamp_looks_back_to(signature, at);
+  for (const RowWrite& write : part.writes) {
+    const auto [layer, id] = write.row;
+    if (layer != live_layer(layer.collection)) break;
+    if (!part.keys.contains(id.home)) continue;
+    if (has_lasting_stamps(store, layer.collection) ||
+        (signature != nullptr && is_lasting(*signature, layer.collection)))
+      store.rehearse(stamp_layer(layer.collection), id);
+    if (since == kLatest) continue;
+    store.rehearse(layer, id, since);
+    store.rehearse(edit_layer(signature->commit, layer.collection), id, since);
+  }
+  if (is_noted_as_a_landing(part)) store.rehearse(kLandingsLayer, id_of_landing(part), at);
+}
+
+Timestamp stamp_looks_back_to(const Signature* signature, Timestamp at) {
+  const bool looks =
+      signature != nullptr && (!signature->approver.empty() || !signature->credits.co_authors.empty());
+  return looks ? at - 1ns : kLatest;
 }
 
 void stamp_feature(Store& store, const Signature* signature, const RowKey& row, bool exists, Timestamp at) {

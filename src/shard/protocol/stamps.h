@@ -30,6 +30,9 @@ struct Stamp {
 
 // When a part commits. Its landing's rows are not folded yet.
 void stamp_part(Store& store, const Part& part, Timestamp at);
+void rehearse_stamps(const Store& store, const Part& part, Timestamp at);  // Reads what that will.
+// The earliest time whose versions stamp_feature() may read.
+Timestamp stamp_looks_back_to(const Signature* signature, Timestamp at);
 // At its home, when a feature has changed. `exists` is false for a deletion.
 void stamp_feature(Store& store, const Signature* signature, const RowKey& row, bool exists, Timestamp at);
 

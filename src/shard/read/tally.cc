@@ -116,8 +116,11 @@ bool Tally::step(const ShardState& state, Evaluator& evaluator, SearchReply& rep
   is_late_ = evaluator.env().now() - *began_ > kLatestReply;
   if (sweep_) return sweep(store, evaluator, reply);
   std::optional<Stack> stack;
-  if (!evaluator.attempt(store, [&] { stack.emplace(state, request_, read_.area(), reply.at, sought_); }))
-    return false;
+  const auto prepare = [&] {
+    store.open_files();  // For a sweep.
+    stack.emplace(state, request_, read_.area(), reply.at, sought_);
+  };
+  if (!evaluator.attempt(store, prepare)) return false;
   if (const auto layer = store.layers().find(stack->bottom());
       stack->flat() && layer != store.layers().end() &&
       stride_.passed_over > layer->second.rows + layer->second.old_versions && !starts_within_a_key() &&

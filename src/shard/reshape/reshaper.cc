@@ -258,11 +258,14 @@ void Reshaper::consider() {
     tenure_.spawn(split({roundest_key(begin + 1, ledger().keys.end - 1)}, /*hot=*/false));
   } else if ((large || hot) && env_.now() >= next_split_) {
     std::vector<Key> cuts;
-    if (hot)
-      cuts = choose_cuts(state_.store(), ledger().keys, demand_.recent_keys(), demand_.pieces(rows),
-                         kSmallestHotShard / env_.thinning());
-    const size_t pieces = features > settings.shard_features * 3 / 2 ? 4 : 2;
-    if (large && cuts.empty()) cuts = choose_cuts(state_.store(), ledger().keys, {}, pieces, 0);
+    const auto choose = [&] {
+      if (hot)
+        cuts = choose_cuts(state_.store(), ledger().keys, demand_.recent_keys(), demand_.pieces(rows),
+                           kSmallestHotShard / env_.thinning());
+      const size_t pieces = features > settings.shard_features * 3 / 2 ? 4 : 2;
+      if (large && cuts.empty()) cuts = choose_cuts(state_.store(), ledger().keys, {}, pieces, 0);
+    };
+    if (!state_.store().has_at_hand(choose)) return tenure_.spawn(consider_once_fetched());
     if (!cuts.empty()) {
       tenure_.spawn(split(std::move(cuts), hot));
     } else {
@@ -276,6 +279,10 @@ void Reshaper::consider() {
     next_merge_ = env_.now() + env_.random().between(merge_backoff_ / 2, merge_backoff_);
     tenure_.spawn(offer_merge());
   }
+}
+
+Task<> Reshaper::consider_once_fetched() {
+  if (co_await state_.store().fetched()) consider();
 }
 
 // Stops voting, waits for prepared parts to finish, and replicates changes of extent.
@@ -350,10 +357,17 @@ Task<> Reshaper::offer_merge() {
   const uint64_t epoch = ledger().epoch;
   const MergeOffer offer{ledger().keys.begin - 1, features_in(stats), stats.live_bytes};
   const Result<bool> welcome = co_await router_.call(offer, env_.now() + 1s);
-  const StoreStats now = state_.store().stats();
-  if (welcome && *welcome && ledger().epoch == epoch && concurrency_.pending().empty() &&
-      !group_.has_dependants() && now.live_bytes + now.history_bytes <= largest_merge(demand_) &&
-      is_within_when_plain(state_.store(), kLargestMerge)) {
+  const auto may_freeze = [&] {
+    const StoreStats now = state_.store().stats();
+    return ledger().epoch == epoch && concurrency_.pending().empty() && !group_.has_dependants() &&
+           now.live_bytes + now.history_bytes <= largest_merge(demand_);
+  };
+  bool is_small = false;
+  const auto weigh = [&] { is_small = may_freeze() && is_within_when_plain(state_.store(), kLargestMerge); };
+  while (welcome && *welcome && !state_.store().has_at_hand(weigh)) {
+    if (!co_await state_.store().fetched()) co_return;
+  }
+  if (is_small) {
     std::ignore = co_await reshape({command::Freeze{}}, kDrainPatience);
   }
 }
@@ -372,8 +386,11 @@ Task<Result<bool>> Reshaper::serve(const MergeOffer& offer) {
 
 Task<> Reshaper::hand_to_neighbour() {
   co_await sleep(env_, 0ns);  // Out of the call that applied the freeze.
+  Bytes rows;
+  while (!state_.store().has_at_hand([&] { rows = state_.store().dump(); }))
+    std::ignore = co_await state_.store().fetched();
   const AbsorbRequest request{ledger().keys.begin - 1, group_.id(), ledger().epoch, encode(ledger()),
-                              state_.store().dump()};
+                              std::move(rows)};
   while (true) {
     const Result<ShardInfo> heir = co_await router_.call(request, env_.now() + 10s);
     if (heir) {

@@ -56,6 +56,7 @@ class Reshaper {
   Future<Status> raise_epoch(const command::Reclaim& same_keys);
   bool awaits_acceptance(const command::Reclaim& reclaim);
   [[nodiscard]] bool awaits_mending() const;
+  Task<> consider_once_fetched();
   Task<> offer_merge();
   Task<> hand_to_neighbour();
   Task<> resume_unless_relieved();

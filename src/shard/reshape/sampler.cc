@@ -4,6 +4,7 @@
 
 #include "catalog/placement/cut_requests.h"
 #include "shard/protocol/messages.h"
+#include "store/cache/patient_read.h"
 
 namespace varde {
 namespace {
@@ -14,12 +15,24 @@ Task<Result<std::vector<Key>>> sample(Env& env, const std::function<const ShardS
   const auto add = [&](const GridBox& box) {
     keys.push_back(key_of({std::midpoint(box.min_x, box.max_x), std::midpoint(box.min_y, box.max_y)}));
   };
+  PatientRead patient(env, SIZE_MAX);
   for (std::optional<uint64_t> next = request.every / 2; next;) {
     co_await give_way(env);
     const ShardState* state = find(request.group);
     if (state == nullptr) co_return Error{Errc::moved};
     try {
-      next = state->store().sample_the_map(*next, std::max<uint64_t>(request.every, 1), add);
+      const size_t earlier = keys.size();
+      std::optional<uint64_t> after;
+      const auto look = [&] {
+        state->store().open_files();
+        after = state->store().sample_the_map(*next, std::max<uint64_t>(request.every, 1), add);
+      };
+      if (patient.attempt(state->store(), look)) {
+        next = after;
+      } else {
+        keys.resize(earlier);
+        CO_TRY(co_await patient.fetch());
+      }
     } catch (const Damaged& damage) {
       co_return Error{Errc::unavailable, damage.what()};
     }

@@ -8,7 +8,7 @@ namespace varde {
 namespace {
 
 constexpr Duration kFoldSlice = 400us;
-constexpr size_t kNearbyFoldsAtOnce = 100, kFoldsListedAtOnce = 4000;
+constexpr size_t kNearbyFoldsAtOnce = 100, kFoldsListedAtOnce = 4000, kFetchedAtOnce = 256;
 constexpr size_t kBytesListedAtOnce = 1 << 20;
 
 // Removes a row of something that took effect at `at`. Unless it is to end at some time, no history remains.
@@ -23,6 +23,10 @@ std::optional<Bytes> take(Store& store, Layer layer, FeatureId id, Timestamp at,
   return bytes;
 }
 
+constexpr std::array kFoldedKinds{Layer::Kind::features, Layer::Kind::edits, Layer::Kind::ties};
+
+bool is_folded(const Layer& layer) { return std::ranges::count(kFoldedKinds, layer.kind) > 0; }
+
 }  // namespace
 
 bool ShardState::has_landed(WorkspaceId space) const {
@@ -31,7 +35,10 @@ bool ShardState::has_landed(WorkspaceId space) const {
 
 void ShardState::find_unfolded() {
   std::ranges::copy_if(ledger_.landed, std::back_inserter(folding_), [&](const auto& landed) {
-    return is_staging(landed.second) || Overlay(*store_, landed.second).writes_anything();
+    return is_staging(landed.second) ||
+           std::ranges::any_of(Overlay(*store_, landed.second).layers(), [](const auto& layer) {
+             return is_folded(layer.first) && layer.second.rows > 0;
+           });
   });
   std::erase_if(ledger_.signatures, [&](const auto& signature) {
     return std::ranges::count(folding_, signature.first, &std::pair<Timestamp, WorkspaceId>::second) == 0;
@@ -53,6 +60,39 @@ void ShardState::fold(const RowKey& row) {
     torn_ = damage;
     throw;
   }
+}
+
+void ShardState::rehearse_fold(const RowKey& row) const {
+  const CollectionId collection = row.layer.collection;
+  const auto rehearse_in = [&](WorkspaceId space, Timestamp since) {
+    for (const Layer::Kind kind : kFoldedKinds) store_->rehearse({space, kind, collection}, row.id, since);
+  };
+  for (const auto& [at, staged] : ledger_.deliveries) {
+    if (staged.into != row.layer.space) continue;
+    for (const WorkspaceId space : {staged.into, staged.space, removals_of(staged.space)})
+      rehearse_in(space, kLatest);
+  }
+  if (row.layer.space != kLiveMap || !row.layer.is_of_a_collection()) return;
+  for (const auto& [at, space] : folding_) {
+    if (!Overlay(*store_, space).has_row_of(collection, row.id)) {
+      rehearse_in(space, kLatest);
+      continue;
+    }
+    const auto signature = ledger_.signatures.find(space);
+    const bool is_signed = signature != ledger_.signatures.end();
+    const Timestamp since = stamp_looks_back_to(is_signed ? &signature->second : nullptr, at);
+    for (const WorkspaceId each : {space, kLiveMap}) rehearse_in(each, since);
+    if (since != kLatest) rehearse_in(signature->second.commit, since);
+    store_->rehearse(stamp_layer(collection), row.id);
+  }
+}
+
+bool ShardState::try_to_fold(const RowKey& row) {
+  check_whole();
+  if (!folding()) return true;
+  if (!store_->has_at_hand([&] { rehearse_fold(row); })) return false;
+  fold(row);
+  return true;
 }
 
 void ShardState::fold_landed(const RowKey& row) {
@@ -97,40 +137,57 @@ bool ShardState::fold_some(CollectionId collection, const GridBox& area) {
   std::vector<RowKey> rows;
   size_t bytes = 0;
   const auto has_room = [&] { return rows.size() < kNearbyFoldsAtOnce && bytes < kBytesListedAtOnce; };
-  for (const auto& [at, space] : unfolded()) {
-    Overlay(*store_, space).for_each_write(collection, area, [&](Feature row) {
-      rows.push_back({live_layer(collection), row.id()});
-      bytes += row.bytes().size();
-      return has_room();
-    });
-  }
+  const auto list = [&] {
+    for (const auto& [at, space] : unfolded()) {
+      Overlay(*store_, space).for_each_write(collection, area, [&](Feature row) {
+        rows.push_back({live_layer(collection), row.id()});
+        bytes += row.bytes().size();
+        return has_room();
+      });
+    }
+  };
+  if (!store_->has_at_hand(list)) return false;
   const bool listed_all = has_room();
   fold_slice(rows);
   return listed_all && rows.empty();
 }
 
-void ShardState::fold_slice(std::vector<RowKey>& rows) {
-  for (const Duration end = effort.total + kFoldSlice; !rows.empty() && effort.total < end; rows.pop_back())
-    fold(rows.back());
+void ShardState::fold_slice(std::vector<RowKey>& rows, bool may_block) {
+  const auto rehearse_the_next = [&] {
+    for (const RowKey& row : std::span(rows).last(std::min(rows.size(), kFetchedAtOnce))) rehearse_fold(row);
+  };
+  for (const Duration end = effort.total + kFoldSlice; !rows.empty() && effort.total < end; rows.pop_back()) {
+    if (may_block) {
+      fold(rows.back());
+    } else if (!try_to_fold(rows.back())) {
+      std::ignore = store_->has_at_hand(rehearse_the_next);
+      return;
+    }
+  }
 }
 
 // Deliveries come first, since their workspace may land.
-void ShardState::list_rows_to_fold() {
+void ShardState::list_rows_to_fold(bool may_block) {
   const bool delivering = !ledger_.deliveries.empty();
   const Staged next = delivering ? ledger_.deliveries.front().second : Staged{folding_.front().second};
   std::vector<std::pair<Layer, Store::LayerInfo>> layers = Overlay(*store_, next.space).layers();
   if (delivering)
     std::ranges::copy(Overlay(*store_, removals_of(next.space)).layers(), std::back_inserter(layers));
   for (const auto& [layer, info] : layers) {
-    if (layer.kind != Layer::Kind::features && layer.kind != Layer::Kind::edits &&
-        layer.kind != Layer::Kind::ties)
-      continue;
+    if (!is_folded(layer)) continue;
     size_t bytes = 0;
-    store_->scan(layer, kEverywhere, Lifetimes::visible_at(kLatest), {}, [&](const Version& row) {
-      bytes += row.feature.bytes().size();
-      to_fold_.push_back({image_layer(next.into, layer.collection), row.feature.id()});
-      return to_fold_.size() < kFoldsListedAtOnce && bytes < kBytesListedAtOnce;
-    });
+    const auto list = [&] {
+      store_->scan(layer, kEverywhere, Lifetimes::visible_at(kLatest), {}, [&](const Version& row) {
+        bytes += row.feature.bytes().size();
+        to_fold_.push_back({image_layer(next.into, layer.collection), row.feature.id()});
+        return to_fold_.size() < kFoldsListedAtOnce && bytes < kBytesListedAtOnce;
+      });
+    };
+    if (may_block) {
+      list();
+    } else if (!store_->has_at_hand(list)) {
+      return to_fold_.clear();
+    }
     if (!to_fold_.empty()) return;
   }
   to_fold_.shrink_to_fit();
@@ -144,12 +201,13 @@ void ShardState::list_rows_to_fold() {
   folding_.erase(folding_.begin());
 }
 
+bool ShardState::is_delivering_to(WorkspaceId space) const {
+  return std::ranges::any_of(ledger_.deliveries, [&](const auto& one) { return one.second.into == space; });
+}
+
 bool ShardState::deliver_some(WorkspaceId into) {
-  const auto done = [&] {
-    return std::ranges::none_of(ledger_.deliveries, [&](const auto& one) { return one.second.into == into; });
-  };
-  if (!done()) fold_some();
-  return done();
+  if (is_delivering_to(into)) fold_some();
+  return !is_delivering_to(into);
 }
 
 bool ShardState::fold_some_for(const Command& command) {
@@ -161,11 +219,16 @@ bool ShardState::fold_some_for(const Command& command) {
   return !folds_all || fold_some();
 }
 
-bool ShardState::fold_some() {
+void ShardState::fold_all() {
+  while (!fold_some(/*may_block=*/true)) {
+  }
+}
+
+bool ShardState::fold_some(bool may_block) {
   if (!folding()) return true;
   check_whole();
-  if (to_fold_.empty()) list_rows_to_fold();
-  fold_slice(to_fold_);
+  if (to_fold_.empty()) list_rows_to_fold(may_block);
+  fold_slice(to_fold_, may_block);
   return !folding();
 }
 

@@ -37,9 +37,12 @@ bool knows_conversions(const CatalogView& view, const Store& store, WorkspaceId 
   bool knows = true;
   for (const auto& [layer, info] : Overlay(store, space).layers()) {
     if (!knows || layer.kind != Layer::Kind::dependencies || has_heard_of(view, layer.collection)) continue;
-    store.scan(layer, kEverywhere, Lifetimes::visible_at(kLatest), {}, [&](const Version& note) {
-      return knows = !follows_a_recipe(decode_trusted<Query>(note.feature.payload()));
-    });
+    const auto look = [&] {
+      store.scan(layer, kEverywhere, Lifetimes::visible_at(kLatest), {}, [&](const Version& note) {
+        return knows = !follows_a_recipe(decode_trusted<Query>(note.feature.payload()));
+      });
+    };
+    if (!store.has_at_hand(look)) return false;
   }
   return knows;
 }

@@ -25,8 +25,7 @@ Result<std::vector<ShardState>> replay(const StoreContext& context, const replic
   }
   states.push_back(std::move(state));
   for (ShardState& each : states) {
-    while (!each.fold_some()) {
-    }
+    each.fold_all();
   }
   return states;
 }

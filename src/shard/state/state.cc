@@ -50,7 +50,8 @@ Bytes encode_ledger(const Ledger& ledger) {
 }
 
 // Large features that straddle a cut stay whole only on the side of their homes.
-void leave_stubs(Store& store, KeyRange keys, const command::Split& split) {
+std::vector<std::pair<Layer, Row>> stubs_to_leave(const Store& store, KeyRange keys,
+                                                  const command::Split& split) {
   std::vector<std::pair<Layer, Row>> stubs;
   for (const auto& [layer, info] : store.layers()) {
     if (layer.kind != Layer::Kind::features) continue;
@@ -62,13 +63,12 @@ void leave_stubs(Store& store, KeyRange keys, const command::Split& split) {
                  return true;
                });
   }
-  for (const auto& [layer, stub] : stubs) store.put(layer, stub.feature(), stub.version);
+  return stubs;
 }
 
-// Opens the leaves whose boxes have keys on both sides of `edge`.
-void read_along(const Store& store, Key edge) {
-  for (const auto& [layer, info] : store.layers())
-    store.scan(layer, kWholeMap, {}, {edge, edge}, [](const Version& /*row*/) { return true; });
+void leave_stubs(Store& store, KeyRange keys, const command::Split& split) {
+  for (const auto& [layer, stub] : stubs_to_leave(store, keys, split))
+    store.put(layer, stub.feature(), stub.version);
 }
 
 // Moves the entries for which `key_of` is at or above `at` into a new map.
@@ -117,8 +117,7 @@ void ShardState::apply(const command::Accept& accept) {
   const Part& part = *accept.part;
   VARDE_CHECK(part.keys == ledger_.keys && !ledger_.frozen);
   VARDE_CHECK(part.after < accept.window.earliest && accept.window.earliest <= accept.window.latest);
-  while (part.landing && !deliver_some(part.landing->space)) {
-  }
+  while (part.landing && is_delivering_to(part.landing->space)) fold_some(/*may_block=*/true);
   const bool alone = part.others.empty();
   const size_t votes = ledger_.votes.size();
   const VoteKey key{accept.txn, part.keys.begin};
@@ -162,17 +161,45 @@ void ShardState::apply(const command::Finish& finish) {
 }
 
 void ShardState::rehearse(const Command& command) const {
-  if (const auto* split = std::get_if<command::Split>(&command)) {
-    for (const Key edge : {ledger_.keys.begin, split->at, ledger_.keys.end}) read_along(*store_, edge);
+  store_->open_files();
+  if (const auto* accept = std::get_if<command::Accept>(&command)) {
+    if (accept->part->others.empty())
+      rehearse_commit(*accept->part, accept->window.earliest, accept->replaced, accept->retries_horizon);
+  } else if (const auto* finish = std::get_if<command::Finish>(&command)) {
+    if (const auto prepared = ledger_.prepared.find(finish->txn);
+        finish->commit && prepared != ledger_.prepared.end())
+      rehearse_commit(*prepared->second, *finish->commit);
+  } else if (const auto* split = std::get_if<command::Split>(&command); split != nullptr && !split->lost) {
+    store_->rehearse_split({ledger_.keys.begin, split->at}, {split->at, ledger_.keys.end});
+    for (const auto& [layer, stub] : stubs_to_leave(*store_, {0, 0}, *split))
+      store_->rehearse(layer, stub.feature().id());
+  } else if (const auto* absorb = std::get_if<command::Absorb>(&command)) {
+    store_->rehearse_absorb(absorb->rows);
+  } else if (const auto* restore = std::get_if<command::Restore>(&command)) {
+    store_->rehearse_adopt(decode_trusted<std::vector<LayerVersion>>(restore->versions));
   }
-  const auto* accept = std::get_if<command::Accept>(&command);
-  if (accept == nullptr) return;
-  for (size_t i = 0; i < accept->part->writes.size(); ++i) {
-    const RowWrite& write = accept->part->writes[i];
-    if (i < accept->replaced.size() && accept->replaced[i]) {
-      store_->rehearse_end(write.row.layer, accept->replaced[i]->version());
-    } else if (may_have(write, accept->retries_horizon)) {
+}
+
+void ShardState::rehearse_commit(const Part& part, Timestamp at, const command::AllReplaced& replaced,
+                                 Timestamp retries_horizon) const {
+  for (size_t i = 0; i < part.writes.size(); ++i) {
+    const RowWrite& write = part.writes[i];
+    rehearse_fold(write.row);
+    if (i < replaced.size() && replaced[i]) {
+      store_->rehearse_end(write.row.layer, replaced[i]->version());
+    } else if (may_have(write, retries_horizon)) {
       std::ignore = store_->find(write.row.layer, write.row.id);
+    }
+  }
+  rehearse_stamps(*store_, part, at);
+}
+
+void ShardState::rehearse_prepared() const {
+  store_->open_files();
+  for (const auto& [txn, part] : ledger_.prepared) {
+    for (const RowWrite& write : part->writes) {
+      rehearse_fold(write.row);
+      if (write.expect != RowWrite::Expect::new_id) store_->rehearse(write.row.layer, write.row.id);
     }
   }
 }
@@ -243,17 +270,17 @@ void ShardState::apply(const command::SetHold& hold) {
 void ShardState::apply(const command::DropWorkspaces& drop) {
   ledger_.dropped_edition = std::max(ledger_.dropped_edition, drop.edition);
   ledger_.dropped_horizon = std::max(ledger_.dropped_horizon, drop.horizon);
-  while (!ledger_.deliveries.empty()) fold_some();
+  while (!ledger_.deliveries.empty()) fold_some(/*may_block=*/true);
   for (const WorkspaceId space : drop.spaces) {
-    while (std::ranges::count(folding_, space, &std::pair<Timestamp, WorkspaceId>::second) > 0) fold_some();
+    while (std::ranges::count(folding_, space, &std::pair<Timestamp, WorkspaceId>::second) > 0)
+      fold_some(/*may_block=*/true);
     std::erase_if(ledger_.landed, [&](const auto& landed) { return landed.second == space; });
     store_->forget(space);
   }
 }
 
 void ShardState::apply(const command::Freeze& /*freeze*/) {
-  while (!fold_some()) {
-  }
+  fold_all();
   ledger_.frozen = true;
   audit_handover(ledger_);
 }
@@ -277,8 +304,7 @@ void ShardState::apply(const command::Absorb& absorb) {
   VARDE_CHECK(ledger_.prepared.empty() && !ledger_.frozen && other.keys.begin == ledger_.keys.end);
   VARDE_CHECK(other.frozen && other.epoch == absorb.epoch);
   audit_handover(other);
-  while (!fold_some()) {
-  }
+  fold_all();
   store_->absorb(absorb.rows);
   ledger_.keys.end = other.keys.end;
   ledger_.epoch = std::max(ledger_.epoch, other.epoch) + 1;

@@ -20,8 +20,9 @@ class ShardState {
   [[nodiscard]] const Ledger& ledger() const { return ledger_; }
   [[nodiscard]] Store& store() const { return *store_; }
 
-  // Looks up the rows that a commit will replace or a split will judge, which brings them into the cache.
+  // These read all that applying the command will, and that a new leader will. See Store::has_at_hand().
   void rehearse(const Command& command) const;
+  void rehearse_prepared() const;
   void apply(const command::Accept& accept);
   void apply(const command::Refuse& refuse);
   void apply(const command::Finish& finish);
@@ -48,16 +49,23 @@ class ShardState {
     check_whole();
     return folding_;
   }
+  // These two block for what has not been rehearsed.
   void fold(const RowKey& row);
-  // These do under a millisecond of work, and return whether that was all.
+  void fold_all();
+  // These do under a millisecond of work, and return whether that was all. If not, await Store::fetched().
+  [[nodiscard]] bool try_to_fold(const RowKey& row);
   bool fold_some(CollectionId collection, const GridBox& area);
-  bool fold_some();
+  bool fold_some(bool may_block = false);
   bool deliver_some(WorkspaceId into);
   bool fold_some_for(const Command& command);  // Of what applying it would fold in one go.
 
  private:
   void commit(const Part& part, Timestamp at, const command::AllReplaced& replaced = {},
               Timestamp retries_horizon = kForever);
+  void rehearse_commit(const Part& part, Timestamp at, const command::AllReplaced& replaced = {},
+                       Timestamp retries_horizon = kForever) const;
+  void rehearse_fold(const RowKey& row) const;
+  [[nodiscard]] bool is_delivering_to(WorkspaceId space) const;
   [[nodiscard]] bool may_have(const RowWrite& write, Timestamp retries_horizon) const;
   void check_whole() const {
     if (torn_) throw Damaged(*torn_);
@@ -65,8 +73,8 @@ class ShardState {
   void find_unfolded();
   void fold_landed(const RowKey& row);
   void deliver(const RowKey& row);
-  void list_rows_to_fold();
-  void fold_slice(std::vector<RowKey>& rows);  // From the back.
+  void list_rows_to_fold(bool may_block);
+  void fold_slice(std::vector<RowKey>& rows, bool may_block = false);  // From the back.
 
   Ledger ledger_;
   std::unique_ptr<Store> store_;

@@ -64,8 +64,10 @@ std::string describe(const Pending& obstacle) {
 
 std::optional<Duration> Concurrency::time_held(const Part& part, Impacts& impacts, Evaluator& evaluator) {
   if (!zone_holds_.empty()) {
-    if (const Duration held = zone_holds_.time_held(part, state_.store(), clock_.now()); held > 0ns)
-      return held;
+    Duration held{};
+    const auto look = [&] { held = zone_holds_.time_held(part, state_.store(), clock_.now()); };
+    if (!evaluator.attempt(state_.store(), look)) return std::nullopt;
+    if (held > 0ns) return held;
   }
   const WorkspaceId own = part.landing ? part.landing->space : kLiveMap;
   if (ledger().holds.empty() && leases_.empty()) return 0ns;

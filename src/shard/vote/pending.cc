@@ -29,6 +29,12 @@ std::vector<Sought> sought_by(const Store& store, std::span<const Premise> premi
   return sought;
 }
 
+// Readers cannot wait for the disk here, so they wait for the outcome instead.
+bool may_hold(const Store& store, FunctionRef<bool()> test) {
+  bool holds = false;
+  return !store.has_at_hand([&] { holds = test(); }) || holds;
+}
+
 bool share_a_row(const Overlay& mine, const Overlay& theirs) {
   bool shared = false;
   for (const CollectionId collection : mine.collections()) {
@@ -76,7 +82,7 @@ bool Pending::writes_in(const Region& region) const {
   if (region.id) return writes_row({region.layer, *region.id});
   for (const WorkspaceId space : part->overlays()) {
     if (region.layer == live_layer(region.layer.collection) &&
-        Overlay(store, space).writes(region.layer.collection, region.area))
+        may_hold(store, [&] { return Overlay(store, space).writes(region.layer.collection, region.area); }))
       return true;
   }
   return bounds && bounds->touches(region.area) &&
@@ -94,8 +100,11 @@ bool Pending::may_write(CollectionId collection, const Sought& wanted) const {
     if (write.row.layer != live_layer(collection)) continue;
     if (write.image && is_sought(Feature(*write.image))) return true;
     if (touches[i].version == kNever) continue;
-    const std::optional<Version> old = store.find(write.row.layer, write.row.id);
-    if (!old || old->begin != touches[i].version || is_sought(old->feature)) return true;
+    const auto ends_one_sought = [&] {
+      const std::optional<Version> old = store.find(write.row.layer, write.row.id);
+      return !old || old->begin != touches[i].version || is_sought(old->feature);
+    };
+    if (may_hold(store, ends_one_sought)) return true;
   }
   return false;
 }
@@ -109,7 +118,7 @@ bool Pending::writes_row(const RowKey& row) const {
   for (const WorkspaceId space : part->overlays()) {
     if ((row.layer == live_layer(row.layer.collection) ||
          row.layer == pedigree_layer(row.layer.collection)) &&
-        Overlay(store, space).has_row_of(row.layer.collection, row.id))
+        may_hold(store, [&] { return Overlay(store, space).has_row_of(row.layer.collection, row.id); }))
       return true;
   }
   return std::ranges::binary_search(touches, row, {}, &Touch::row);

@@ -66,8 +66,10 @@ bool Validation::list_changes() {
     const Premise& premise = part_->premises[listed_];
     if (regions_.size() == listed_) regions_.push_back(Region::of(premise.query));
     const Region& region = regions_[listed_];
-    if (!list_few_changes(premise, region))
-      add_crowd({premise.query.collection, region.id ? kEverywhere : region.area, premise.at});
+    bool few = false;
+    if (!tools_.evaluator.attempt(tools_.store, [&] { few = list_few_changes(premise, region); }))
+      return false;
+    if (!few) add_crowd({premise.query.collection, region.id ? kEverywhere : region.area, premise.at});
   }
   return true;
 }
@@ -164,6 +166,7 @@ void Validation::compare(const Change& change) {
   const std::optional<Feature> after = feature_of(tools_.store.find(layer, change.id, change.at));
   QuerySet::Members candidates = premises->candidates(change.collection, before, after);
   std::erase_if(candidates, [&](uint32_t member) { return part_->premises[member].at >= change.at; });
+  if (tools_.evaluator.missed()) return;  // An image that is on the disk would look like an absent one.
   if (!tools_.evaluator.affected(premises, candidates, before, after).empty()) first_ = change.at;
 }
 

@@ -109,6 +109,7 @@ Effect Effects::of_change(CollectionId collection, FeatureId id, std::optional<F
 bool Effects::merge_is_doubtful(CollectionId collection, Feature before, Feature after, KeyRange keys) {
   const std::optional<Version> edit = tools_.store.find(edit_layer(space_, collection), before.id(), at_);
   const std::optional<Version> image = tools_.store.find(image_layer(space_, collection), before.id(), at_);
+  if (tools_.evaluator.missed()) return true;
   const auto may_alter_a_search = [&](Feature seen, Feature merged) {
     const GridBox near = seen.box().merged(merged.box());
     return !keys.contains(first_key(near)) || !keys.contains(last_key(near)) ||

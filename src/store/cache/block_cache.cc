@@ -9,14 +9,12 @@ using storage::Block;
 
 namespace {
 
-constexpr size_t kMostPrefetched = 8 << 10;
+bool is_held(const Block& block) { return block.holders.load(std::memory_order_relaxed) > 1; }
 
-size_t allocation(uint32_t size, uint32_t child_count) {
-  return sizeof(Block) + child_count * sizeof(Block*) + size;
+bool is_any_held(Block& block) {
+  return is_held(block) ||
+         std::ranges::any_of(block.children(), [](Block* child) { return child && is_any_held(*child); });
 }
-
-// Allocators round up, by a tenth on average.
-size_t cost(const Block& block) { return allocation(block.size, block.child_count) * 11 / 10; }
 
 }  // namespace
 
@@ -24,22 +22,53 @@ std::shared_ptr<BlockCache> make_block_cache(Env& env, uint64_t budget_bytes) {
   return std::make_shared<BlockCache>(env, budget_bytes);
 }
 
-Block& BlockCache::add(Block*& slot, uint32_t size, uint32_t child_count) {
-  slot = new (operator new(allocation(size, child_count)))
-      Block{&slot, static_cast<uint32_t>(clock_.size()), size, child_count, true};
-  prefetch(slot,
-           std::min(allocation(size, child_count), kMostPrefetched));  // Or each store would wait in turn.
-  std::ranges::fill(slot->children(), nullptr);
-  clock_.push_back(slot);
-  bytes_ += cost(*slot);
-  thread_stats.cache_bytes = bytes_;
-  if (is_over_budget()) trim_soon();
+Block& BlockCache::adopt(Block*& slot, storage::BlockRef block, bool upper) {
+  VARDE_CHECK(slot == nullptr && block->slot == nullptr);
+  age_fresh_blocks();
+  slot = block.detach();
+  slot->slot = &slot;
+  enqueue(*slot, upper ? kUpper : kFresh);
+  thread_stats.cache_bytes = bytes_ += slot->cost();
+  trim_if_over_budget();
   return *slot;
+}
+
+void BlockCache::remove(Block* block) {
+  if (block == nullptr) return;
+  for (Block* child : block->children()) remove(child);
+  *std::exchange(block->slot, nullptr) = nullptr;
+  dequeue(*block);
+  thread_stats.cache_bytes = bytes_ -= block->cost();
+  intrusive_ptr_release(block);
+}
+
+void BlockCache::enqueue(Block& block, Place place) {
+  block.queue = place;
+  queues_[place].blocks.push_back(block);
+  queues_[place].bytes += block.cost();
+}
+
+void BlockCache::dequeue(Block& block) {
+  Queue& queue = queues_[block.queue];
+  queue.blocks.erase(queue.blocks.iterator_to(block));
+  queue.bytes -= block.cost();
+}
+
+// The request that brought a block uses it several times, and so may the next page of a scan.
+void BlockCache::age_fresh_blocks() {
+  constexpr int kMostAtOnce = 8;
+  Queue& fresh = queues_[kFresh];
+  for (int steps = 0; steps < kMostAtOnce && fresh.bytes > room() / 16; ++steps) {
+    Block& block = fresh.blocks.front();
+    dequeue(block);
+    block.used = false;
+    enqueue(block, is_held(block) ? kFresh : kOnTrial);
+  }
 }
 
 void BlockCache::lend(int64_t bytes) {
   lent_bytes_ += bytes;
-  if (bytes > 0 && is_over_budget()) trim_soon();
+  if (bytes > 0) trim_if_over_budget();
 }
 
 Version BlockCache::expanded(Version coded) {
@@ -50,6 +79,10 @@ Version BlockCache::expanded(Version coded) {
   return {Feature({copy, write_bytes(copy, bytes)}), coded.begin, coded.end, coded.hash};
 }
 
+void BlockCache::trim_if_over_budget() {
+  if (bytes_ > room()) trim_soon();
+}
+
 void BlockCache::trim_soon() {
   if (std::exchange(trim_posted_, true)) return;
   env_.post([weak = weak_from_this()] {
@@ -57,46 +90,33 @@ void BlockCache::trim_soon() {
   });
 }
 
-void BlockCache::remove(Block* block) {
-  if (block == nullptr) return;
-  for (Block* child : block->children()) remove(child);
-  *block->slot = nullptr;
-  clock_.back()->place = block->place;
-  clock_[block->place] = clock_.back();
-  clock_.pop_back();
-  bytes_ -= cost(*block);
-  thread_stats.cache_bytes = bytes_;
-  operator delete(block);
+std::array<BlockCache::Place, BlockCache::kPlaces> BlockCache::order_of_eviction() const {
+  if (queues_[kUpper].bytes > room() / 4) return {kUpper, kOnTrial, kProven, kFresh};
+  if (queues_[kFresh].bytes + queues_[kOnTrial].bytes > room() / 4)
+    return {kOnTrial, kFresh, kProven, kUpper};
+  return {kProven, kOnTrial, kFresh, kUpper};
 }
 
 // Whoever uses a block has just used its parent, so an unused branch takes only unused children with it.
 void BlockCache::trim() {
   trim_posted_ = false;
   kept_ = {};
-  while (is_over_budget()) {
-    if (++hand_ >= clock_.size()) hand_ = 0;
-    if (!std::exchange(clock_[hand_]->used, false)) remove(clock_[hand_]);
+  std::array<size_t, kPlaces> held{};  // Blocks that each queue has had to keep.
+  while (bytes_ > room()) {
+    const std::array order = order_of_eviction();
+    const auto* place =
+        std::ranges::find_if(order, [&](Place each) { return held[each] < queues_[each].blocks.size(); });
+    if (place == order.end()) return;
+    Block& block = queues_[*place].blocks.front();
+    const bool used = std::exchange(block.used, false);
+    if (!used && !is_any_held(block)) {
+      remove(&block);
+      continue;
+    }
+    if (!used) ++held[*place];
+    dequeue(block);
+    enqueue(block, used && *place == kOnTrial ? kProven : *place);
   }
-}
-
-void storage::MergeQueue::push(std::function<bool()> start) {
-  waiting_.push_back(std::move(start));
-  advance();
-}
-
-void storage::MergeQueue::finished() {
-  busy_ = false;
-  ++thread_stats.merges;
-  advance();
-}
-
-void storage::MergeQueue::advance() {
-  while (!busy_ && !waiting_.empty()) {
-    const std::function<bool()> start = std::move(waiting_.front());
-    waiting_.pop_front();
-    busy_ = start();
-  }
-  thread_stats.merge_backlog = waiting_.size() + (busy_ ? 1 : 0);
 }
 
 }  // namespace varde

@@ -62,7 +62,7 @@ bool IdTable::prepare(const Tree& tree, const File& file, BlockCache& cache) {
     if (++look_ups_ < kFewestLookUps + rows / kRowsPerLookUp || rows >= kMostRows ||
         Slots::bytes_for(rows) > cache.budget_bytes() / kFewestInTheCache)
       return false;
-    cache.add(block_, Slots::bytes_for(rows), 0);
+    cache.adopt(block_, Block::make(Slots::bytes_for(rows), 0));
     look_ups_ = cleared_ = 0;
     unread_ = {{tree.id_root.extent(), tree.id_height}};
   }

@@ -3,6 +3,7 @@
 #include <boost/container/static_vector.hpp>
 
 #include "base/thread_stats.h"
+#include "store/cache/fetch.h"
 #include "store/cache/patient_read.h"
 #include "store/search.h"
 
@@ -10,6 +11,16 @@ namespace varde::storage {
 namespace {
 
 constexpr size_t kLargestToExpand = 16 << 10;
+// A try of the operating system's cache that fails costs the loop as much as this many that succeed.
+constexpr int kCostOfAFailedTry = 8, kMostWarmth = 16;
+
+// How many of the rows a search will find, if they are spread evenly over their box.
+size_t likely_rows(RowRange rows, const GridBox& box, const GridBox& area) {
+  const auto size = [](const GridBox& of) {
+    return (of.max_x - of.min_x + 1.0) * (of.max_y - of.min_y + 1.0);
+  };
+  return box.touches(area) ? static_cast<size_t>(rows.size() * size(box.clipped(area)) / size(box)) : 0;
+}
 
 template <class Entry>
 std::span<const Entry> entries_of(Block& block) {
@@ -98,14 +109,31 @@ Segment::Node Segment::Node::child(Block& branch, size_t index) const {
   const auto ends = cached.end_rows();
   return {&cached.entries()[index],
           &branch.children()[index * slots_per_child()],
+          &branch,
           {index == 0 ? rows.begin : ends[index - 1], ends[index]},
           height - 1,
           coded};
 }
 
+Segment::IdNode Segment::IdNode::child(Block& branch, size_t index) const {
+  return {&entries_of<IdChild>(branch)[index], &branch.children()[index], &branch, height - 1};
+}
+
+Recipe Segment::IdNode::recipe() const {
+  const auto children = static_cast<uint32_t>(height == 0 ? 0 : entry->size / sizeof(IdChild));
+  return {Recipe::Kind::ids, /*upper=*/height > 0, children, entry->extent()};
+}
+
 Segment::Segment(FileHandle file, const RunSummary& summary, std::shared_ptr<BlockCache> cache)
-    : file_(std::move(file)), cache_(std::move(cache)) {
+    : file_(std::move(file)), cache_(std::move(cache)), warmth_(1) {
   summary_ = summary;
+}
+
+Segment::Segment(FileHandle file, const RunSummary& summary, std::shared_ptr<BlockCache> cache,
+                 const Directory& directory)
+    : Segment(std::move(file), summary, std::move(cache)) {
+  warmth_ = kMostWarmth;
+  open(directory);
 }
 
 Segment::~Segment() {
@@ -116,16 +144,23 @@ Segment::~Segment() {
   }
 }
 
-std::span<Segment::OpenTree> Segment::trees() const {
-  if (trees_.empty()) {
-    const Directory directory = read_directory(*file_->file);
-    trees_.reserve(directory.trees.size());
-    for (const auto& [first_row, entries] : directory.dictionaries) dictionaries_.emplace(first_row, entries);
-    for (const Tree& tree : directory.trees)
-      trees_.push_back({tree, !dictionaries_.empty() && tree.layer.kind == Layer::Kind::features});
-  }
-  return trees_;
+void Segment::open(const Directory& directory) const {
+  if (std::exchange(is_open_, true)) return;
+  trees_.reserve(directory.trees.size());
+  for (const auto& [first_row, entries] : directory.dictionaries) dictionaries_.emplace(first_row, entries);
+  for (const Tree& tree : directory.trees)
+    trees_.push_back({tree, !dictionaries_.empty() && tree.layer.kind == Layer::Kind::features});
+  if (summary_.history || summary_.oldest_retry != kForever) outlines_ = encode(directory.outlines);
+  outlines_.shrink_to_fit();
 }
+
+bool Segment::try_to_open() const {
+  if (is_open_) return true;
+  cache_->patient != nullptr ? miss(nullptr, nullptr, {}, 0) : open(read_directory(*file_->file));
+  return is_open_;
+}
+
+std::span<Segment::OpenTree> Segment::trees() const { return try_to_open() ? trees_ : std::span<OpenTree>(); }
 
 Segment::OpenTree* Segment::tree_of(const Layer& layer) const {
   const std::span all = trees();
@@ -137,66 +172,76 @@ const Dictionary& Segment::dictionary_of(RowNumber row) const {
   return dictionaries_.lower_bound(row)->second;
 }
 
-std::optional<Stretch> Segment::fetch(Extent first, Extent last, size_t rows) const {
-  if (cache_->patient == nullptr) return Stretch(*file_->file, first, last, cache_->scratch());
-  std::optional<Stretch> stretch = Stretch::if_cached(*file_->file, first, last, cache_->scratch());
-  if (!stretch) {
-    ++thread_stats.disk_reads;
-    cache_->patient->note_miss(file_, first.offset, last.end() - 1, rows);
+Recipe Segment::recipe_of(const Node& node, Form form) const {
+  using enum Recipe::Kind;
+  const Extent extent = node.entry->extent();
+  if (node.height > 0) {
+    const auto slots = static_cast<uint32_t>(extent.size / sizeof(Child) * node.slots_per_child());
+    return {branch, /*upper=*/node.height > 1, slots, extent};
   }
+  if (!node.coded || form == Form::coded)
+    return {.kind = node.coded ? coded_leaf : plain_leaf, .extent = extent, .shape = shape_of(node.rows)};
+  return {.kind = expanded_leaf,
+          .extent = extent,
+          .shape = shape_of(node.rows),
+          .dictionary = &dictionary_of(node.rows.begin)};
+}
+
+void Segment::note_read(bool was_cached) const {
+  warmth_ = std::clamp(warmth_ + (was_cached ? 1 : -kCostOfAFailedTry), -kMostWarmth, kMostWarmth);
+}
+
+// To copy from the operating system's cache costs the loop less than to ask another thread.
+std::optional<Stretch> Segment::read_here(Extent first, Extent last) const {
+  if (cache_->patient == nullptr) return Stretch(*file_->file, first, last, cache_->scratch());
+  if (warmth_ <= 0) return std::nullopt;
+  std::optional<Stretch> stretch = Stretch::if_cached(*file_->file, first, last, cache_->scratch());
+  note_read(stretch.has_value());
   return stretch;
 }
 
-Block* Segment::load_ids(Block*& slot, Extent extent, uint32_t child_count) const {
-  if (slot == nullptr) {
-    const std::optional<Stretch> stretch = fetch(extent, extent, 1);
-    if (!stretch) return nullptr;
-    const BytesView block = stretch->block(extent);
-    block.copy(cache_->add(slot, extent.size, child_count).data(), block.size());
-    ++thread_stats.cache_misses;
-  }
+void Segment::miss(Block* parent, Block** slot, const Recipe& recipe, size_t rows) const {
+  if (const std::unique_ptr<Damaged> damage = std::move(damage_)) throw Damaged(*damage);
+  cache_->patient->note_miss({shared_from_this(), parent, slot, recipe}, rows);
+}
+
+void Segment::keep(Block*& slot, const Recipe& recipe, const Stretch& stretch) const {
+  charge(per_kilobyte(300ns, recipe.extent.size));
+  ++thread_stats.cache_misses;
+  cache_->adopt(slot, recipe.follow(stretch.block(recipe.extent)), recipe.upper);
+}
+
+Block* Segment::load(Block* parent, Block*& slot, const Recipe& recipe, size_t rows) const {
+  const std::optional<Stretch> stretch = read_here(recipe.extent, recipe.extent);
+  stretch ? keep(slot, recipe, *stretch) : miss(parent, &slot, recipe, rows);
+  return slot;
+}
+
+Block* Segment::load_ids(const IdNode& node) const {
+  Block*& slot = *node.slot;
+  if (slot == nullptr && load(node.parent, slot, node.recipe(), 1) == nullptr) return nullptr;
   ++thread_stats.cache_lookups;
   slot->used = true;
   return slot;
 }
 
-Block* Segment::load_branch(const Node& node) const {
+Block* Segment::load_branch(const Node& node, const Search* search) const {
   Block*& slot = *node.slots;
   if (slot == nullptr) {
-    const Extent extent = node.entry->extent();
-    const std::optional<Stretch> stretch = fetch(extent, extent, node.rows.size());
-    if (!stretch) return nullptr;
-    const BytesView branch = stretch->block(extent);
-    const size_t children = branch.size() / sizeof(Child);
-    CachedBranch::unpack(branch, cache_
-                                     ->add(slot, CachedBranch::head_bytes(children) + branch.size(),
-                                           children * node.slots_per_child())
-                                     .data());
-    ++thread_stats.cache_misses;
+    const size_t rows = search != nullptr ? likely_rows(node.rows, node.entry->bounds.box, search->area) : 1;
+    if (load(node.parent, slot, recipe_of(node, Form::plain), rows) == nullptr) return nullptr;
   }
   ++thread_stats.cache_lookups;
   slot->used = true;
   return slot;
 }
 
-void Segment::cache_leaf(const Node& node, Form form, BytesView packed) const {
-  charge(per_kilobyte(300ns, packed.size()));
-  ++thread_stats.cache_misses;
-  const LeafShape shape = shape_of(node.rows);
-  const auto add = [&](size_t bytes) { return cache_->add(node.slot(form), bytes, 0).data(); };
-  if (!node.coded) return CachedLeaf::unpack(packed, shape, add(shape.added_bytes() + unpacked_size(packed)));
-  const size_t bytes = coded_leaf_bytes(packed, shape);
-  if (form == Form::coded) return unpack_coded_leaf(packed, shape, add(bytes));
-  Bytes& coded = cache_->leaf_scratch();
-  if (coded.size() < bytes) coded.resize(bytes);
-  unpack_coded_leaf(packed, shape, coded.data());
-  cache_expanded(node, {coded.data(), bytes});
-}
-
-void Segment::cache_expanded(const Node& node, BytesView coded) const {
-  const LeafShape shape = shape_of(node.rows);
-  Block& block = cache_->add(node.slot(Form::plain), expanded_leaf_bytes(coded, shape), 0);
-  expand_leaf(coded, shape, dictionary_of(node.rows.begin), cache_->expander(), block.data());
+// Upper branches are few and lie side by side, so one read spares later searches a round each.
+void Segment::load_branches(const Node& parent, Block& branch) const {
+  for (size_t index = 0; index < parent.view(branch).entries().size(); ++index) {
+    const Node child = parent.child(branch, index);
+    if (*child.slots == nullptr) miss(&branch, child.slots, recipe_of(child, Form::plain), 0);
+  }
 }
 
 // Siblings lie side by side in the file, and a short gap is cheaper to read than to skip.
@@ -214,12 +259,14 @@ void Segment::load_leaves(const Node& parent, Block& branch, const Search& searc
   };
   for (auto next = wanted.begin(); next != wanted.end();) {
     const auto last = std::min(std::adjacent_find(next, wanted.end(), far_apart), wanted.end() - 1);
-    const RowRange rows{parent.child(branch, *next).rows.begin, entries[*last].end_row};
-    const std::optional<Stretch> stretch =
-        fetch(entries[*next].extent(), entries[*last].extent(), rows.size());
+    const std::optional<Stretch> stretch = read_here(entries[*next].extent(), entries[*last].extent());
     for (; next <= last; ++next) {
-      if (stretch)
-        cache_leaf(parent.child(branch, *next), search.form, stretch->block(entries[*next].extent()));
+      const Node leaf = parent.child(branch, *next);
+      Block*& slot = leaf.slot(search.form);
+      const Recipe recipe = recipe_of(leaf, search.form);
+      stretch ? keep(slot, recipe, *stretch)
+              : miss(&branch, &slot, recipe,
+                     std::max<size_t>(likely_rows(leaf.rows, leaf.entry->bounds.box, search.area), 1));
     }
   }
 }
@@ -227,13 +274,11 @@ void Segment::load_leaves(const Node& parent, Block& branch, const Search& searc
 std::optional<CachedLeaf> Segment::load_leaf(const Node& node, Form form) const {
   Block*& slot = node.slot(form);
   if (!node.at_hand(form)) {
-    const Extent extent = node.entry->extent();
-    const std::optional<Stretch> stretch = fetch(extent, extent, node.rows.size());
-    if (!stretch) return std::nullopt;
-    cache_leaf(node, form, stretch->block(extent));
+    if (load(node.parent, slot, recipe_of(node, form), node.rows.size()) == nullptr) return std::nullopt;
   } else if (slot == nullptr) {
     Block& coded = *node.slot(Form::coded);
-    cache_expanded(node, {coded.data(), coded.size});
+    cache_->adopt(
+        slot, expand_block({coded.data(), coded.size}, shape_of(node.rows), dictionary_of(node.rows.begin)));
   }
   ++thread_stats.cache_lookups;
   slot->used = true;
@@ -276,10 +321,10 @@ bool Segment::scan(const Node& node, const Bounds& around, Search& search, const
   if (cache_->patient != nullptr && cache_->patient->has_enough()) return false;
   ++search.visits;
   if (node.height == 0) return scan_leaf(node, around, search, dead);
-  Block* loaded = load_branch(node);
+  Block* loaded = load_branch(node, &search);
   if (loaded == nullptr) return true;
   Block& branch = *loaded;
-  bool leaves_loaded = false;
+  bool siblings_loaded = false;
   const CachedBranch view = node.view(branch);
   const bool all_in_time = around.holds_only(search.lifetimes);
   return search.descend(
@@ -297,9 +342,15 @@ bool Segment::scan(const Node& node, const Bounds& around, Search& search, const
       [&](size_t index) {
         const Node child = node.child(branch, index);
         const Bounds& bounds = all_in_time ? around : child.entry->bounds;
-        if (child.height > 0) return scan(child, bounds, search, dead);
+        if (child.height > 0) {
+          const bool going = scan(child, bounds, search, dead);
+          if (child.height > 1 && *child.slots == nullptr && warmth_ <= 0 && cache_->patient != nullptr &&
+              cache_->patient->missed() && !std::exchange(siblings_loaded, true))
+            load_branches(node, branch);
+          return going;
+        }
         if (!child.at_hand(search.form)) {
-          if (!std::exchange(leaves_loaded, true)) load_leaves(node, branch, search, dead);
+          if (!std::exchange(siblings_loaded, true)) load_leaves(node, branch, search, dead);
           if (!child.at_hand(search.form)) return true;
         }
         ++search.visits;
@@ -330,19 +381,19 @@ std::optional<Segment::Node> Segment::locate(OpenTree& tree, RowNumber row,
   return node;
 }
 
-bool Segment::scan_ids(const IdChild& entry, Block*& slot, uint32_t height, IdKey first,
+bool Segment::scan_ids(const IdNode& node, IdKey first,
                        FunctionRef<bool(std::span<const IdEntry>)> visit) const {
-  if (entry.key() < first) return true;
-  Block* loaded = load_ids(slot, entry.extent(), height == 0 ? 0 : entry.size / sizeof(IdChild));
+  if (node.entry->key() < first) return true;
+  Block* loaded = load_ids(node);
   if (loaded == nullptr) return false;
   Block& block = *loaded;
-  if (height == 0) {
+  if (node.height == 0) {
     const auto ids = entries_of<IdEntry>(block);
     return visit(ids.subspan(count_below(ids, first)));
   }
   const auto entries = entries_of<IdChild>(block);
   for (size_t index = count_below(entries, first); index < entries.size(); ++index) {
-    if (!scan_ids(entries[index], block.children()[index], height - 1, first, visit)) return false;
+    if (!scan_ids(node.child(block, index), first, visit)) return false;
   }
   return true;
 }
@@ -353,7 +404,7 @@ void Segment::for_each_candidate(OpenTree& tree, FeatureId id, const Bitmap& dea
   const auto offer = [&](RowNumber row) { return dead.contains(row) || visit(row); };
   if (!summary_.history && tree.ids.prepare(tree, *file_->file, *cache_))
     return tree.ids.for_each_candidate(tree, key, offer);
-  scan_ids(tree.id_root, tree.cached_id_root, tree.id_height, key, [&](std::span<const IdEntry> entries) {
+  scan_ids(IdNode::root_of(tree), key, [&](std::span<const IdEntry> entries) {
     if (from > 0) charge(kVisit);
     for (auto entry = entries.begin(); entry != entries.end(); ++entry) {
       if (entry->key() == key && entry->row < from)
@@ -421,15 +472,18 @@ Segment::OpenTree& Segment::tree_with(RowNumber row) const {
   return *std::ranges::upper_bound(trees(), row, {}, [](const Tree& each) { return each.rows().end; });
 }
 
-Version Segment::read(RowNumber row) const {
-  const Node node = locate(tree_with(row), row, {}).value();
-  VARDE_CHECK(node.height == 0);
-  return plain(load_cheapest(node).value().version(row - node.rows.begin));
+std::optional<Version> Segment::try_read(RowNumber row) const {
+  const std::optional<Node> node = try_to_open() ? locate(tree_with(row), row, {}) : std::nullopt;
+  if (!node) return std::nullopt;
+  VARDE_CHECK(node->height == 0);
+  const std::optional<CachedLeaf> leaf = load_cheapest(*node);
+  return leaf ? std::optional(plain(leaf->version(row - node->rows.begin))) : std::nullopt;
 }
 
 std::vector<std::pair<Layer, Outline>> Segment::outlines() const {
   std::vector<std::pair<Layer, Outline>> outlines;
-  for (const Outline& outline : read_directory(*file_->file).outlines)
+  if (!try_to_open() || outlines_.empty()) return outlines;
+  for (const Outline& outline : decode_trusted<std::vector<Outline>>(outlines_))
     outlines.emplace_back(tree_with(outline.row).layer, outline);
   return outlines;
 }
@@ -444,29 +498,25 @@ void Segment::find_residents(std::span<Side> sides, const Bitmap& dead) const {
     if (dead.contains_all(tree.rows())) continue;
     for (Side& side : sides) {
       find_covering(Node::root_of(tree), side, dead);
-      find_at_home({&tree.id_root, 1}, tree.id_height, side);
+      find_at_home(IdNode::root_of(tree), side);
     }
   }
 }
 
-// Siblings are read in one piece and past the cache, which takes a fraction of the time.
-void Segment::find_at_home(std::span<const IdChild> siblings, uint32_t height, Side& side) const {
-  const auto first = std::ranges::lower_bound(siblings, side.keys.begin, {}, &IdChild::home);
-  if (first == siblings.end()) return;
-  const auto last =
-      std::min(std::ranges::lower_bound(siblings, side.keys.end, {}, &IdChild::home), siblings.end() - 1);
-  Bytes buffer;
-  const Stretch stretch(*file_->file, first->extent(), last->extent(), buffer);
-  for (const IdChild& sibling : std::span(first, last + 1)) {
-    const BytesView block = stretch.block(sibling.extent());
-    if (height > 0) {
-      std::vector<IdChild> children(block.size() / sizeof(IdChild));
-      std::memcpy(children.data(), block.data(), block.size());
-      find_at_home(children, height - 1, side);
-      continue;
+void Segment::find_at_home(const IdNode& node, Side& side) const {
+  // There are thousands, so another thread reads them even from the operating system's cache.
+  if (side.is_a_rehearsal && *node.slot == nullptr && node.height == 0 && node.parent != nullptr)
+    return miss(node.parent, node.slot, node.recipe(), 0);
+  Block* block = load_ids(node);
+  if (block == nullptr) return;
+  if (node.height > 0) {
+    const auto children = entries_of<IdChild>(*block);
+    for (size_t index = count_below(children, {side.keys.begin}); index < children.size(); ++index) {
+      find_at_home(node.child(*block, index), side);
+      if (children[index].home >= side.keys.end) break;
     }
-    for (size_t at = 0; at < block.size(); at += sizeof(IdEntry)) {
-      const auto entry = load_fixed<IdEntry>(&block[at]);
+  } else if (!side.is_a_rehearsal) {
+    for (const IdEntry& entry : entries_of<IdEntry>(*block)) {
       if (side.keys.contains(entry.home) && !side.residents.contains(entry.row))
         side.residents.add(entry.row);
     }
@@ -479,13 +529,12 @@ void Segment::find_covering(const Node& node, Side& side, const Bitmap& dead) co
   if (overlap == Side::Overlap::whole) {
     side.residents.add(node.rows);
   } else if (node.height > 0) {
-    Block& branch = *load_branch(node);
-    for (size_t index = 0; index < node.view(branch).entries().size(); ++index)
-      find_covering(node.child(branch, index), side, dead);
-  } else {
-    const CachedLeaf leaf = load_cheapest(node).value();
+    Block* branch = load_branch(node);
+    for (size_t index = 0; branch != nullptr && index < node.view(*branch).entries().size(); ++index)
+      find_covering(node.child(*branch, index), side, dead);
+  } else if (const std::optional<CachedLeaf> leaf = load_cheapest(node); leaf && !side.is_a_rehearsal) {
     for (uint32_t index = 0; index < node.rows.size(); ++index) {
-      if (leaf.version(index).feature.resides_in(side.keys)) side.residents.add(node.rows.begin + index);
+      if (leaf->version(index).feature.resides_in(side.keys)) side.residents.add(node.rows.begin + index);
     }
   }
 }

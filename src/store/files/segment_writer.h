@@ -18,6 +18,7 @@ class SegmentWriter {
   [[nodiscard]] bool failed() const { return !status_; }
   // Syncs the file.
   Result<RunSummary> finish();
+  [[nodiscard]] const Directory& directory() const { return directory_; }  // After that.
 
  private:
   void add_coded(const Version& version, size_t plain_bytes);

@@ -45,7 +45,8 @@ class Memtable final : public Run {
                    const Bitmap& dead, FunctionRef<bool(const Version&)> visit) const override;
   void suggest(const Layer& layer, FeatureId id, const Bitmap& dead,
                FunctionRef<void(RowNumber)> visit) const override;
-  [[nodiscard]] Version read(RowNumber row) const override;
+  [[nodiscard]] Version read(RowNumber row) const;
+  [[nodiscard]] std::optional<Version> try_read(RowNumber row) const override { return read(row); }
   [[nodiscard]] std::vector<std::pair<Layer, Outline>> outlines() const override;
   void add_rows_of(const Layer& layer, Bitmap& rows) const override;
   void find_residents(std::span<Side> sides, const Bitmap& dead) const override;

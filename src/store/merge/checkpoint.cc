@@ -45,7 +45,8 @@ struct Capture {
     tier.freeze();
     std::vector<Part> inputs;
     for (const Part& part : tier.parts) {
-      if (const Segment* segment = segment_of(part); segment != nullptr && !(trim && part.mostly_dead())) {
+      if (const Segment* segment = segment_of(part);
+          segment != nullptr && !(trim && part.mostly_dead() && segment->is_open())) {
         saved.segments.push_back({segment->summary(), part.dead.pack()});
         files.push_back(segment->file());
       } else {

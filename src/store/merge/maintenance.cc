@@ -60,10 +60,19 @@ void Store::maintain(FunctionRef<Retention()> retention) {
     return std::ranges::any_of(tier->parts,
                                [&](const Part& part) { return storage::may_need_clean_up(part, usage); });
   };
+  const auto make_sieve = [&]() -> std::shared_ptr<const Sieve> {
+    Retention kept;
+    const auto read = [&] {
+      open_files();
+      kept = retention();
+    };
+    return has_at_hand(read) ? std::make_shared<const Sieve>(std::move(kept)) : nullptr;
+  };
   if (now >= store.next_clean_up && std::ranges::any_of(store.tiers(), may_need_clean_up)) {
+    const std::shared_ptr<const Sieve> sieve = make_sieve();
+    if (!sieve) return;
     store.clean_up_pause = std::clamp(2 * store.clean_up_pause, kShortestPause, kLongestPause);
     store.next_clean_up = now + store.clean_up_pause;
-    const auto sieve = std::make_shared<const Sieve>(retention());
     store.horizon = sieve->retention().horizon;
     store.drop_spent_runs(sieve.get());
     for (Tier* tier : store.tiers()) {
@@ -80,7 +89,7 @@ void Store::maintain(FunctionRef<Retention()> retention) {
     std::vector<size_t> chosen = choose_merge(tier->parts, store.horizon);
     if (chosen.empty() && !tier->history) chosen = choose_merge_for_searches(tier->parts);
     if (chosen.empty()) continue;
-    store.queue_rewrite(*tier, chosen, std::make_shared<const Sieve>(retention()));
+    if (const std::shared_ptr<const Sieve> sieve = make_sieve()) store.queue_rewrite(*tier, chosen, sieve);
     return;
   }
 }

@@ -18,6 +18,18 @@ struct DumpHeader {
   storage::Cleaned cleaned;
 };
 
+std::pair<storage::Cleaned, std::vector<LayerVersion>> contents_of(BytesView dump) {
+  Decoder decoder(dump);
+  const auto header = decoder.read<DumpHeader>();
+  VARDE_CHECK(decoder.ok() && header.format == kDumpFormat);
+  std::vector<LayerVersion> versions;
+  while (!decoder.rest().empty()) {
+    versions.push_back(decoder.read<LayerVersion>());
+    VARDE_CHECK(decoder.ok());
+  }
+  return {header.cleaned, std::move(versions)};
+}
+
 }  // namespace
 
 void Store::sample(size_t count, FunctionRef<void(Feature)> visit) const {
@@ -34,7 +46,7 @@ void Store::sample(size_t count, FunctionRef<void(Feature)> visit) const {
         credit += std::min<uint64_t>(count, total);
         if (credit < total) continue;
         credit -= total;
-        visit(run->read(row).feature);
+        if (const std::optional<Version> version = run->try_read(row)) visit(version->feature);
       }
     }
   }
@@ -78,17 +90,12 @@ Bytes Store::dump() const {
 }
 
 void Store::absorb(BytesView dump) {
-  Decoder decoder(dump);
-  const auto header = decoder.read<DumpHeader>();
-  VARDE_CHECK(decoder.ok() && header.format == kDumpFormat);
-  impl_->cleaned.raise(header.cleaned);
-  std::vector<LayerVersion> versions;
-  while (!decoder.rest().empty()) {
-    versions.push_back(decoder.read<LayerVersion>());
-    VARDE_CHECK(decoder.ok());
-  }
+  const auto [cleaned, versions] = contents_of(dump);
+  impl_->cleaned.raise(cleaned);
   adopt(versions);
 }
+
+void Store::rehearse_absorb(BytesView dump) const { rehearse_adopt(contents_of(dump).second); }
 
 void Store::adopt(std::span<const LayerVersion> versions, bool replaces_retries) {
   const auto end_sooner = [&](const Layer& layer, const Tier::Found& ended, Timestamp at) {

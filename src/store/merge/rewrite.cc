@@ -54,6 +54,7 @@ Status Rewrite::write(Disk& disk) {
   SegmentWriter writer(*file_->file, inputs_.front().run->summary().history, rows, format_);
   for (const auto& [layer, inputs] : layers_) merge_layer(layer, inputs, writer);
   summary_ = TRY(writer.finish());
+  directory_ = writer.directory();
   return disk.sync();
 }
 
@@ -98,7 +99,7 @@ bool Rewrite::install(std::vector<Part>& parts, const std::shared_ptr<BlockCache
     });
   }
   if (dead.count() < summary_.rows) {
-    Part written{std::make_shared<Segment>(file_, summary_, cache), std::move(dead)};
+    Part written{std::make_shared<Segment>(file_, summary_, cache, directory_), std::move(dead)};
     for (auto& [layer, indexes] : indexes_) {
       const Part& input = *std::ranges::find(parts, inputs_[layers_.at(layer).front()].run, &Part::run);
       for (auto& [like, maker, keys] : indexes) {

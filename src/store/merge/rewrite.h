@@ -45,6 +45,7 @@ class Rewrite {
   std::shared_ptr<const Sieve> sieve_;
 
   RunSummary summary_;
+  Directory directory_;
   std::vector<std::vector<RowNumber>> new_rows_;  // By input and old row.
   std::map<Layer, std::vector<CarriedIndex>> indexes_;
   uint64_t rows_seen_ = 0;

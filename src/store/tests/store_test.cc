@@ -40,6 +40,18 @@ class StoreTest : public testing::Test, protected TestHost {
     ASSERT_TRUE(checkpoint(store));
   }
 
+  // Returns how often it had to wait.
+  int read_patiently(const Store& from, FunctionRef<void()> read) {
+    PatientRead patient(env, kRows);
+    Scope scope;
+    int rounds = 0;
+    for (; !patient.attempt(from, read); ++rounds) {
+      VARDE_CHECK(rounds < 100 && world.run(start(env, scope, patient.fetch())).value());
+      EXPECT_TRUE(patient.attempt(from, [] {}));
+    }
+    return rounds;
+  }
+
   Store store{context()};
 };
 
@@ -140,15 +152,103 @@ TEST_F(StoreTest, APatientReadMeetsABlockThatCannotBeRead) {
 }
 
 // Any sector of a block may be the bad one.
-TEST_F(StoreTest, APatientReadFetchesAllThatItMissed) {
+TEST_F(StoreTest, APatientReadMeetsDamageAnywhereInWhatItMissed) {
   write_and_flush(1);
-  const FileHandle data = checkpoint(store)->files.front();
-  PatientRead patient(env, kRows);
-  patient.note_miss(data, 100, 4099, 1);
+  const Checkpoint saved = *checkpoint(store);
+  File& file = *saved.files.front()->file;
+  env.disk().faults.cache_miss = 1;
+  for (const uint64_t offset : {0, 1000, 2000, 3000, 4000, 500'000}) {
+    Bytes byte(1, '\0');
+    ASSERT_TRUE(file.read(offset, byte.data(), 1));
+    ASSERT_TRUE(file.write(offset, Bytes(1, static_cast<char>(~byte[0]))));
+    const std::unique_ptr<Store> cold = restore(saved);
+    EXPECT_THROW(read_patiently(*cold, [&] { count(*cold, 1, 1); }), Damaged) << offset;
+    ASSERT_TRUE(file.write(offset, byte));
+  }
+}
+
+TEST_F(StoreTest, APatientReadOfManyTimesTheCacheComesToAnEnd) {
+  for (const uint64_t time : {1, 2, 3, 4, 5, 6}) write_and_flush(time);
+  const std::unique_ptr<Store> cold = restore(*checkpoint(store));
+  env.disk().faults.cache_miss = 1;
+  size_t found = 0;
+  read_patiently(*cold, [&] {
+    found = 0;
+    for (const uint64_t time : {1, 2, 3, 4, 5, 6}) found += count(*cold, time, time);
+  });
+  EXPECT_EQ(found, 6 * kRows);
+  world.run_for(1ms);
+  EXPECT_LE(cache->bytes(), cache->budget_bytes());
+}
+
+TEST_F(StoreTest, ReadersThatMissTogetherReadEachBlockOnce) {
+  write_and_flush(1);
+  const Checkpoint saved = *checkpoint(store);
+  const std::unique_ptr<Store> cold = restore(saved);
+  env.disk().faults.cache_miss = 1;
   const uint64_t before = env.disk().bytes_moved(1);
+  PatientRead one(env, SIZE_MAX), other(env, SIZE_MAX);
   Scope scope;
-  ASSERT_TRUE(world.run(start(env, scope, patient.fetch())).value());
-  EXPECT_EQ(env.disk().bytes_moved(1) - before, 4000);
+  size_t found = 0;
+  const auto search = [&] { found = count(*cold, 1, 1); };
+  while (!one.attempt(*cold, search)) {
+    ASSERT_FALSE(other.attempt(*cold, search));
+    other.begin_fetch();
+    ASSERT_TRUE(world.run(start(env, scope, one.fetch())).value());
+  }
+  EXPECT_EQ(found, kRows);
+  EXPECT_LT(env.disk().bytes_moved(1) - before, saved.files.front()->file->size());
+}
+
+TEST_F(StoreTest, AColdSearchTakesTwoRoundsOnceAnotherHasGoneBeforeIt) {
+  for (uint32_t row = 0; row < 8 * kRows; ++row) store.insert(kRoads, Feature(row_at(row, 1)), Timestamp{1});
+  const std::unique_ptr<Store> cold = restore(*checkpoint(store));
+  env.disk().faults.cache_miss = 1;
+  read_patiently(*cold, [&] { count(*cold, 1, 1, box_of(id_of(0).home)); });
+  size_t found = 0;
+  EXPECT_EQ(read_patiently(*cold, [&] { found = count(*cold, 1, 1, {20, 700, 29, 709}); }), 2);
+  EXPECT_EQ(found, 100);
+}
+
+TEST_F(StoreTest, KeepsWhatSearchesUseThroughAPassOverTheMap) {
+  cache = make_block_cache(env, 1 << 20);
+  for (uint32_t row = 0; row < 8 * kRows; ++row) store.insert(kRoads, Feature(row_at(row, 1)), Timestamp{1});
+  const std::unique_ptr<Store> cold = restore(*checkpoint(store));
+  env.disk().faults.cache_miss = 1;
+  const auto bytes_read_for = [&](const GridBox& area) {
+    const uint64_t before = env.disk().bytes_moved(1);
+    read_patiently(*cold, [&] { count(*cold, 1, 1, area); });
+    world.run_for(1ms);
+    return env.disk().bytes_moved(1) - before;
+  };
+  constexpr GridBox kTown{0, 0, 31, 31};
+  for (uint32_t west = 0; west < kSide; west += 8) {
+    bytes_read_for(kTown);
+    bytes_read_for({west, 48, west + 7, 55});
+  }
+  uint64_t passed = 0;
+  for (uint32_t south = 64; south < 8 * kSide; south += 32)
+    passed += bytes_read_for({0, south, 63, south + 31});
+  ASSERT_GT(passed, 5 * cache->budget_bytes());
+  EXPECT_EQ(bytes_read_for(kTown), 0);
+}
+
+TEST_F(StoreTest, LooksForCleanUpWithoutReading) {
+  put_all(store, 2);
+  store.insert({.kind = Layer::Kind::retries}, Feature(row_at(0, 1)), Timestamp{1});
+  const std::unique_ptr<Store> cold = restore(*checkpoint(store));
+  const Retention retention{.retries_horizon = Timestamp{2}};
+  settle(*cold, retention);
+  const uint64_t before = env.disk().bytes_moved(1);
+  settle(*cold, retention);
+  EXPECT_EQ(env.disk().bytes_moved(1), before);
+}
+
+TEST_F(StoreTest, ALoopThatWaitsForTheDiskStopsTheSimulation) {
+  write_and_flush(1);
+  env.post([&] { count(store, 1, 1); });
+  EXPECT_DEATH(world.run_for(1ms), "a_read_blocks_the_loop");
+  env.crash(sim::Crash::process);
 }
 
 TEST_F(StoreTest, SearchesAloneBringEditsIntoOneFile) {
