@@ -33,11 +33,13 @@ Reservation& PageRoom::reservation() {
 
 bool PageRoom::is_full(size_t bytes) {
   if (bytes < limit_) return false;
-  if (session_ == nullptr || bytes >= kPageBytes) return true;
-  const size_t wider = std::min(2 * bytes, kPageBytes);
-  if (!reservation().try_grow(copies_ * wider)) return true;
-  limit_ = wider;
-  return false;
+  return bytes >= kPageBytes || !try_to_hold(std::min(2 * bytes, kPageBytes));
+}
+
+bool PageRoom::try_to_hold(size_t bytes) {
+  if (session_ == nullptr || !reservation().try_grow(copies_ * bytes)) return false;
+  limit_ = std::max(limit_, bytes);
+  return true;
 }
 
 Task<Result<bool>> PageRoom::admit_row(size_t bytes, size_t row, Instant deadline) {

@@ -16,6 +16,7 @@ class PageRoom {
 
   // Whether a page of this size must end.
   bool is_full(size_t bytes);
+  bool try_to_hold(size_t bytes);  // For a shard that knows how large its part will be.
   [[nodiscard]] size_t left(size_t bytes) const { return limit_ - std::min(limit_, bytes); }
 
   // The largest row that a shard may send unannounced, or zero for any.

@@ -188,6 +188,8 @@ Task<Result<Answer>> Reader::gather(const Predicate& read, View view, Position f
   Itinerary itinerary(context_, read.query().collection, area, std::move(sought));
   bool may_guess =
       !one_shard && from == Position{} && may_guess_the_time(context_, area, view, std::min(wave, widest));
+  const auto try_to_hold = [&](size_t bytes) { return room.try_to_hold(bytes); };
+  const SearchRequest::Compiled::Widen widen = try_to_hold;
   for (Key next = from.key; next < end;) {
     if (std::exchange(may_guess, false)) {
       view.time = {ReadTime::Mode::exact, std::max(view.time.at, context_.clock.now()), /*is_a_guess=*/true};
@@ -210,11 +212,24 @@ Task<Result<Answer>> Reader::gather(const Predicate& read, View view, Position f
     itinerary.for_each_cell({next, end}, [&](Key key, KeyRange cell) {
       asked.push_back({key, std::min(cell.end, end)});
       calls.push_back(context_.replica_reads.search(
-          SearchRequest{key, key == from.key ? from.id : FeatureId{}, asked.back().end, kind, read.query(),
-                        view.time, view.overlay, std::min(limit - answer.count, kSearchRows), bytes,
-                        is_bulky(answer) || (!read.is_plain() && calls.size() >= kFirstWave), view.ordered,
-                        row_bytes, /*witness=*/{}, /*replica=*/0, view.compact, /*nearest=*/{},
-                        /*tally=*/false, &read},
+          SearchRequest{key,
+                        key == from.key ? from.id : FeatureId{},
+                        asked.back().end,
+                        kind,
+                        read.query(),
+                        view.time,
+                        view.overlay,
+                        std::min(limit - answer.count, kSearchRows),
+                        bytes,
+                        is_bulky(answer) || (!read.is_plain() && calls.size() >= kFirstWave),
+                        view.ordered,
+                        row_bytes,
+                        /*witness=*/{},
+                        /*replica=*/0,
+                        view.compact,
+                        /*nearest=*/{},
+                        /*tally=*/false,
+                        {&read, answer.count == 0 && calls.empty() ? &widen : nullptr}},
           view.from, read.is_plain() && !is_bulky(answer), deadline_));
       return calls.size() < std::min(wave, widest);
     });

@@ -75,16 +75,20 @@ struct SearchRequest {
   };
   std::optional<Nearest> nearest;  // Of all the shard's rows, copies included. They are never compact.
   bool tally = false;              // Only their count, digest and roster.
-  // The query's, for a replica on the coordinator's own host. It outlives the call.
+  // For a replica on the coordinator's own host. Both outlive the call.
   struct Compiled {
     static constexpr bool kLeftOutOfEncoding = true;
-    Compiled(const Predicate* read = nullptr) : predicate(read) {}
-    const Predicate* predicate;
+    using Widen = FunctionRef<bool(size_t bytes)>;
+    Compiled(const Predicate* read = nullptr, const Widen* widen = nullptr) : predicate(read), widen(widen) {}
+    const Predicate* predicate;  // The query's.
+    const Widen* widen;          // Asks for room for more than `max_bytes`.
   };
   Compiled compiled;
   static constexpr std::tuple kAdded{Added{2, &SearchRequest::max_row_bytes}};
 
   [[nodiscard]] bool needs_witness() const { return time.mode == ReadTime::Mode::fresh || time.is_a_guess; }
+  // A reply of that size takes the loop about a millisecond.
+  [[nodiscard]] size_t widest() const { return std::max<size_t>(max_bytes, compiled.widen ? 4 << 20 : 0); }
 };
 
 // A region lock on a whole shard, and what a follower needs to answer beneath it: every commit to these keys

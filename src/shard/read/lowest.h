@@ -16,6 +16,7 @@ class Lowest {
   void offer(const VersionBatch& found);
 
   [[nodiscard]] bool fits() const { return rows_.size() < keep_ && offered_bytes_ < bytes_; }
+  [[nodiscard]] size_t offered_bytes() const { return offered_bytes_; }
   void sort();
   [[nodiscard]] std::span<const Version> rows() const { return rows_; }
   [[nodiscard]] Position highest() const;  // Zero if it has needed no positions.

@@ -30,11 +30,11 @@ size_t add_compact_rows(std::span<const Version> hits, size_t bytes, size_t full
 }
 
 // Adds as many of the hits as the request has room for. False if the reply must end there.
-bool add_rows(const SearchRequest& request, const Predicate& read, std::span<const Version> hits, bool sorted,
-              SearchReply& reply) {
+bool add_rows(const SearchRequest& request, size_t max_bytes, const Predicate& read,
+              std::span<const Version> hits, bool sorted, SearchReply& reply) {
   size_t count = 0, bytes = reply.rows.size();
   for (const size_t most = std::min<size_t>(hits.size(), request.limit - reply.count);
-       count < most && bytes < request.max_bytes; ++count) {
+       count < most && bytes < max_bytes; ++count) {
     const size_t size = hits[count].feature.bytes().size();
     if (request.max_row_bytes != 0 && size > request.max_row_bytes) {
       reply.withheld = size;
@@ -45,7 +45,7 @@ bool add_rows(const SearchRequest& request, const Predicate& read, std::span<con
   const std::span page = hits.first(count);
   reply.stubs |= has_stubs(page);
   if (request.compact && reply.stubs) return false;
-  const size_t full_at = sorted ? request.max_bytes : SIZE_MAX;
+  const size_t full_at = sorted ? max_bytes : SIZE_MAX;
   count = request.compact ? add_compact_rows(page, bytes, full_at, read, reply)
                           : add_plain_rows(page, bytes, reply);
   if (count < page.size()) reply.withheld = 0;
@@ -56,10 +56,24 @@ bool add_rows(const SearchRequest& request, const Predicate& read, std::span<con
   return !reply.more;
 }
 
+// What the hits need, if the coordinator has room for that. Otherwise it will have to ask again.
+size_t room_for(const SearchRequest& request, std::span<const Version> hits) {
+  if (request.compiled.widen == nullptr) return request.max_bytes;
+  size_t bytes = 1;
+  for (const Version& hit : hits.first(std::min<size_t>(hits.size(), request.limit))) {
+    const size_t size = hit.feature.bytes().size();
+    if (request.max_row_bytes != 0 && size > request.max_row_bytes) return request.max_bytes;
+    bytes += kRowHeaderBytes + size;
+  }
+  const bool widens =
+      request.max_bytes < bytes && bytes <= request.widest() && (*request.compiled.widen)(bytes);
+  return widens ? bytes : request.max_bytes;
+}
+
 // Nearly every row that it meets is a match, so the page's limit bounds its work, and one pass will do.
 bool search_at_once(const Store& store, const Stack& stack, const SearchRequest& request,
                     const Predicate& read, Evaluator& evaluator, SearchReply& reply) {
-  Lowest lowest(read, {request.key, request.first_id}, reply.end, request.limit, request.max_bytes);
+  Lowest lowest(read, {request.key, request.first_id}, reply.end, request.limit, request.widest());
   const auto find_hits = [&] {
     stack.scan_in_batches(lowest.keys(), lowest.batch(), [&](const VersionBatch& found) {
       charge(kVisit * found.versions.size());
@@ -68,10 +82,15 @@ bool search_at_once(const Store& store, const Stack& stack, const SearchRequest&
     });
   };
   if (!evaluator.attempt(store, find_hits)) return false;
-  const bool sorted = request.ordered || !lowest.fits();
+  bool sorted = request.ordered || !lowest.fits();
   if (sorted) lowest.sort();
+  size_t max_bytes = request.max_bytes;
+  if (lowest.offered_bytes() >= max_bytes) {
+    max_bytes = room_for(request, lowest.rows());
+    if (lowest.offered_bytes() >= max_bytes && !std::exchange(sorted, true)) lowest.sort();
+  }
   if (request.compact && !sorted) reply.last = lowest.highest();
-  add_rows(request, read, lowest.rows(), sorted, reply);
+  add_rows(request, max_bytes, read, lowest.rows(), sorted, reply);
   return true;
 }
 
@@ -114,7 +133,7 @@ bool search_slice(const ShardState& state, const SearchRequest& request, const P
   const auto find = [&](FeatureId id) { return stack->find(id); };
   const bool ended =
       walk.step(store, evaluator, {scan, std::nullopt, read.cost(), sifts ? &read : nullptr, find}, visit);
-  return !add_rows(request, read, hits, /*sorted=*/true, reply) || ended;
+  return !add_rows(request, request.max_bytes, read, hits, /*sorted=*/true, reply) || ended;
 }
 
 bool changes_slice(const Store& store, const ChangesRequest& request, CollectionId collection,
