@@ -14,7 +14,6 @@ from dataclasses import replace
 from pathlib import Path
 from tempfile import TemporaryDirectory
 
-from cold import DROP_SECONDS
 from neighbours import mix
 from servers import Report, Setup, Varde, outside_gates, varde
 
@@ -30,11 +29,11 @@ def live_megabytes(cluster: Varde) -> float:
 
 @contextmanager
 def kept_cold(cluster: Varde) -> Iterator[None]:
-    """As in cold.py."""
+    """Drops the nodes' files from the page cache again and again."""
     stop = threading.Event()
 
     def drop() -> None:
-        while not stop.wait(DROP_SECONDS):
+        while not stop.wait(0.25):
             cluster.empty_page_cache()
 
     threading.Thread(target=drop).start()

@@ -1,64 +1,172 @@
 #!/usr/bin/python3
-"""Runs the mix on a heavy map that is many times the nodes' memory.
+"""Runs one node on a map that is eight times its memory, in a memory control group, beside fio.
 
-The nodes' files are dropped from the page cache four times a second, so that --memory-mb is nearly all
-that caches them. That needs no control group, and so no root. What they still had there is printed too.
+The cases are one node's share of Nordkart. Each run starts from the same files and an empty page cache,
+and several programs take turns. It needs the right to join the control group and set its limit.
 """
 
 import argparse
-import statistics
+import json
+import os
+import shutil
 import subprocess
 import time
-from concurrent.futures import ThreadPoolExecutor
-from dataclasses import replace
+from dataclasses import dataclass, replace
 from pathlib import Path
 
-from servers import Setup, Varde, outside_gates, p99, varde
+from servers import Setup, Varde, limit_memory, running
 
-OPENING, WARM_UP = 30, 30
-DROP_SECONDS, DROPS_PER_SAMPLE = 0.25, 40
-
-
-def page_cache_mb(cluster: Varde) -> float:
-    """Of the mean node. A file may have gone meanwhile."""
-    command = ["fincore", "--bytes", "--noheadings", "--output", "RES", *cluster.folder.rglob("*.data")]
-    sizes = subprocess.run(list(map(str, command)), capture_output=True, check=False).stdout.split()
-    return sum(map(int, sizes)) / cluster.nodes / 2**20
+NODES_SHARE = 567  # Operations a second: 68,000 over 120 nodes.
 
 
-def bytes_read(cluster: Varde) -> int:
-    counters = (Path(f"/proc/{node['pid']}/io").read_text() for node in cluster.listing())
-    return sum(int(text.partition("read_bytes:")[2].split()[0]) for text in counters)
+@dataclass(frozen=True)
+class Case:
+    features: int
+    heavy: bool
+    limit_mb: int  # Of the control group, which includes the page cache.
+    memory_mb: int
+    shard_features: int | None = None
+    retry_window: str | None = None  # A short one makes retry records expire during the run.
+
+    def scaled(self, scale: float) -> "Case":
+        sizes = (round(size * scale) for size in (self.features, self.limit_mb, self.memory_mb))
+        return replace(self, features=next(sizes), limit_mb=next(sizes), memory_mb=next(sizes))
+
+
+CASES = {
+    "heavy": Case(16_000_000, heavy=True, limit_mb=5120, memory_mb=2560),
+    "lean": Case(50_000_000, False, limit_mb=768, memory_mb=512, shard_features=30_000, retry_window="20s"),
+}
+
+
+class Node(Varde):
+    def __init__(self, setup: Setup, folder: Path, program: Path) -> None:
+        super().__init__(setup, folder, nodes=1)
+        self.program = program
+
+    def process(self) -> Path:
+        return Path(f"/proc/{self.listing()[0]['pid']}")
+
+    def costs(self) -> dict[str, float]:
+        threads = (self.process() / "task").iterdir()
+        loops = [thread for thread in threads if (thread / "comm").read_text().startswith("lane-")]
+        read = (self.process() / "io").read_text().partition("\nread_bytes:")[2].split()[0]
+        return {
+            "loop us": sum(int((loop / "schedstat").read_text().split()[0]) for loop in loops) / 1e3,
+            "all threads us": self.cpu_seconds() * 1e6,
+            "KB read": int(read) / 1e3,
+        }
+
+    def costs_of_each(self, before: dict[str, float], count: float) -> str:
+        return ", ".join(f"{(now - before[name]) / count:.0f} {name}" for name, now in self.costs().items())
+
+
+def copy_cheaply(source: str, target: str) -> None:
+    """Data files never change."""
+    if source.endswith(".data"):
+        os.link(source, target)
+    else:
+        shutil.copy2(source, target)
+
+
+def load(node: Node, case: Case, kept: Path) -> None:
+    try:
+        node.start(*(["--shard-features", case.shard_features] if case.shard_features else []))
+        node.load()
+        time.sleep(30)  # For the last merges.
+    finally:
+        node.stop()
+    node.folder.rename(kept)
+
+
+def fio(setup: Setup, kept: Path) -> str:
+    """What a cold search of 100 heavy features asks of the disk: ten reads of 32 KB at once."""
+    largest = max(kept.rglob("*.data"), key=lambda path: path.stat().st_size)
+    job = ["--name=search", f"--filename={largest}", "--readonly", "--rw=randread", "--direct=1", "--bs=32k"]
+    batch = ["--ioengine=libaio", "--iodepth=10", "--iodepth_batch=10", "--iodepth_batch_complete=10"]
+    command = setup.as_client("fio", *job, *batch, "--runtime=2", "--time_based", "--output-format=json")
+    read = json.loads(subprocess.check_output(command))["jobs"][0]["read"]
+    p50, p99 = (read["clat_ns"]["percentile"][rank] / 1e6 for rank in ("50.000000", "99.000000"))
+    return f"fio p50 {p50:.2f} ms, p99 {p99:.2f}, {read['bw_bytes'] / 1e6:.0f} MB/s"
+
+
+def search_alone(node: Node, searches: int, seed: int) -> str:
+    """One search of about 100 features at a time. Equal digests show equal answers."""
+    subprocess.check_output(node.command("probe", "--seed", 1_000_000, "search", "--searches", searches))
+    before = node.costs()
+    probe = node.command("probe", "--seed", seed, "search", "--searches", searches)
+    printed = subprocess.check_output(probe, text=True).strip()
+    return f"{printed}; each: {node.costs_of_each(before, searches)}"
+
+
+def mix(node: Node, given: argparse.Namespace, seed: int) -> str:
+    before = node.costs()
+    timing = ("--seconds", given.seconds, "--opening", given.opening, "--warm-up", given.warm_up)
+    [report] = node.bench("--rate", given.rate, "--seed", seed, "--samples", 20, "--audit", 200, *timing)
+    times = ("{} p50 {p50:.1f} ms, p99 {p99:.1f}".format(kind, **report[kind]) for kind in ("search", "fix"))
+    each = node.costs_of_each(before, given.rate * (given.seconds + given.warm_up))
+    checks = f"{report['failed']} failed, {report['wrong']} of {report['checked']} wrong"
+    return f"{'; '.join(times)}; {checks}; each, with long edits: {each}"
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    Setup.add_arguments(parser, features="2400k")
-    parser.add_argument("--rate", type=int, default=1700, help="three of 120 nodes' share [%(default)s]")
-    parser.add_argument("--seconds", type=int, default=1800, help="[%(default)s]")
-    parser.set_defaults(memory_mb=768)
+    parser.add_argument("case", choices=CASES)
+    parser.add_argument("--cgroup", type=Path, required=True, help="an empty memory control group")
+    parser.add_argument("--scratch", type=Path, required=True, help="keeps the map for later runs")
+    parser.add_argument("--scale", type=float, default=1, help="of both map and memory [%(default)s]")
+    parser.add_argument("--programs", type=Path, nargs="+", default=[Varde.program], help="the oldest first")
+    parser.add_argument("--rounds", type=int, default=1, help="[%(default)s]")
+    parser.add_argument("--searches", type=int, default=2000, help="alone, before the mix [%(default)s]")
+    parser.add_argument("--rate", type=int, default=NODES_SHARE, help="of the mix [%(default)s]")
+    parser.add_argument("--seconds", type=int, default=1800, help="of the mix, or 0 [%(default)s]")
+    parser.add_argument("--opening", type=int, default=10, help="seconds for long edits [%(default)s]")
+    parser.add_argument("--warm-up", type=int, default=10, help="[%(default)s]")
+    parser.add_argument("--node-threads", type=int, default=1, help="[%(default)s]")
+    parser.add_argument("--port", type=int, default=7500, help="[%(default)s]")
+    parser.add_argument("--server-cpus", help="pin the node to these, such as 0-3")
+    parser.add_argument("--client-cpus", help="pin the load generator and fio to these")
     given = parser.parse_args()
-    with varde(replace(Setup.of(given), heavy=True)) as cluster, ThreadPoolExecutor(1) as pool:
-        print(f"load: {cluster.load():.0f} s, {cluster.bytes_per_replica() >> 20:,} MB a node", flush=True)
-        cluster.forget_peak_memory()
-        before, cached, drops = bytes_read(cluster), [], 0
-        timing = ("--seconds", given.seconds, "--opening", OPENING, "--warm-up", WARM_UP)
-        mix = pool.submit(cluster.bench, "--rate", given.rate, "--samples", 20, *timing)
-        while not mix.done():
-            if (drops := drops + 1) % DROPS_PER_SAMPLE == 0:
-                cached.append(page_cache_mb(cluster))
-            cluster.empty_page_cache()
-            time.sleep(DROP_SECONDS)
-        [report] = mix.result()
-        read = (bytes_read(cluster) - before) / (given.rate * (given.seconds + WARM_UP))
-        seconds = report["timeline"]
-        print(f"A node's files: {cluster.bytes_per_replica() >> 20:,} MB")
-        print(f"Its peak memory: {cluster.peak_memory_mb():,} MB")
-        print(f"Its page cache: {statistics.median(cached):.0f} MB, and {max(cached):.0f} at most")
-        print(f"Read from the disk: {read / 1000:.0f} KB an operation, with merges, long edits and the audit")
-        print(f"Seconds outside the gates: {len(outside_gates(seconds))} of {len(seconds)}")
-        for kind in ("search", "fix"):
-            print(f"Median {kind} p99: {statistics.median(p99(s, kind) for s in seconds):.1f} ms")
+
+    case = CASES[given.case].scaled(given.scale)
+    roomy = Setup(
+        str(case.features),
+        given.scratch,
+        given.port,
+        given.server_cpus,
+        given.client_cpus,
+        threads=2,
+        memory_mb=2048,
+        heavy=case.heavy,
+        node_threads=given.node_threads,
+    )
+    setup = replace(roomy, memory_mb=case.memory_mb, cgroup=given.cgroup)
+    folder = given.scratch.resolve() / given.case
+    kept = folder.with_name(f"{given.case}-{case.features}-{given.node_threads}")
+    limit_memory(given.cgroup, case.limit_mb)
+    if not kept.exists():
+        load(Node(roomy, folder, given.programs[0].resolve()), case, kept)
+
+    for seed in range(1, given.rounds + 1):
+        for program in given.programs:
+            shutil.copytree(kept, folder, copy_function=copy_cheaply)
+            node = Node(setup, folder, program.resolve())
+            node.empty_page_cache()
+            began = time.monotonic()
+            try:
+                with running(node):
+                    results = [f"up in {time.monotonic() - began:.1f} s; {fio(setup, kept)}"]
+                    if case.retry_window:
+                        settings = ["settings", "--url", node.url, "--retry-window", case.retry_window]
+                        subprocess.check_output([node.program, "admin", *settings])
+                    if given.searches:
+                        results.append(search_alone(node, given.searches, seed))
+                    if given.seconds:
+                        results += [mix(node, given, seed), fio(setup, kept)]
+                    results.append(f"peak memory {node.peak_memory_mb()} MB of {case.limit_mb}")
+            finally:
+                shutil.rmtree(folder)
+            print(*(f"{program}, round {seed}: {result}" for result in results), sep="\n", flush=True)
 
 
 if __name__ == "__main__":

@@ -16,7 +16,7 @@ from pathlib import Path
 
 from highest_rate import find_limit
 from plot import plot_latency
-from servers import Database, Postgis, Report, Setup, Varde, outside_gates, p99, postgis, varde
+from servers import Database, Postgis, Report, Setup, Varde, limit_memory, outside_gates, p99, postgis, varde
 
 CLIENTS_PER_CORE = 32  # Enough to saturate it.
 POOLS = (1, 2, 4, 8, 16)
@@ -252,11 +252,6 @@ class Comparison:
         )
         first, second = ([report["rate"] for report in side] for side in sides)
         self.add("The same, a second", first, second, 2)
-
-
-def limit_memory(cgroup: Path, megabytes: int) -> None:
-    limit = cgroup / "memory.max"
-    (limit if limit.exists() else cgroup / "memory.limit_in_bytes").write_text(str(megabytes << 20))
 
 
 def main() -> None:

@@ -95,6 +95,11 @@ def run(command: Sequence[object], quiet: bool = False) -> None:
     subprocess.run(list(map(str, command)), check=True, cwd="/", stdout=subprocess.DEVNULL if quiet else None)
 
 
+def limit_memory(cgroup: Path, megabytes: int) -> None:
+    limit = cgroup / "memory.max"
+    (limit if limit.exists() else cgroup / "memory.limit_in_bytes").write_text(str(megabytes << 20))
+
+
 def processor_ticks() -> tuple[int, int]:
     """Since boot: those in which a virtual machine waited for its host, and all."""
     ticks = list(map(int, Path("/proc/stat").read_text().split()[1:9]))
