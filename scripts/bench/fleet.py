@@ -5,6 +5,7 @@ A server runs a node and a floor, and samples them until it is stopped. The gene
 together, and the first of them prints each verdict. They can be run again with further steps.
 A step is `load`, or KINDS:SECONDS[:TIMES], which offers TIMES the --rate. Join kinds with +:
 
+  audition  like floor, but afterwards the generators whose hosts took over 5% of their time stand aside
   floor     the day, to servers that do no work; it sets the gates of later steps
   day       the Nordkart mix, and the office
   fixed     the day, with the same towns busy throughout
@@ -23,6 +24,7 @@ import json
 import os
 import random
 import signal
+import statistics
 import subprocess
 import sys
 import time
@@ -35,6 +37,7 @@ from typing import Any
 
 import board
 import samples
+import shares
 from national import NATIONAL_RATE, ZONES, history_check, hot_city, old_snapshot
 from rivers import wide_commits
 from servers import GATES, Report, Setup, Varde, p99, run
@@ -46,6 +49,7 @@ MOST_STOLEN, MOST_LATE = 0.05, 5  # Of a sound generator's time, and its p99 in 
 PATIENCE = 900
 LONGEST_ENDING = 120  # Seconds that a load generator gets after its last operation.
 DAYS: dict[str, list[object]] = {
+    "audition": [],
     "floor": [],
     "day": [],
     "fixed": ["--shift-seconds", 1e7],
@@ -80,9 +84,11 @@ def serve(given: argparse.Namespace) -> None:
         run([Varde.program, "--version"])
         if place == 0 and not (given.dir / "node/identity").exists():
             run([Varde.program, "init", "--data", given.dir / "node"])
+        started: list[subprocess.Popen[bytes]] = []
         for command in (node, floor):
-            programs.callback(programs.enter_context(subprocess.Popen([Varde.program, *command])).terminate)
-        for sample in samples.take_samples(f"http://{given.name}:{NODE_PORT}"):
+            started.append(programs.enter_context(subprocess.Popen([Varde.program, *command])))
+            programs.callback(started[-1].terminate)
+        for sample in samples.take_samples(f"http://{given.name}:{NODE_PORT}", started[0].pid):
             taken.append(sample)
 
 
@@ -131,7 +137,7 @@ class Generator:
         self.given = given
         self.cluster = Cluster(given)
         self.first = given.name == given.generators[0]
-        self.part = ["--part", f"{given.generators.index(given.name) + 1}/{len(given.generators)}"]
+        self.working: list[str] = given.generators
         self.records: Path = given.dir / "records"
         self.results: Path = given.results or given.dir / "results"
         self.results.mkdir(parents=True, exist_ok=True)
@@ -140,6 +146,10 @@ class Generator:
         self.present: list[str] = given.generators
         self.sound = True
         board.Board(given.bind, self.page)
+
+    @property
+    def part(self) -> list[str]:
+        return ["--part", f"{self.working.index(self.given.name) + 1}/{len(self.working)}"]
 
     def page(self, name: str) -> bytes | None:
         record = self.records / Path(name).name
@@ -180,18 +190,20 @@ class Generator:
         if self.first:
             ended = time.time()
             print(f"\n== load: {ended - began:.0f} s, {len(failed)} loaders failed; {self.cluster.census()}")
-            print(*samples.summary(self.sampled("load", began, ended), ended - began, 0), sep="\n")
+            servers = self.sampled("load", began, ended)
+            print(*samples.summary(servers, ended - began, 0), sep="\n")
+            print(*shares.report(servers, None), sep="\n")
         return not failed
 
     def load_of(self, kind: str, rate: int) -> list[object]:
         if kind == "hot":
             return hot_city(rate)
         given = self.given
-        lanes = len(given.generators) * given.threads
+        lanes = len(self.working) * given.threads
         connections = -(-TABLETS * given.rate // (NATIONAL_RATE * lanes * len(given.servers)))
         day = ["--rate", rate, "--connections", connections, *DAYS[kind]]
         day += ["--office", given.office, *given.bench_options.split()]
-        if kind == "floor":
+        if kind in {"audition", "floor"}:
             floors = ",".join(f"http://{name}:{FLOOR_PORT}" for name in given.servers)
             day += ["--floor", floors, "--reply-bytes", given.reply_bytes]
         return day
@@ -207,7 +219,7 @@ class Generator:
 
     def offer(self, step: str) -> None:
         kinds, (seconds, times) = kinds_of(step), (*step.split(":"), "1")[1:3]
-        warm_up = 0 if kinds == {"hot"} else self.given.warm_up
+        warm_up = 0 if kinds in ({"hot"}, {"audition"}) else self.given.warm_up
         earlier = set(self.records.glob("*.run"))
         with ExitStack() as beside:
             for companion in self.companions(kinds) if self.first else ():
@@ -217,13 +229,16 @@ class Generator:
             terms, before = self.meet(), samples.machine()
             if self.first:
                 print(f"\n== {step} is measured from {terms['start'] + warm_up}")
-            common = ["--records", self.records, "--seconds", seconds, "--warm-up", warm_up, *self.part]
+            common = ["--records", self.records, "--seconds", seconds, "--warm-up", warm_up]
             common += ["--start-at", terms["start"], "--seed", terms["seed"], "--threads", self.given.threads]
             common += ["--samples", 10, "--audit", 300]
             rate = round(self.given.rate * float(times))
+            loads = [self.load_of(kind, rate) for kind in kinds & {*DAYS, "hot"}]
             generators = [
-                subprocess.Popen(self.cluster.command("bench", *common, *load), stdout=subprocess.DEVNULL)
-                for load in (self.load_of(kind, rate) for kind in kinds & {*DAYS, "hot"})
+                subprocess.Popen(
+                    self.cluster.command("bench", *common, *self.part, *load), stdout=subprocess.DEVNULL
+                )
+                for load in (loads if self.given.name in self.working else [])
             ]
             if self.first and self.given.meanwhile:
                 time.sleep(max(terms["start"] + warm_up - time.time(), 0))
@@ -236,10 +251,14 @@ class Generator:
             mine = [record.name for record in set(self.records.glob("*.run")) - earlier]
             brought = self.meet([mine, samples.stolen([before, samples.machine()])])["brought"]
         records = {name: theirs for name, (theirs, _) in brought.items()}
-        for name, (_, stolen) in brought.items():
-            if stolen > MOST_STOLEN:
-                print(f"the host of {name} took {stolen:.0%} of its time, which counts as latency")
-        found, wanted = sum(map(len, records.values())), len(generators) * len(self.given.generators)
+        stolen = {name: share for name, (_, share) in brought.items() if name in self.working}
+        if kinds == {"audition"}:
+            self.keep_the_soundest(stolen)
+            return
+        for name, share in stolen.items():
+            if share > MOST_STOLEN:
+                print(f"the host of {name} took {share:.0%} of its time, which counts as latency")
+        found, wanted = sum(map(len, records.values())), len(loads) * len(self.working)
         if found < wanted:
             print(f"FAILED: only {found} of {wanted} load generators left a record of {step}")
             self.sound = False
@@ -247,9 +266,15 @@ class Generator:
             with self.carrying_on():
                 self.sound &= self.judge(step, records)
 
+    def keep_the_soundest(self, stolen: dict[str, float]) -> None:
+        """Half of them at least. One starved generator of fifty would decide every p99."""
+        limit = max(MOST_STOLEN, statistics.median_high(stolen.values()))
+        self.working = [name for name in self.working if stolen.get(name, 1) <= limit]
+        print(f"{len(self.working)} generators go on; their hosts took up to {limit:.0%} of their time")
+
     def sampled(self, step: str, first: float, last: float) -> dict[str, list[samples.Sample]]:
-        with ThreadPoolExecutor(32) as pool:
-            pages = pool.map(lambda name: board.read(name, f"{first}-{last}", 3), self.given.servers)
+        with ThreadPoolExecutor(96) as pool:
+            pages = pool.map(lambda name: board.read(name, f"{first}-{last}", 8), self.given.servers)
         servers = {
             name: json.loads(page) for name, page in zip(self.given.servers, pages, strict=True) if page
         }
@@ -281,9 +306,10 @@ class Generator:
             print("this floor sets no gates, since the generators were late")
         elif step.startswith("floor") and report["offered"] < 1.01 * self.given.rate:
             (self.results / f"{began}-floor-gates.json").write_text(json.dumps(report))
-        servers = self.sampled(step, began, timeline[-1]["time"] + 1)
+        servers = self.sampled(step, began, began + round(report["seconds"]))
         operations = 0 if step.startswith("floor") else report["operations"]
         print(*samples.summary(servers, report["seconds"], operations), sep="\n")
+        print(*shares.report(servers, report["operations"] / report["seconds"]), sep="\n")
         gates, saturated = self.gates(), samples.saturated_by_second(servers)
         outside = [second for second in timeline if any(p99(second, kind) > gates[kind] for kind in gates)]
         passed = all(p99(report, kind) <= gates[kind] for kind in gates)
@@ -329,7 +355,7 @@ def main() -> None:
     parser.add_argument("--generators", nargs="+", required=True, help="their names")
     parser.add_argument("--dir", type=Path, required=True, help="for a node's data, or a generator's records")
     parser.add_argument("--results", type=Path, help="for reports and samples [DIR/results]")
-    default_steps = ["load", "floor:60", "day:600", "failures:180"]
+    default_steps = ["load", "audition:20", "floor:60", "day:600", "failures:180"]
     parser.add_argument("--steps", nargs="+", type=step_of, default=default_steps, help="[%(default)s]")
     parser.add_argument("--meanwhile", help="a program that causes faults; it gets each step as it begins")
     parser.add_argument("--victims", nargs="+", help="servers that will fail; they coordinate wide commits")

@@ -1,6 +1,7 @@
 """What each server of a benchmark uses, second by second, and what that says about a run."""
 
 import json
+import os
 import statistics
 import time
 from collections.abc import Callable, Iterator
@@ -27,8 +28,17 @@ METRICS = {
     "grants": "varde_grants_asked_total",
     "syncs": "varde_log_write_seconds_count",
     "proposals": "varde_proposals_total",
+    "received": "varde_peer_received_bytes_total",
+    "leaders": "varde_leaders",
+    "sync_seconds": "varde_log_write_seconds_sum",
+    "searches": 'varde_request_seconds_count{kind="search"}',
+    "quick_searches": 'varde_request_seconds_bucket{kind="search",le="0.025"}',
+    "search_seconds": 'varde_request_seconds_sum{kind="search"}',
+    "commits": 'varde_request_seconds_count{kind="write"}',
+    "commit_seconds": 'varde_request_seconds_sum{kind="write"}',
 }
 SATURATED = 0.95
+TICKS = os.sysconf("SC_CLK_TCK")  # In a second.
 
 
 def packets() -> int:
@@ -41,14 +51,33 @@ def packets() -> int:
 
 def machine() -> Sample:
     ticks = [int(field) for field in Path("/proc/stat").read_text().split(maxsplit=9)[1:9]]
-    return {"time": time.time(), "ticks": sum(ticks), "idle": ticks[3] + ticks[4], "stolen": ticks[7]}
+    spare = {"idle": ticks[3] + ticks[4], "iowait": ticks[4], "stolen": ticks[7]}
+    return {"time": time.time(), "ticks": sum(ticks)} | spare
 
 
-def take_samples(url: str) -> Iterator[Sample]:
+def threads(node: int) -> Sample:
+    """Ticks of a node's threads, by their job. Nothing, if one ends meanwhile."""
+    spent = dict.fromkeys(("loop_user", "loop_kernel", "loop_queued", "log", "background"), 0.0)
+    try:
+        for task in Path(f"/proc/{node}/task").iterdir():
+            name, _, rest = (task / "stat").read_text().partition("(")[2].rpartition(")")
+            user, kernel = map(int, rest.split()[11:13])
+            if name.startswith("lane"):
+                spent["loop_user"] += user
+                spent["loop_kernel"] += kernel
+                spent["loop_queued"] += int((task / "schedstat").read_text().split()[1]) / 1e9 * TICKS
+            else:
+                spent["log" if name == "log" else "background"] += user + kernel
+    except (FileNotFoundError, ProcessLookupError):
+        return {}
+    return spent
+
+
+def take_samples(url: str, node: int) -> Iterator[Sample]:
     """Counters of the machine, and of its node while that answers."""
     while True:
         time.sleep(1 - time.time() % 1)
-        sample = machine() | {"packets": packets()}
+        sample = machine() | threads(node) | {"packets": packets(), "sampler": time.process_time() * TICKS}
         lines = (fetch(f"{url}/metrics", timeout=0.8) or b"").decode().splitlines()
         values = dict(line.rsplit(" ", 1) for line in lines if line[0] != "#")
         yield sample | {name: float(values[metric]) for name, metric in METRICS.items() if metric in values}

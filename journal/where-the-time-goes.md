@@ -1,0 +1,120 @@
+# Where the time goes
+
+One table for each state of the main job that has been run at full size, the oldest first. `scripts/bench/fleet.py` prints the figures.
+
+## 0.5.0
+
+An independent tester (a model) made these runs and this table. It ran f164fdd2 on 120 and on 450 one-core machines with 4 GiB each, in three zones, with 200 million lean features. 1,000 machines could not be had.
+It used `scripts/bench/fleet.py` and the plain build, with 14 and 50 four-core generators. Each column is one run. **No checked answer was wrong in any of them.**
+
+**The cluster carries what its busiest few machines carry.** With 3.75 times the machines, three times the day gives waits of 13 s while a third of the median machine is idle.
+
+### The tables
+
+Shares are of the median machine, from `/proc/stat` and each thread's counters. *Network* is the rest of the busy time, mostly the tunnel that these machines send through. For the floor it includes the floor's own process.
+
+| | 120: floor | 120: the day | 120: 1.5 days | 120: three failures | 450: the day | 450: floor, 3 days | 450: 3 days | 450: 5 days |
+| --- | --: | --: | --: | --: | --: | --: | --: | --: |
+| Seconds | 30 | 125 | 30 | 110 | 65 | 15 | 45 | 45 |
+| Offered, thousands a second | 68 | 68 | 102 | 93 | 68 | 204 | 204 | 340 |
+| Operations failed ‡ | 0 | 0 | 0 | **33,722** | 0 | 0 | 49 | **228,879** |
+| Requests sent again, thousands | 0 | 6 | 16 | 416 | 3 | 0 | **1,042** | 2,470 |
+| Search p50; p99, ms | 5; 631 † | 8; 664 † | 26; 8,913 † | 69; 31,719 † | 2.3; 28 | 2.1; 54 | 5.7; **12,583** | 4,981; 29,884 † |
+| Fix p50; p99, ms | 10; 811 † | 37; 918 † | 87; 9,437 † | 160; 36,700 † | 7.4; 58 | 4.1; 95 | 31; 15,073 | 5,177; 46,662 † |
+| Computing: the loop's own code, and background jobs, % | 1 | 17 | 22 | 23 | 6 | 1 | 14 | 14 |
+| Sending: the loop in the kernel, and the network, % | 26 | 38 | 44 | 45 | 18 | 23 | 40 | 41 |
+| Disk: the log's thread, and idle on I/O, % | 0 | 2 | 1 | 1 | 1 | 0 | 1 | 1 |
+| Taken by the machine's host, % | 8 | 12 | 17 | 20 | 3 | 2 | 8 | 10 |
+| Idle, waiting for requests, % | 61 | 30 | 15 | 10 | 71 | 73 | 35 | 34 |
+| The loop was runnable but waited for the core, % | 1 | 26 | 39 | 44 | 5 | 0 | 26 | 29 |
+| Mean search at its node, ms: the median machine; 90%; the last | | 3; 7; 35 | 9; 23; 77 | 38; 112; 318 | 0.7; 1.2; 21 | | 33; 150; 831 | 27; 342; 592 |
+| Mean write, likewise | | 23; 33; 121 | 42; 86; 2,648 | 82; 252; 972 | 4; 6; 32 | | 49; 289; 1,826 | 67; 520; 1,692 |
+| The most asked machine, over the mean, in every fifth second | 1.0 | 1.7 to 3.0 | 1.6 to 1.8 | 1.8 to 2.6 | **4.4 to 5.3** | 1.0 | 3.2 to 4.8 | 2.1 to 2.7 |
+| Machines saturated, in every fifth second | 0 | 0 to 11 | 6 to 58 | 26 to 76 | 0 to 1 | 0 | **16 to 65** | 61 to 96 |
+| Links of the median node | | 134 | 140 | 135 | 294 | | **478** | 476 |
+
+† Generators were seconds late, or lost up to half of their time to their hosts, so these waits overstate the cluster's. **The runs on 120 machines say nothing about the gates.** The figures at the nodes do not depend on the generators' clocks.
+At three days on 450 they were 0.6 s late at p99. The shares at five days include 25 s of draining. A second floor on 120 had a search p99 of 2,523 ms.
+
+‡ Of the two large counts, 33,155 and 203,811 were never started, since the generator had too many under way.
+
+**The limit** is the floor: a server that does no work, under the same requests on the same machines. It leaves out replication.
+*Machine time* is the sum of the loop, log, background and network shares, each of the median machine, so it leaves out what the hosts took and the sampler. An operation takes 990 µs of it on 120, against the floor's 460. At three days on 450 it takes 1,210 against 500. That is **2.2 and 2.4 times the limit.** The median of busy time less the median that hosts took would give 1.8 on 120; use the first way. Varde's own threads took 350 to 520 µs of it.
+
+| Loading the map | Seconds | Half of the machines were done | 90% | The last | The median machine idle |
+| --- | --: | --: | --: | --: | --: |
+| 120 machines | 105 | 98 | 102 | 104 | 44% |
+| 450 machines | 47 | 43 | 45 | 47 | 67% |
+
+### Why the last were last
+
+The slowest tenth are the machines with most searches of over 25 ms.
+
+| The median machine; the mean of the slowest tenth | 120: the day | 120: three failures | 450: the day | 450: 3 days |
+| --- | --- | --- | --- | --- |
+| Taken by its host, % | 12; 23 | 20; 25 | 3; 13 | 8; 17 |
+| Requests a second | 641; 530 | 900; 1,042 | 149; 211 | 499; 662 |
+| KB a second to peers | 1,053; 1,167 | 1,872; 2,680 | 243; 464 | 1,245; 2,881 |
+| A sync, ms | 1.8; 3.6 | 3.8; 12.7 | 0.8; 1.8 | 1.8; 11.4 |
+
+- **Under the day the last were slower machines.** They had shed only a sixth of their requests, and kept 178 leaders against 230.
+- **Under more load they had more work, and then waited for each other.** At three days the median machine was a third idle, yet its mean search took 33 ms, against 0.7 at one day. We infer that it waited for saturated peers.
+- **All but the largest towns have about 32 shards, whatever the cluster's size.** The busiest town takes 18% of the traffic. [spreading.md](spreading.md) goes on from here.
+- **Relief fed the trouble.** On 450 machines, in about seven minutes and with the load, the log of the catalogue's leader named 12,000 moves, which is a part of those that it began. 2,889 were for a saturated leader and 2,091 for slow hosts. At five days, many errors named shards without a leader, though no node was stopped.
+- **The catalogue is a second limit.** At five days, 13,198 steps of long edits got "shard 0 has too many writes waiting", and 10,085 ran out of time waiting for it. Its leader's background thread, which plans, took 27% of its core at one day.
+- **Each step began from rest,** with a warm-up of 20 s in which all its long edits opened. That is harsher than a real morning, and part of the cause. At three days the backlog was shrinking when the run ended.
+- **The office missed its 250 ms in every run.** On 450 machines at one day, a workspace took 199 ms at the median and a schema 174.
+
+Under the three failures there were two power cuts, a pause and a partition. A history of 6,243 requests kept every promise, though 22% of them got no answer or were refused as unavailable.
+The pinned snapshot did not change, and the locks of 91 cut-off wide commits were free within 5.4 s.
+
+### One machine
+
+`scripts/bench/ops_per_cpu.py` on an idle 32-core machine, in turn with the baseline 075b0de, both plain builds: 10,510, 11,678 and 11,925 operations a CPU-second, against 5,960, 6,217 and 7,338.
+
+`scripts/bench/compare.py --only gates` with the tuned build, three cores each, on a quiet machine. One trial of 120 s at each rate, in two runs:
+
+| | Passed | Missed (search p99, ms) |
+| --- | --- | --- |
+| Varde | 17,000 | 18,200 (28); 20,600 (1,262); 22,100 (614); 23,800 (5,833) |
+| PostGIS | 3,000, twice; 3,200 | 3,300 (12); 3,500 (36) |
+
+That is **5.3 times** PostGIS. The trials that missed by most did 7,400 to 8,100 operations a CPU-second, so this machine was slower than the one above, or a longer run costs more.
+
+## Finer cuts, and teams kept apart
+
+450 one-core machines and 50 four-core generators, 200 million lean features in 31,472 shards, the plain build. It is 0.5.0 with [the new layout](spreading.md) and the clients' budget for resends.
+1,000 machines cannot be had. One run of each, after a warm-up of 30 s. **None of 92,578 checked answers was wrong.** The visit cost 154 core-hours.
+
+| | Floor, 3 days | 3 days | 0.5.0, 3 days, on other machines |
+| --- | --: | --: | --: |
+| Seconds | 15 | 125 | 45 |
+| Operations failed | 0 | 2,028 | 49 |
+| Requests sent again, % | 0 | 2.0 | 11 |
+| Search p50; p99, ms | 2.3; 56 | 3.7; **1,278** † | 5.7; 12,583 |
+| Fix p50; p99, ms | 4.4; 101 | 17; 2,163 † | 31; 15,073 |
+| Computing, % of the median machine | 1 | 12 | 14 |
+| Sending | 22 | 36 | 40 |
+| Disk | 0 | 2 | 1 |
+| Taken by its host | 2 | 3 | 8 |
+| Idle, waiting for requests | 75 | 46 | 35 |
+| Machine time for an operation, µs | 495, **the limit** | 1,072 | 1,210 |
+| Mean search at its node, ms: the median machine; 90%; the last | | 3.4; 16; 572 | 33; 150; 831 |
+| Mean write, likewise | | 15; 27; 334 | 49; 289; 1,826 |
+| The most asked machine over the mean | | 2.2 to 3.3 | 3.2 to 4.8 |
+| Machines saturated: in the first 20 s; afterwards | | 7 to 32; 0 to 8 | 16 to 65 |
+
+† The hosts of half the generators took over 5% of their time, and one lost 52%. From second 25, only 0.7% of searches took over 25 ms at their nodes, while the generators still saw a p99 of up to 4.6 s. We infer that most of that was theirs.
+The shares of this run include 25 s after its end, so they are up to a sixth too low. Under load the median machine was 55 to 66% busy.
+
+The map loaded in 63 s. Half of the machines were done after 61 s, 90% after 62.
+
+**Why the last were last.** The run began with the backlog of its warm-up, in which 9,000 long edits opened. After that, by machine and second:
+
+| The machine was busy | Share of all such seconds, % | Its host took, % | Requests a second | KB a second to peers | Searches over 25 ms, % | Share of all slow searches, % |
+| --- | --: | --: | --: | --: | --: | --: |
+| Under 70% | 86 | 1 to 5 | 410 to 560 | 750 to 980 | 0.3 to 0.5 | 45 |
+| 70 to 90% | 13 | 12 to 23 | 550 to 600 | 1,260 to 1,770 | 1 to 4 | 32 |
+| Over 90% | 1 | 26 to 29 | 540 to 590 | 3,560 to 4,100 | 9 to 20 | 23 |
+
+So **the last were slower machines more often than busier ones,** and they were also sending copies, which the planner had ordered to relieve them. Followers answered only 2% of searches.
