@@ -12,7 +12,8 @@ constexpr double kStrain = 8000;          // Of a core's worth of load, on a hos
 constexpr double kLoadNoise = 0.1;        // Of that, so much must be gained.
 // Of having two shards that are next to each other on the curve: to lead both, one, or neither.
 constexpr double kLeadingBoth = 24, kLeadingOne = 4, kFollowingBoth = 1;
-constexpr double kLocalSide = 14;  // Gained where a leader can read across a whole side of its shard.
+constexpr double kHoldingBoth = 16;  // In place of the last two, where teams are kept apart.
+constexpr double kLocalSide = 14;    // Gained where a leader can read across a whole side of its shard.
 constexpr double kSlowLeader = 200;
 
 constexpr double kFollowerShare = 0.1;  // Of a shard's load.
@@ -33,14 +34,6 @@ double unevenness(double count, double more, double mean) {
   const double band = mean * kTolerance;
   const auto at = [&](double value) { return square(std::max(0.0, std::abs(value - mean) - band)); };
   return (at(count + more) - at(count)) / std::max(1.0, band);
-}
-
-double company(const Seat& seat, bool leads) {
-  if (leads)
-    return kLeadingBoth * seat.led.nearness + kLeadingOne * seat.followed.nearness -
-           kLocalSide * seat.followed.border;
-  return kLeadingOne * seat.led.nearness + kFollowingBoth * seat.followed.nearness -
-         kLocalSide * seat.led.border;
 }
 
 // The load of the requests that a move sends astray. A larger cluster has more clients, and a fuller one
@@ -64,8 +57,10 @@ void Weight::put_on(Seat& seat, bool leads, int sign) const {
   seat.leaders += leads ? sign : 0;
 }
 
-Cost::Cost(const Ring& ring)
-    : mean_load_(ring.mean_at_work(&Seat::load)),
+Cost::Cost(const Ring& ring, bool keeps_teams_apart)
+    : leading_one_(keeps_teams_apart ? kHoldingBoth : kLeadingOne),
+      following_both_(keeps_teams_apart ? kHoldingBoth : kFollowingBoth),
+      mean_load_(ring.mean_at_work(&Seat::load)),
       mean_size_(ring.mean(&Seat::size)),
       mean_leaders_(ring.mean(&Seat::leaders)),
       detours_(detours(ring.size(), mean_load_)),
@@ -73,9 +68,17 @@ Cost::Cost(const Ring& ring)
              .load = ring.least(&Seat::load),
              .leaders = ring.least(&Seat::leaders)} {}
 
+double Cost::of_company(const Seat& seat, bool leads) const {
+  if (leads)
+    return kLeadingBoth * seat.led.nearness + leading_one_ * seat.followed.nearness -
+           kLocalSide * seat.followed.border;
+  return leading_one_ * seat.led.nearness + following_both_ * seat.followed.nearness -
+         kLocalSide * seat.led.border;
+}
+
 double Cost::of_replica(const Weight& shard, const Seat& seat, bool leads) const {
   const double any = kCopy * unevenness(seat.size, shard.size, mean_size_) +
-                     strain(seat.load, shard.load * (leads ? 1 : kFollowerShare)) + company(seat, leads);
+                     strain(seat.load, shard.load * (leads ? 1 : kFollowerShare)) + of_company(seat, leads);
   if (!leads) return any;
   return any + unevenness(seat.leaders, 1, mean_leaders_) +
          (seat.slow ? kSlowLeader + kStrain * shard.load : 0);

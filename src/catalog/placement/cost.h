@@ -2,8 +2,9 @@
 // than their price, so the total falls with each, and a steady cluster comes to rest.
 //
 // A host adds four terms: for its load, for having more or less than its share of replicas, the same for
-// leaders, and for shards that lie near each other on the map and so will be busy together. It takes one away
-// for following a shard that adjoins one that it leads, since it can then answer searches of both.
+// leaders, and for shards that lie near each other on the map and so will be busy together. Unless teams
+// are kept apart (grain.h), it takes one away for following a shard that adjoins one that it leads, since it
+// can then answer searches of both.
 #pragma once
 
 #include "catalog/placement/ring.h"
@@ -23,7 +24,7 @@ struct Weight {
 
 class Cost {
  public:
-  explicit Cost(const Ring& ring);
+  Cost(const Ring& ring, bool keeps_teams_apart);
 
   // Of giving the shard to a host whose totals leave it out.
   [[nodiscard]] double of_replica(const Weight& shard, const Seat& seat, bool leads) const;
@@ -35,6 +36,9 @@ class Cost {
   static double of_a_stranger(const Weight& shard);
 
  private:
+  [[nodiscard]] double of_company(const Seat& seat, bool leads) const;
+
+  double leading_one_, following_both_;
   double mean_load_, mean_size_, mean_leaders_, detours_;
   Seat ideal_;
 };

@@ -107,7 +107,11 @@ class Chart {
 
 }  // namespace
 
-size_t breadth(size_t hosts) { return std::clamp<size_t>(hosts, 4, kHostsOfTheBroadest) - 3; }
+size_t breadth(size_t hosts) {
+  constexpr size_t kHostsToAShard = 8;
+  return std::max(std::clamp<size_t>(hosts, 4, 35) - 3,
+                  std::min(hosts, kHostsOfTheBroadest) / kHostsToAShard);
+}
 
 uint64_t finest(uint64_t features, size_t hosts) {
   return std::max<uint64_t>(kFinest,

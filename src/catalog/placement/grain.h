@@ -33,9 +33,15 @@ size_t hosts_to_cut_for(const auto& nodes) {
 }
 
 // Over how many shards, on different hosts, each place is spread. One, where every host has nearly all of
-// the map anyway.
+// the map anyway. The busiest place has the same share of the traffic in any cluster, so this grows with the
+// hosts (journal/spreading.md).
 size_t breadth(size_t hosts);
-inline constexpr size_t kBroadest = 32, kHostsOfTheBroadest = kBroadest + 3;
+inline constexpr size_t kHostsOfTheBroadest = 1024;
+
+// Whether there are hosts enough to give the followers of a place's shards no other part in it. They then
+// have room for its searches. In a smaller cluster a leader rather follows the shards that adjoin its own,
+// which saves messages.
+constexpr bool keeps_teams_apart(size_t hosts) { return hosts >= 64; }
 
 // In features: kFinest, unless that could make too many shards.
 uint64_t finest(uint64_t features, size_t hosts);

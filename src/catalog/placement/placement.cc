@@ -13,7 +13,7 @@ namespace varde::catalog::placement {
 namespace {
 
 constexpr double kMostHiddenDemand = 5;
-constexpr size_t kFewShardsToAHost = 8;
+constexpr size_t kFewShardsToAHost = 8, kFurthestHuddle = 8;
 constexpr float kNotableBorder = 0.4;
 
 // A move stalls its shard for a few log rounds, so moving little of a host's load at a time keeps moves out
@@ -71,9 +71,11 @@ class Planner {
     for (const Host& host : cluster.hosts) (host.leaving ? lost : nodes).insert(node_of(host.id));
     const size_t hosts = grain::hosts_to_cut_for(nodes.size(), ring_.size());
     span_ = std::clamp<size_t>(hosts, 1, grain::breadth(hosts) * 3 / 2);
+    apart_ = grain::keeps_teams_apart(hosts);
     // A small cluster has every shard on nearly every host, and few searches cross the borders of few shards.
     const bool is_finely_cut = span_ > 1 && cluster.groups.size() > kFewShardsToAHost * hosts;
-    borders_ = is_finely_cut ? borders_of(cluster.groups) : std::vector<Borders>(cluster.groups.size());
+    borders_ =
+        is_finely_cut && !apart_ ? borders_of(cluster.groups) : std::vector<Borders>(cluster.groups.size());
     shards_.reserve(cluster.groups.size());
     for (const Group& group : cluster.groups) {
       Shard& shard = shards_.emplace_back(
@@ -94,7 +96,7 @@ class Planner {
       if (host.other_load) seat.load = seat.measured = std::max(0.0, seat.measured + *host.other_load);
     }
     repair_share_ = share_of_wide_repair(ring_.mean_at_work(&Seat::measured) + ring_.mean(&Seat::overhead));
-    cost_.emplace(ring_);
+    cost_.emplace(ring_, apart_);
     const double mean = ring_.mean_at_work(&Seat::load),
                  emptiest = ring_.least(&Seat::size) / ring_.mean(&Seat::size);
     mean_load_ = mean;
@@ -505,9 +507,15 @@ class Planner {
     improving_ = false;
   }
 
-  // As the pieces of a town are when it has just been cut. They are of no use until they have spread.
+  // As the pieces of a town are when it has just been cut, or when the cluster was smaller. They are of no
+  // use until they have spread.
   [[nodiscard]] bool is_huddled(const Shard& shard) const {
-    return std::ranges::count(around(shard, span_ / 3), shard.leader, &Shard::leader) > 3;
+    const std::span near = around(shard, std::min(span_ / 3, kFurthestHuddle));
+    if (!apart_) return std::ranges::count(near, shard.leader, &Shard::leader) > 3;
+    ptrdiff_t shared = -std::ssize(shard.team);
+    for (const Shard& other : near)
+      shared += std::ranges::count_if(other.team, [&](const Seat* seat) { return has(shard.team, seat); });
+    return shared >= std::ssize(shard.team);
   }
 
   // The catalogue moves only for repair. So does a shard with a member in trouble, unless its leader cannot
@@ -570,6 +578,7 @@ class Planner {
   bool loss_is_wide_ = false;
   double copying_ = 0;  // The moves that copy. Empty shards count for less.
   double relieve_above_ = 0;
+  bool apart_ = false;
   size_t span_ = 1;  // Shards this far apart on the curve are seldom in one place.
   Ring ring_;
   std::vector<Borders> borders_;

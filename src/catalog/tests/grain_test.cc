@@ -48,6 +48,10 @@ TEST_F(GrainTest, NoShardHoldsMuchOfAnyTownAndCitiesAreNotCutAsFinelyAsVillages)
   EXPECT_LT(made.size(), 60 * towns_.size());
 }
 
+TEST_F(GrainTest, ALargerClusterSpreadsATownMoreWidely) {
+  EXPECT_LE(most_together(towns_[3], cuts(1000)), most_together(towns_[3], cuts(120)) / 3);
+}
+
 TEST_F(GrainTest, AGrownClusterGetsMuchTheSameCutsAsALoadAndALoadGetsNoMore) {
   const auto with_further = [&](std::vector<Key> made) {
     std::vector<KeyRange> shards(1);

@@ -155,6 +155,47 @@ TEST_F(PlacementTest, NeighboursOnTheMapAreLedAndHeldByDifferentHosts) {
   EXPECT_GT(all_holders, 3 * kShards * 9 / 10);
 }
 
+// A town is a square of shards.
+class Towns : public PlacementTest {
+ protected:
+  static constexpr size_t kShards = 4096, kTown = 16, kCellBits = 20;
+
+  Towns() {
+    add_nodes(120);
+    add_shards(kShards);
+    for (Group& group : cluster_.groups) group.keys = {(group.id - 1) << kCellBits, group.id << kCellBits};
+    settle(500);
+  }
+  [[nodiscard]] double hosts_to_a_town() const {
+    double all = 0;
+    for (size_t first = 0; first < kShards; first += kTown) {
+      std::set<HostId> holders;
+      for (const Group& group : std::span(cluster_.groups).subspan(first, kTown))
+        holders.insert(group.replicas.begin(), group.replicas.end());
+      all += static_cast<double>(holders.size());
+    }
+    return all * kTown / kShards;
+  }
+};
+
+TEST_F(Towns, HaveNearlyEveryReplicaOnAHostOfItsOwn) {
+  EXPECT_GT(hosts_to_a_town(), 0.9 * 3 * kTown);
+  EXPECT_LE(most_peers(), 6);
+}
+
+TEST_F(Towns, SpreadInABusyClusterIfTheirShardsShareTeams) {
+  std::ranges::sort(cluster_.groups, {}, &Group::replicas);
+  for (size_t first = 0, other = 0; first < kShards; first += 2) {
+    other = first + 2 * (Random(first).next() % ((kShards - first) / 2));
+    std::swap_ranges(&cluster_.groups[first], &cluster_.groups[first] + 2, &cluster_.groups[other]);
+  }
+  for (Group& group : cluster_.groups) group.bytes = 1 << 20;
+  for (Host& each : cluster_.hosts) each.other_load = 0.4;
+  ASSERT_LT(hosts_to_a_town(), 0.5 * 3 * kTown);
+  settle(500);
+  EXPECT_GT(hosts_to_a_town(), 0.8 * 3 * kTown);
+}
+
 TEST_F(PlacementTest, ALeaderFollowsManyOfTheShardsThatAdjoinItsOwnAndKeepsFewPeers) {
   constexpr uint32_t kSide = 64, kCellBits = 20;
   add_nodes(60);
@@ -216,7 +257,8 @@ TEST_F(PlacementTest, OneNewNodeAmongManyTakesItsShare) {
   add_shards(4000);
   settle();
   add_nodes(1);
-  EXPECT_LE(settle(), 3 * 100);  // Its neighbours give, and are refilled by theirs.
+  // Its neighbours give, and are refilled by theirs. Keeping teams apart takes some more.
+  EXPECT_LE(settle(), 450);
   EXPECT_GE(replicas().first, 85);
 }
 
