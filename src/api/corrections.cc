@@ -1,6 +1,7 @@
 #include "api/corrections.h"
 
 #include "base/numbers.h"
+#include "base/promptness.h"
 #include "catalog/admin.h"
 #include "catalog/routing/lead_changes.h"
 
@@ -17,10 +18,16 @@ void correct_route(const Call& call, HttpResponse& response) {
   response.headers.emplace_back("Varde-Route", fmt::format("{:016x} {:016x} {}", route->keys.begin,
                                                            route->keys.end, route->leader.url));
   response.headers.emplace_back("Varde-Thread", std::to_string(route->leader.lane));
-  std::string readers;
+  std::string list;
   for (const auto& [url, lane] : route->followers)
-    fmt::format_to(std::back_inserter(readers), "{}{} {}", readers.empty() ? "" : " ", url, lane);
-  if (!readers.empty()) response.headers.emplace_back("Varde-Readers", std::move(readers));
+    fmt::format_to(std::back_inserter(list), "{}{} {}", list.empty() ? "" : " ", url, lane);
+  if (!list.empty())
+    response.headers.emplace_back(route->popular ? "Varde-Readers" : "Varde-Followers", std::move(list));
+}
+
+void state_load(const Call& call, HttpResponse& response) {
+  if (const StatedLoad load = to_state(call.admin.load()); load > 0 && call.header("varde-near"))
+    response.headers.emplace_back("Varde-Load", std::to_string(load));
 }
 
 void list_changes(const Call& call, std::string_view after, HttpResponse& response) {
@@ -46,6 +53,7 @@ void list_changes(const Call& call, std::string_view after, HttpResponse& respon
 void correct_routes(const Call& call, HttpResponse& response) {
   if (call.is_stranger) return;
   correct_route(call, response);
+  state_load(call, response);
   if (const auto after = call.header("varde-changes"); after && response.status < 400)
     list_changes(call, *after, response);
 }

@@ -14,7 +14,20 @@ constexpr Duration kHarmlessDelay = 1ms;
 constexpr Duration kLeastHedge = 35ms;
 constexpr double kClearlySlower = 1.5;
 
+constexpr Duration kLoadLifetime = 3s;
+constexpr int kHarmlessLoad = 60, kClearlyBusier = 8;
+// Of a leader's searches, for each point of load. With more, loads that are heard late would swing.
+constexpr double kSharePerPoint = 0.02;
+constexpr double kLargestShare = 0.9;  // The rest bring news of the leader.
+
 }  // namespace
+
+void Promptness::note_load(StatedLoad load, Instant now) {
+  load_ = load;
+  stated_at_ = now;
+}
+
+StatedLoad Promptness::load(Instant now) const { return now < stated_at_ + kLoadLifetime ? load_ : 0; }
 
 void Promptness::ask(Instant now) {
   if (unanswered_++ == 0) owes_since_ = now;
@@ -47,17 +60,38 @@ void ReaderChoice::note_reply(Duration took, Instant now) {
 
 Duration ReaderChoice::prompt() const { return std::max(2 * quickest_, kHarmlessDelay); }
 
+bool ReaderChoice::has_room(StatedLoad load) { return load <= kHarmlessLoad; }
+
+size_t ReaderChoice::choose(std::span<const Replica> replicas, bool popular, Random& random) const {
+  const size_t chosen = choose_by_load(replicas, random);
+  return chosen == 0 && popular ? choose_by_delay(replicas, random) : chosen;
+}
+
+size_t ReaderChoice::choose_by_load(std::span<const Replica> replicas, Random& random) const {
+  const Replica& leader = replicas.front();
+  if (has_room(leader.load)) return 0;
+  double drawn = random.unit();
+  for (size_t i = 1; i < replicas.size(); ++i) {
+    const auto [delay, load] = replicas[i];
+    const int excess = leader.load - std::max(load + kClearlyBusier, kHarmlessLoad);
+    if (excess <= 0 || delay > kHiccup + std::max(leader.delay, prompt())) continue;
+    drawn -= std::min(kSharePerPoint * excess, kLargestShare / static_cast<double>(replicas.size() - 1));
+    if (drawn < 0) return i;
+  }
+  return 0;
+}
+
 // A share goes by the inverse square of the delay. A follower's fades in as the leader falls behind it, so
 // that many callers who decide at once do not all leap.
-size_t ReaderChoice::choose(std::span<const Duration> delays, Random& random) const {
-  const Duration leader = delays.front();
+size_t ReaderChoice::choose_by_delay(std::span<const Replica> replicas, Random& random) const {
+  const Duration leader = replicas.front().delay;
   if (is_prompt(leader)) return 0;
   size_t chosen = 0;
   double total = 1;
-  for (size_t i = 1; i < delays.size(); ++i) {
-    const double lead = 1 - std::max(prompt() * 1.0, delays[i] * kClearlySlower) / leader;
+  for (size_t i = 1; i < replicas.size(); ++i) {
+    const double lead = 1 - std::max(prompt() * 1.0, replicas[i].delay * kClearlySlower) / leader;
     if (lead <= 0) continue;
-    const double ratio = leader * 1.0 / std::max(delays[i], prompt()), share = lead * ratio * ratio;
+    const double ratio = leader * 1.0 / std::max(replicas[i].delay, prompt()), share = lead * ratio * ratio;
     total += share;
     if (random.chance(share / total)) chosen = i;
   }

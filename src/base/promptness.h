@@ -1,10 +1,12 @@
-// Which replica of a shard to ask, judged only by how promptly each has answered. So one rule avoids a hot
-// core, a slow machine, a long wire and a dead host. Both a client and a node that forwards use it.
+// Which replica of a shard to ask. Both a client and a node that forwards use it.
 //
-// The leader gets every search while it is prompt: its answer is the newest, needs no grant, and keeps one
-// cache warm instead of three.
+// The leader gets every search while it has room and is prompt: its answer is the newest, needs no grant, and
+// keeps one cache warm instead of three. The load that hosts state moves searches before a queue has formed,
+// and one reply is enough to tell it. How promptly they answer also shows a long wire or a dead host, but
+// only to a caller that asks often (journal/spreading.md).
 #pragma once
 
+#include <algorithm>
 #include <span>
 
 #include "base/random.h"
@@ -12,9 +14,20 @@
 
 namespace varde {
 
+// In percent of a processor. A host states none below kRoomyLoad.
+using StatedLoad = uint8_t;
+inline constexpr StatedLoad kRoomyLoad = 50;
+constexpr StatedLoad to_state(double load) {
+  const auto percent = static_cast<StatedLoad>(std::clamp(100 * load, 0.0, 100.0));
+  return percent < kRoomyLoad ? 0 : percent;
+}
+
 // Of one host.
 class Promptness {
  public:
+  void note_load(StatedLoad load, Instant now);
+  [[nodiscard]] StatedLoad load(Instant now) const;  // The last that it stated, unless that is long ago.
+
   void ask(Instant now);
   // Ends an ask(). `replied` is false if the caller stopped waiting, or the request failed.
   void end(Instant sent, Instant now, bool replied);
@@ -25,7 +38,8 @@ class Promptness {
   [[nodiscard]] Duration remembered(Instant now) const;
 
   Duration usual_{};
-  Instant sampled_at_, owes_since_;
+  Instant sampled_at_, owes_since_, stated_at_;
+  StatedLoad load_ = 0;
   size_t unanswered_ = 0;
 };
 
@@ -35,13 +49,23 @@ class ReaderChoice {
   void note_reply(Duration took, Instant now);
 
   [[nodiscard]] bool is_prompt(Duration delay) const { return delay <= prompt(); }
-  // An index into the replicas' delays, of which the leader's is the first.
-  size_t choose(std::span<const Duration> delays, Random& random) const;
+  [[nodiscard]] static bool has_room(StatedLoad load);
+
+  struct Replica {
+    Duration delay;
+    StatedLoad load = 0;
+  };
+  // An index into the replicas, of which the leader is the first. Delays move only a popular shard's
+  // searches: where all are slow they would move every shard's, and the grants for those would make all
+  // slower.
+  size_t choose(std::span<const Replica> replicas, bool popular, Random& random) const;
   // How long to wait before also asking a replica with this delay. When all are slow, nobody hedges soon.
   [[nodiscard]] Duration hedge_after(Duration delay) const;
 
  private:
   [[nodiscard]] Duration prompt() const;
+  size_t choose_by_load(std::span<const Replica> replicas, Random& random) const;
+  size_t choose_by_delay(std::span<const Replica> replicas, Random& random) const;
 
   Duration quickest_{};
   Instant noted_at_;

@@ -56,7 +56,8 @@ struct Lead {
   };
   KeyRange keys;
   Place leader;
-  std::vector<Place> followers;  // That can answer searches.
+  std::vector<Place> followers;
+  bool popular = false;  // As in routing/popularity.h.
 };
 
 struct NodeAddress {
@@ -103,6 +104,7 @@ class Admin {
   [[nodiscard]] virtual std::optional<Lead> route_of(Key key, bool even_here) const = 0;
   // The lane of this node that is believed to have a replica with both keys.
   [[nodiscard]] virtual std::optional<uint8_t> lane_with(Key first, Key last) const = 0;
+  [[nodiscard]] virtual double load() const = 0;  // Of this host's processor.
   [[nodiscard]] virtual const LeadChanges& lead_changes() const = 0;
 
   // For a node that is about to start with an empty folder. It joins when its hosts first report.

@@ -146,9 +146,9 @@ std::optional<Lead> ClusterAdmin::route_of(Key key, bool even_here) const {
   };
   const std::optional<Lead::Place> leader = place_of(shard.leader);
   if (!leader) return std::nullopt;
-  Lead lead{cell.keys, *leader};
+  Lead lead{cell.keys, *leader, {}, shared};
   for (const HostId host : shard.replicas) {
-    if (const auto place = shared && host != shard.leader ? place_of(host) : std::nullopt)
+    if (const auto place = host != shard.leader ? place_of(host) : std::nullopt)
       lead.followers.push_back(*place);
   }
   return lead;

@@ -110,7 +110,7 @@ void Shard::caught_up() {
 const std::shared_ptr<Follower>& Shard::follower() {
   if (!follower_)
     follower_ = std::make_shared<Follower>(context_.rpc, context_.router, context_.catalog, context_.compiler,
-                                           group_, state_, shards_.follower_stats_);
+                                           context_.standing_grants, group_, state_, shards_.follower_stats_);
   return follower_;
 }
 

@@ -4,6 +4,7 @@
 
 #include <boost/mp11/algorithm.hpp>
 
+#include "base/promptness.h"
 #include "base/rules.h"
 #include "replication/restart/merges.h"
 #include "replication/restart/override_names.h"
@@ -133,7 +134,7 @@ Shards::Shards(Rpc& rpc, Router& router, Catalog& catalog, Vitals& vitals, Quoru
     : resolver_(rpc.env(), router),
       compiler_(rpc.env()),
       fence_(catalog, bulletin.newest()),
-      context_{rpc, rpc.env(), rpc.clock(), router, catalog, resolver_, compiler_, fence_},
+      context_{rpc, rpc.env(), rpc.clock(), router, catalog, resolver_, compiler_, fence_, standing_grants_},
       overview_(context_, quorums),
       stores_(std::move(stores)),
       vitals_(vitals),
@@ -164,11 +165,12 @@ Shards::Shards(Rpc& rpc, Router& router, Catalog& catalog, Vitals& vitals, Quoru
     if (Shard* shard = replica_of(granted.grant.group)) shard->follower()->receive(std::move(granted.grant));
   });
   serve_host_fences(router.hosts(), bulletin);
-  quorums.on_beat([this](HostId peer) { standing_grants_.send_to(peer); });
+  quorums.on_beat([this](HostId peer) { standing_grants_.beside_a_ping(peer); });
   serve_the_cutter(rpc, router, [this](GroupId group) {
     const Shard* shard = replica_of(group);
     return shard != nullptr ? &shard->state() : nullptr;
   });
+  router.set_local_load([&vitals] { return vitals.load(); });
   router.set_local_knowledge([this](Key key) { return known_of(key); });
   if (replica::OverridesKnown known = overrides_in(catalog); !known.names.empty()) {
     known.at_start = true;
@@ -336,6 +338,10 @@ Task<Result<typename Request::Reply>> Shards::serve(std::shared_ptr<Role> role, 
       co_return collection_deleted();
     const std::vector<Tear>& tears = context_.catalog.view().history.tears;
     if (!tears.empty() && reply) CO_TRY(check_untorn(tears, request, *reply));
+    if constexpr (std::same_as<Request, SearchRequest>) {
+      if (reply && context_.catalog.format() >= SearchReply::kLoadFormat)
+        reply->load = to_state(vitals_.load());
+    }
     co_return std::move(reply);
   } catch (const Damaged& damage) {
     role->report_damage(damage);

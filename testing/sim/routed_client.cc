@@ -18,7 +18,9 @@ RoutedClient::RoutedClient(Cluster& cluster, const std::string& routes_json, uin
   std::map<NodeId, Routes::Peer*> peers;
   for (const ClusterMap::Node& node : map.nodes) peers[node.id] = &routes_.peer_at(node.url);
   for (const ClusterMap::Shard& shard : map.shards) {
-    if (Routes::Peer* leader = peers[shard.leader]) routes_.learn(shard.keys, *leader, shard.thread);
+    std::vector<Routes::Peer*> holders;
+    for (const NodeId node : shard.replicas) holders.push_back(peers.at(node));
+    if (Routes::Peer* leader = peers[shard.leader]) routes_.learn(shard.keys, *leader, shard.thread, holders);
   }
 }
 

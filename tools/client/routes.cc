@@ -1,6 +1,7 @@
 #include "client/routes.h"
 
 #include <algorithm>
+#include <boost/container/small_vector.hpp>
 
 #include "base/numbers.h"
 
@@ -9,7 +10,7 @@ namespace {
 
 constexpr Duration kFirstProbePause = 250ms, kLongestProbePause = 4s;
 constexpr Duration kKeepToTheReachedFor = 30s;
-// Followers move, and cease to be needed, without a correction from the leader.
+// A shard becomes popular, and ceases to be, without a correction from the leader.
 constexpr Duration kAskForReadersAfter = 1s, kReadersLifetime = 3s;
 constexpr Duration kUnsoundDelay = 1s;
 // A client that knows fewer ranges works in few places, and would hear mostly of others.
@@ -17,7 +18,7 @@ constexpr size_t kManyRanges = 64;
 // No request will go to a dead leader to find that out, once its ranges are known to have moved.
 constexpr size_t kSuspiciousLoss = 4;
 constexpr Duration kTimeForAProbe = 100ms;
-constexpr size_t kMostHolders = 5;
+constexpr size_t kMostGuessedFollowers = 4;
 
 std::string_view take_word(std::string_view& text, char end = ' ') {
   const std::string_view word = text.substr(0, text.find(end));
@@ -38,6 +39,10 @@ Duration delay_of(const Routes::Place& place, Instant now) {
   return place.peer->sound(now) ? place.promptness().delay(now) : kUnsoundDelay;
 }
 
+ReaderChoice::Replica known_of(const Routes::Place& place, Instant now) {
+  return {delay_of(place, now), place.promptness().load(now)};
+}
+
 }  // namespace
 
 Routes::Routes(const std::vector<std::string>& seeds, uint64_t random_seed) : random_(random_seed) {
@@ -51,28 +56,37 @@ Routes::Peer& Routes::peer_at(std::string_view url) {
 }
 
 void Routes::learn(KeyRange keys, Range range) {
-  if (range.holders.empty() && range.followers.empty()) range.holders = range_of(keys.begin).holders;
-  for (const Place& follower : range.followers) range.holders.push_back(follower.peer);
-  std::erase(range.holders, range.leader.peer);
-  range.holders.push_back(range.leader.peer);
-  if (range.holders.size() > kMostHolders) range.holders.erase(range.holders.begin());
+  auto& [leader, followers, popular_at] = range;
+  if (followers.empty()) {
+    const Range& before = range_of(keys.begin);
+    followers = before.followers;
+    if (before.leader.peer != nullptr) followers.push_back(before.leader);
+  }
+  std::erase_if(followers, [peer = leader.peer](const Place& follower) { return follower.peer == peer; });
+  if (followers.size() > kMostGuessedFollowers) followers.erase(followers.begin());
   const auto after = ranges_.try_emplace(keys.end, range_of(keys.end)).first;
   ranges_.erase(ranges_.upper_bound(keys.begin), after);
   ranges_[keys.begin] = std::move(range);
 }
 
-Routes::Peer* Routes::learn(std::string_view correction, std::string_view thread, std::string_view readers,
-                            Instant now) {
+void Routes::learn(KeyRange keys, Peer& leader, std::optional<uint8_t> thread,
+                   const std::vector<Peer*>& holders) {
+  Range range{{&leader, thread}};
+  for (Peer* holder : holders) range.followers.push_back({holder, thread});
+  learn(keys, std::move(range));
+}
+
+Routes::Peer* Routes::learn(std::string_view correction, std::string_view thread, std::string_view followers,
+                            Instant popular_at) {
   const std::optional<KeyRange> keys = take_keys(correction);
   if (!keys || correction.empty()) return nullptr;
   Peer& leader = peer_at(correction);
-  Range range{{&leader, parse_number<uint8_t>(thread)}, {}, now};
-  while (!readers.empty()) {
-    const std::string_view url = take_word(readers);
-    if (const auto lane = parse_number<uint8_t>(take_word(readers)))
+  Range range{{&leader, parse_number<uint8_t>(thread)}, {}, popular_at};
+  while (!followers.empty()) {
+    const std::string_view url = take_word(followers);
+    if (const auto lane = parse_number<uint8_t>(take_word(followers)))
       range.followers.push_back({&peer_at(url), lane});
   }
-  if (range.followers.empty()) range.listed_at = {};
   learn(*keys, std::move(range));
   return &leader;
 }
@@ -148,7 +162,7 @@ Headers Routes::headers_for_readers(const Trip& trip, Instant now) const {
   if (trip.answerer == Answerer::unspecified) return {};
   if (trip.answerer == Answerer::leader) return {{"varde-read", "leader"}};
   if (trip.to_follower) return {{"varde-read", "here"}, {"varde-readers", "?"}};
-  if (now > range_of(*trip.near).listed_at + kAskForReadersAfter) return {{"varde-readers", "?"}};
+  if (now > range_of(*trip.near).popular_at + kAskForReadersAfter) return {{"varde-readers", "?"}};
   return {};
 }
 
@@ -179,8 +193,13 @@ Routes::Lesson Routes::end(const Trip& trip, const Result<HttpResponse>& reply, 
   peer.ranges_lost = 0;
   const auto header = [&](std::string_view name) { return find_header(reply->headers, name); };
   const Place believed = trip.near ? range_of(*trip.near).leader : Place{};
+  if (trip.answerer != Answerer::unspecified)
+    trip.place.promptness().note_load(parse_number<StatedLoad>(header("varde-load")).value_or(0), now);
   learn_changes(trip.place, header("varde-changes"), now);
-  Peer* const leader = learn(header("varde-route"), header("varde-thread"), header("varde-readers"), now);
+  const std::string_view readers = header("varde-readers");
+  Peer* const leader =
+      learn(header("varde-route"), header("varde-thread"),
+            readers.empty() ? header("varde-followers") : readers, readers.empty() ? Instant() : now);
   if (leader != nullptr && trip.near) expect_changes(believed, range_of(*trip.near).leader);
   if (trip.expected == nullptr || trip.expected == leader) return {.deposed = take_deposed(now)};
   const bool deposed = served && trip.expected->silent(now);
@@ -235,19 +254,20 @@ Routes::Peer* Routes::way_round_a_firewall(Instant now) {
 
 std::optional<Routes::Place> Routes::choose_follower(Key key, Instant now) {
   const Range& range = range_of(key);
-  if (range.followers.empty() || now > range.listed_at + kReadersLifetime ||
-      choice_.is_prompt(delay_of(range.leader, now)))
+  if (range.followers.empty()) return std::nullopt;
+  const bool popular = now <= range.popular_at + kReadersLifetime;
+  boost::container::small_vector<ReaderChoice::Replica, 6> known{known_of(range.leader, now)};
+  if (ReaderChoice::has_room(known[0].load) && (!popular || choice_.is_prompt(known[0].delay)))
     return std::nullopt;
-  std::vector<Duration> delays{delay_of(range.leader, now)};
-  for (const Place& follower : range.followers) delays.push_back(delay_of(follower, now));
-  const size_t chosen = choice_.choose(delays, random_);
+  for (const Place& follower : range.followers) known.push_back(known_of(follower, now));
+  const size_t chosen = choice_.choose({known.data(), known.size()}, popular, random_);
   return chosen == 0 ? std::nullopt : std::optional(range.followers[chosen - 1]);
 }
 
 std::optional<Routes::Hedge> Routes::hedge_for(const Trip& first, Instant now) const {
   if (first.answerer != Answerer::quickest) return std::nullopt;
   const Range& range = range_of(*first.near);
-  if (now > range.listed_at + kReadersLifetime) return std::nullopt;
+  if (now > range.popular_at + kReadersLifetime && !first.to_follower) return std::nullopt;
   std::optional<Place> best;
   Duration least = kUnsoundDelay;
   const auto consider = [&](const Place& place) {
@@ -267,11 +287,11 @@ Routes::Peer& Routes::choose(std::optional<Key> near, Instant now) {
     leader->bypassed_at = now;
   }
   if (near) {
-    std::vector<Peer*> holders = range_of(*near).holders;
+    std::vector<Place> followers = range_of(*near).followers;
     // One that has just answered 503 may be cut off together with the leader.
-    std::erase_if(holders,
-                  [&](const Peer* peer) { return !peer->sound(now) || doubts_.contains(peer->url); });
-    if (!holders.empty()) return *holders[random_.below(holders.size())];
+    std::erase_if(followers,
+                  [&](const Place& at) { return !at.peer->sound(now) || doubts_.contains(at.peer->url); });
+    if (!followers.empty()) return *followers[random_.below(followers.size())].peer;
   }
   for (int draws = 0; draws < 8; ++draws) {
     Peer& peer = *peers_[random_.below(peers_.size())];

@@ -81,14 +81,13 @@ class Routes {
 
   // Peers are never forgotten, so requests under way may point to them.
   Peer& peer_at(std::string_view url);
+  // The other replicas are taken to be on the same thread as the leader, until one of them corrects that.
   void learn(KeyRange keys, Peer& leader, std::optional<uint8_t> thread = {},
-             std::vector<Peer*> holders = {}) {
-    learn(keys, Range{.leader = {&leader, thread}, .holders = std::move(holders)});
-  }
-  // From a reply's Varde-Route, Varde-Thread and Varde-Readers, which may be empty. Returns the leader that
-  // they name, or null.
-  Peer* learn(std::string_view correction, std::string_view thread = {}, std::string_view readers = {},
-              Instant now = {});
+             const std::vector<Peer*>& holders = {});
+  // From a reply's Varde-Route, Varde-Thread and Varde-Followers or Varde-Readers, which may be empty. Only
+  // the last says that the shard is popular. Returns the leader that they name, or null.
+  Peer* learn(std::string_view correction, std::string_view thread = {}, std::string_view followers = {},
+              Instant popular_at = {});
 
   [[nodiscard]] Peer* leader_of(std::optional<Key> key) const;  // Null if it is not known.
 
@@ -120,9 +119,8 @@ class Routes {
   };
   struct Range {
     Place leader;
-    std::vector<Place> followers;
-    Instant listed_at;
-    std::vector<Peer*> holders;  // The last few that were said to have a replica, the latest last.
+    std::vector<Place> followers;  // The last few that were said to have a replica, the latest last.
+    Instant popular_at;
   };
   void learn(KeyRange keys, Range range);
   void learn_changes(const Place& from, std::string_view list, Instant now);

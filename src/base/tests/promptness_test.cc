@@ -8,12 +8,16 @@ namespace {
 constexpr Instant kNow{1h};
 
 // Of 10,000 searches, by a caller whose quickest reply took `distance`.
-std::vector<int> spread(Duration distance, const std::vector<Duration>& delays) {
+std::vector<int> spread(Duration distance, const std::vector<Duration>& delays,
+                        std::vector<StatedLoad> loads = {}, bool popular = true) {
+  loads.resize(delays.size());
+  std::vector<ReaderChoice::Replica> replicas;
+  for (size_t i = 0; i < delays.size(); ++i) replicas.push_back({delays[i], loads[i]});
   ReaderChoice choice;
   choice.note_reply(distance, kNow);
   Random random(1);
   std::vector<int> counts(delays.size());
-  for (int i = 0; i < 10'000; ++i) ++counts[choice.choose(delays, random)];
+  for (int i = 0; i < 10'000; ++i) ++counts[choice.choose(replicas, popular, random)];
   return counts;
 }
 
@@ -33,6 +37,38 @@ TEST(ReaderChoice, TheSlowerALeaderTheLessItGets) {
   }
   EXPECT_LT(last, 100);
   EXPECT_EQ(spread(200us, {60ms, 80ms, 1ms})[1], 0);
+}
+
+std::vector<int> spread_by(const std::vector<StatedLoad>& loads) {
+  return spread(200us, {300us, 300us, 300us}, loads, /*popular=*/false);
+}
+
+TEST(ReaderChoice, ALeaderKeepsAllWhileItHasRoomOrNoFollowerHasMore) {
+  EXPECT_EQ(spread_by({60, 0, 0})[0], 10'000);
+  EXPECT_EQ(spread_by({95, 90, 100})[0], 10'000);
+}
+
+TEST(ReaderChoice, TheBusierALeaderTheLessItGetsButNeverNothing) {
+  int last = 10'000;
+  for (const StatedLoad load : {65, 70, 80, 100}) {
+    const std::vector<int> counts = spread_by({load, 0, 0});
+    EXPECT_LT(counts[0], last);
+    EXPECT_NEAR(counts[1], counts[2], 400);
+    last = counts[0];
+  }
+  EXPECT_NEAR(last, 1000, 200);
+  EXPECT_EQ(spread_by({90, 85, 0})[1], 0);
+}
+
+TEST(ReaderChoice, AnIdleFollowerThatIsFarOrSilentGetsNothing) {
+  EXPECT_EQ(spread(200us, {1ms, 30ms, 1s}, {100, 0, 0})[0], 10'000);
+}
+
+TEST(Promptness, AStatedLoadIsForgotten) {
+  Promptness host;
+  host.note_load(90, kNow);
+  EXPECT_EQ(host.load(kNow + 1s), 90);
+  EXPECT_EQ(host.load(kNow + 5s), 0);
 }
 
 TEST(Promptness, ALongSilenceCountsAndSlownessFades) {

@@ -49,6 +49,10 @@ class Router {
   // Why this host's replica of a shard cannot serve, or empty. Errors pass it on to the client.
   void set_local_trouble(std::function<std::string(GroupId)> trouble) { trouble_ = std::move(trouble); }
 
+  // How busy this host is, as it tells those who search.
+  void set_local_load(std::function<double()> load) { load_ = std::move(load); }
+  [[nodiscard]] double local_load() const { return load_ ? load_() : 0; }
+
   // The word of this host's replica of a shard, if it has one. A request with a `witness` takes it along to
   // another host if it needs_witness(), or else picks one up on its way.
   void set_local_witness(std::function<std::optional<Witness>(GroupId)> witness) {
@@ -253,6 +257,7 @@ class Router {
   LostAreas lost_areas_;
   std::function<std::vector<ShardInfo>(Key)> knowledge_;
   std::function<std::string(GroupId)> trouble_;
+  std::function<double()> load_;
   std::function<std::optional<Witness>(GroupId)> witness_;
   std::set<HostId> suspects_;  // Until they answer a Locate.
   Detours detours_{rpc_, witness_, suspects_};

@@ -11,7 +11,7 @@ namespace {
 constexpr Duration kCostlyHedge = 1s;
 constexpr Duration kSuspectsDelay = 1s;
 constexpr Duration kLateReply = 400ms;  // Pings wait in the same queue, and twice this is taken for a death.
-constexpr Duration kGrantAge = 50ms;    // At a follower that is much searched.
+constexpr Duration kGrantAge = kGrantGap + 10ms;  // At a follower that is given searches.
 
 }  // namespace
 
@@ -30,14 +30,18 @@ bool ReplicaReads::has_choice(const ShardInfo& shard, ReadFrom from) const {
   return from != ReadFrom::leader && shard.leader != self_ && shard.replicas.size() > 1;
 }
 
-Duration ReplicaReads::delay_of(HostId host) {
-  return host == kNoHost || router_.suspects(host) ? kSuspectsDelay : hosts_[host].delay(env_.now());
+ReaderChoice::Replica ReplicaReads::known_of(HostId host) {
+  if (host == kNoHost || router_.suspects(host)) return {kSuspectsDelay};
+  const Promptness& known = hosts_[host];
+  return {known.delay(env_.now()), host == self_ ? to_state(router_.local_load()) : known.load(env_.now())};
 }
 
 bool ReplicaReads::may_spill(const ShardInfo& shard, ReadFrom from) {
-  return has_choice(shard, from) &&
-         ((router_.popularity().has(shard.id, env_.now()) && !choice_.is_prompt(delay_of(shard.leader))) ||
-          (from == ReadFrom::here && std::ranges::count(shard.replicas, self_) > 0));
+  if (!has_choice(shard, from)) return false;
+  const auto [delay, load] = known_of(shard.leader);
+  return !ReaderChoice::has_room(load) ||
+         (router_.popularity().has(shard.id, env_.now()) && !choice_.is_prompt(delay)) ||
+         (from == ReadFrom::here && std::ranges::count(shard.replicas, self_) > 0);
 }
 
 Task<Timestamp> ReplicaReads::common_time(GridBox area, Timestamp floor, ReadFrom from) {
@@ -82,26 +86,31 @@ Task<Result<SearchReply>> ReplicaReads::race(SearchRequest request, ReadFrom fro
   const ShardInfo& shard = router_.map().at(request.key).shard;
   boost::container::small_vector<HostId, 6> hosts{shard.leader};
   std::ranges::remove_copy(shard.replicas, std::back_inserter(hosts), shard.leader);
-  boost::container::small_vector<Duration, 6> delays;
-  for (const HostId host : hosts) delays.push_back(delay_of(host));
+  boost::container::small_vector<ReaderChoice::Replica, 6> known;
+  for (const HostId host : hosts) known.push_back(known_of(host));
   const auto own = static_cast<size_t>(std::ranges::find(hosts, self_) - hosts.begin());
   const bool here = from == ReadFrom::here && own < hosts.size();
   const bool popular = router_.popularity().has(shard.id, env_.now());
-  const size_t first = here      ? own
-                       : popular ? choice_.choose({delays.data(), delays.size()}, env_.random())
-                                 : 0;
+  // A fresh search needs a new grant, and only those of a popular shard can share one.
+  const size_t first = here ? own
+                       : popular || !request.needs_witness()
+                           ? choice_.choose({known.data(), known.size()}, popular, env_.random())
+                           : 0;
   // Only a search that has cost nothing yet.
   if (request.time.mode != ReadTime::Mode::exact && arrears_[hosts[first]].are_too_long(env_.now()))
     co_return fail(Errc::overloaded, "node {} has too many searches waiting", node_of(hosts[first]));
   // A slow follower is usually waiting for its leader, which has then no time for a hedge either.
-  const size_t second = first > 0 ? 0 : std::min_element(delays.begin() + 1, delays.end()) - delays.begin();
+  const size_t second = first > 0 ? 0
+                                  : std::ranges::min_element(known.begin() + 1, known.end(), {},
+                                                             &ReaderChoice::Replica::delay) -
+                                        known.begin();
 
   Race race{std::move(request), quick, deadline, shard.id, shard.leader, Future<Result<SearchReply>>(env_)};
   Scope tries;
   tries.spawn(try_at(hosts[first], race));
   Timer hedge(env_), last_resort(env_);
   if (!race.first.ready() && hosts[first] != self_ && ((quick && popular) || first > 0)) {
-    const Duration patience = choice_.hedge_after(std::min(delays[first], delays[second]));
+    const Duration patience = choice_.hedge_after(std::min(known[first].delay, known[second].delay));
     hedge.start(quick ? patience : kCostlyHedge, [&] { tries.spawn(try_at(hosts[second], race)); });
     // Another follower may have found out already that the leader is dead.
     if (const size_t third = first == 1 ? 2 : 1; quick && first > 0 && third < hosts.size())
@@ -142,6 +151,7 @@ Task<Result<SearchReply>> ReplicaReads::timed(HostId host, Task<Result<SearchRep
   replied = static_cast<bool>(reply);
   if (replied && host != self_) {
     const Instant now = env_.now();
+    promptness.note_load(reply->load, now);
     choice_.note_reply(now - sent, now);
     arrears.note_reply(now - sent > kLateReply && !choice_.is_prompt(now - sent), now);
   }

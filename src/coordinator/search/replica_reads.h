@@ -29,7 +29,7 @@ class ReplicaReads {
   using Groups = boost::container::static_vector<GroupId, kFewShards>;
 
   [[nodiscard]] bool has_choice(const ShardInfo& shard, ReadFrom from) const;
-  Duration delay_of(HostId host);
+  ReaderChoice::Replica known_of(HostId host);
   bool may_spill(const ShardInfo& shard, ReadFrom from);  // Its searches are likely to go to a follower.
   Task<Result<SearchReply>> race(SearchRequest request, ReadFrom from, bool quick, Instant deadline);
   Task<> try_at(HostId host, Race& race);

@@ -17,7 +17,8 @@ Leader::Leader(ShardContext context, Group& group, ShardState& state)
       concurrency_(state, clock_, tenure_.waiters(), env_.now()),
       demand_(env_.now()),
       reshaper_({rpc_, context.router, catalog_, group, state, tenure_, concurrency_, demand_}),
-      popularity_(context.router.popularity()) {}
+      popularity_(context.router.popularity()),
+      standing_grants_(context.standing_grants) {}
 
 void Leader::applied(const Command& command) {
   tenure_.applied(command);

@@ -16,6 +16,8 @@
 
 namespace varde {
 
+class StandingGrants;
+
 struct ShardContext {
   Rpc& rpc;
   Env& env;
@@ -25,6 +27,7 @@ struct ShardContext {
   TxnResolver& resolver;
   Compiler& compiler;
   HostFence& fence;
+  StandingGrants& standing_grants;
 };
 
 // Serves requests. The tenure has its phase, concurrency decides who goes ahead, and the reshaper changes its
@@ -164,6 +167,7 @@ class Leader {
   uint64_t dropped_revision_ = 0;
   Instant next_look_for_deleted_;
   Popularity& popularity_;
+  StandingGrants& standing_grants_;
   Popularity::Tally tally_;
   uint32_t searches_since_grant_ = 0;
   Instant next_unasked_grant_;

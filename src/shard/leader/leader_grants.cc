@@ -1,6 +1,7 @@
 // Grants, beneath which followers answer searches.
 #include "base/rules.h"
 #include "shard/leader/leader.h"
+#include "shard/read/standing_grants.h"
 
 namespace varde {
 namespace {
@@ -61,14 +62,8 @@ void Leader::grant_now_and_then() {
   if (searches_since_grant_ < kSearchesToAGrant || env_.now() < next_unasked_grant_) return;
   searches_since_grant_ = 0;
   next_unasked_grant_ = env_.now() + kUnaskedGap;
-  if (group_.members().voters.size() == 1) return;
-  std::optional<Grant> given = grant();
-  if (!given) return;
-  const Granted message{*std::move(given)};
   for (const HostId follower : group_.members().voters) {
-    if (follower == rpc_.self()) continue;
-    group_.inform(follower);
-    rpc_.send(follower, message);
+    if (follower != rpc_.self()) standing_grants_.offer(follower, group_.id());
   }
 }
 

@@ -3,9 +3,12 @@
 #pragma once
 
 #include "base/rpc/rpc.h"
-#include "catalog/cache/view.h"
+#include "catalog/routing/shard_info.h"
+#include "catalog/state/definitions.h"
+#include "catalog/state/tears.h"
 #include "map/feature/predicate.h"
 #include "map/feature/traits.h"
+#include "map/geo/fixed_conversion.h"
 #include "replication/group.h"
 #include "shard/protocol/kept.h"
 
@@ -47,7 +50,10 @@ struct SearchReply {
   // Also for a count: features that may match, and that the caller has to fetch. With the least rank of each.
   std::vector<Position> unsure;
   bool popular = false;  // The shard is searched so often that its followers should help.
-  static constexpr std::tuple kAdded{Added{2, &SearchReply::withheld}};
+  uint8_t load = 0;      // Of the host that answered, as in base/promptness.h.
+  static constexpr Format kLoadFormat = 6;
+  static constexpr std::tuple kAdded{Added{2, &SearchReply::withheld},
+                                     Added{kLoadFormat, &SearchReply::load}};
 };
 
 struct SearchRequest {
@@ -118,7 +124,7 @@ struct GrantRequest {
   [[nodiscard]] static bool needs_witness() { return true; }
 };
 
-// From a leader, unasked.
+// From a leader of format 5, unasked.
 struct Granted {
   static constexpr Verb kVerb = 80;
   Grant grant;

@@ -1,9 +1,13 @@
-// Grants that a leader renews unasked, for followers that lead the shards beside it.
+// Grants that a leader renews unasked.
 #pragma once
 
 #include "shard/protocol/messages.h"
 
 namespace varde {
+
+// Between the grants of a follower that is given searches. A session whose token is newer than the last waits
+// for one of its own.
+inline constexpr Duration kGrantGap = 50ms;
 
 // To the asker's own host, for a search that crosses into a shard that it follows. The reply is the newest
 // recent time at which it can answer there without asking anyone, or kNever.
@@ -15,11 +19,13 @@ struct CoverRequest {
   GridBox area;
 };
 
-// Sent beside a ping.
 struct GrantExchange {
   static constexpr Verb kVerb = 151;
   std::vector<Grant> given;
   std::vector<GroupId> wanted;  // With each ping of the next seconds.
+  std::vector<GroupId> needed;  // Every kGrantGap, for the next seconds.
+  static constexpr Format kBriskFormat = 6;
+  static constexpr std::tuple kAdded{Added{kBriskFormat, &GrantExchange::needed}};
 };
 
 }  // namespace varde

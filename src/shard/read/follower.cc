@@ -9,7 +9,7 @@ namespace varde {
 namespace {
 
 // None of these decides what is correct, only how old a true answer may be and who gives it.
-constexpr Duration kRenewAfter = 50ms;
+constexpr Duration kLongRest = 1s;
 // Searches stop waiting for a grant that the leader has owed for the first time, and the follower at the
 // second.
 constexpr Duration kSilence = 200ms, kGrantTime = 2s;
@@ -27,13 +27,14 @@ Timestamp covered_by(const Grant& grant, const GridBox& area, Timestamp wanted) 
   return at;
 }
 
-Follower::Follower(Rpc& rpc, Router& router, const Catalog& catalog, Compiler& compiler, Group& group,
-                   const ShardState& state, FollowerStats& stats)
+Follower::Follower(Rpc& rpc, Router& router, const Catalog& catalog, Compiler& compiler,
+                   StandingGrants& standing, Group& group, const ShardState& state, FollowerStats& stats)
     : env_(rpc.env()),
       clock_(rpc.clock()),
       router_(router),
       catalog_(catalog),
       compiler_(compiler),
+      standing_(standing),
       group_(group),
       state_(state),
       self_(rpc.self()),
@@ -86,9 +87,9 @@ Task<Result<Timestamp>> Follower::await_time(const SearchRequest& request, const
     const Timestamp floor = !fresh ? kNever : answered ? asked_.until : kForever;
     if (const std::optional<Timestamp> at = time_for(request, area, floor)) {
       // A search of several shards has chosen a time that is covered, so few of those need no newer grant.
-      const bool more_will_come =
-          request.time.mode != ReadTime::Mode::exact || router_.popularity().has(group_.id(), env_.now());
-      if (more_will_come && held_->until + kRenewAfter < clock_.now()) ask_unless_asking();
+      const bool was_sent_here = request.time.mode != ReadTime::Mode::exact || answered ||
+                                 router_.popularity().has(group_.id(), env_.now());
+      if (was_sent_here && !fresh) expect_more_searches(request.key);
       ++stats_.searches;
       co_return *at;
     }
@@ -120,6 +121,12 @@ std::optional<Timestamp> Follower::time_for(const SearchRequest& request, const 
 
 bool Follower::leader_is_silent() const {
   return unanswered_since_ && env_.now() >= *unanswered_since_ + kSilence;
+}
+
+void Follower::expect_more_searches(Key key) {
+  const Instant now = env_.now();
+  if (now > std::exchange(searched_at_, now) + kLongRest) searched_since_ = now;
+  if (now > searched_since_ + kGrantGap) standing_.need(group_.id(), key);
 }
 
 void Follower::ask_unless_asking() {

@@ -1,6 +1,6 @@
 // Searches at a replica that does not lead, beneath its leader's grants. shard/README.md has the argument.
 //
-// It asks for a grant only when a search needs one, and for the next while searches keep coming. So an
+// It asks for a grant only when a search needs one, and for standing ones while searches keep coming. So an
 // idle shard costs nothing, and the first search of a rush waits for one round trip.
 #pragma once
 
@@ -9,6 +9,7 @@
 #include "replication/group.h"
 #include "shard/protocol/compiler.h"
 #include "shard/read/searcher.h"
+#include "shard/read/standing_grants.h"
 
 namespace varde {
 
@@ -23,8 +24,8 @@ Timestamp covered_by(const Grant& grant, const GridBox& area, Timestamp wanted);
 // A search keeps it alive, but not the shard: after close() nothing else may be touched.
 class Follower {
  public:
-  Follower(Rpc& rpc, Router& router, const Catalog& catalog, Compiler& compiler, Group& group,
-           const ShardState& state, FollowerStats& stats);
+  Follower(Rpc& rpc, Router& router, const Catalog& catalog, Compiler& compiler, StandingGrants& standing,
+           Group& group, const ShardState& state, FollowerStats& stats);
   void close();
 
   // Errc::moved if only the leader can answer.
@@ -46,6 +47,7 @@ class Follower {
   [[nodiscard]] std::optional<Timestamp> time_for(const SearchRequest& request, const GridBox& area,
                                                   Timestamp floor) const;
   [[nodiscard]] bool leader_is_silent() const;
+  void expect_more_searches(Key key);
   void ask_unless_asking();
   Task<> ask();
 
@@ -54,6 +56,7 @@ class Follower {
   Router& router_;
   const Catalog& catalog_;
   Compiler& compiler_;
+  StandingGrants& standing_;
   Group& group_;
   const ShardState& state_;
   HostId self_;
@@ -65,6 +68,7 @@ class Follower {
   uint64_t asks_ = 0;            // That have begun. One at a time.
   Asked asked_;
   Popularity::Tally tally_;
+  Instant searched_since_, searched_at_;  // Without a long rest.
   std::optional<Instant> unanswered_since_;
   Signal changed_{env_};
   std::optional<Scope> scope_{std::in_place};  // Empty once closed.

@@ -1,7 +1,8 @@
-// Lets a host answer the whole of a search that crosses from a shard that it leads into one that it follows.
+// Grants that leaders renew unasked. All that one host owes another travel in one message, so their cost in
+// packets does not grow with the shards or the searches. None of this decides what is correct.
 //
-// Asking for a grant would cost as much as asking the other leader to search. So the leaders of such shards
-// send grants beside the pings that they send anyway, for as long as searches keep crossing.
+// A follower that is given searches of its own needs them every kGrantGap. One that only answers where
+// searches cross from the shards that it leads makes do with those that fit beside the pings.
 #pragma once
 
 #include "catalog/routing/router.h"
@@ -16,17 +17,31 @@ class StandingGrants {
   using Finder = std::function<Shard*(GroupId)>;  // This host's replica, or null.
   StandingGrants(Rpc& rpc, Router& router, Finder find);
 
-  void send_to(HostId to);  // At each of the regular pings.
+  void need(GroupId group, Key key);           // This host is answering its searches as a follower.
+  void offer(HostId follower, GroupId group);  // One grant, in the next round.
+  void beside_a_ping(HostId to);
 
  private:
-  struct Peer {
-    std::map<GroupId, Instant> owed_until, asked_at;
+  using Times = std::map<GroupId, Instant>;
+  struct Subscriptions {
+    Times owed_until, asked_at;
     std::vector<GroupId> to_ask;
+
+    bool ask(GroupId group, Instant now);  // False if it has lately.
+    void expire(Instant now, Duration ask_again_after);
+    [[nodiscard]] bool empty() const { return owed_until.empty() && asked_at.empty(); }
+  };
+  struct Peer {
+    Subscriptions slow, brisk;
+    std::set<GroupId> offered;
   };
 
   Task<Result<Timestamp>> serve(const CoverRequest& request);
   bool count_crossing();  // Whether there are enough of them.
   void receive(HostId from, GrantExchange exchange);
+  void schedule_round();
+  void make_round();
+  void add_grant(GroupId group, HostId to, GrantExchange& exchange);
 
   Rpc& rpc_;
   Env& env_;
@@ -34,7 +49,9 @@ class StandingGrants {
   Finder find_;
   std::map<HostId, Peer> peers_;
   double crossings_ = 0;  // In about the last lifetime of a request.
-  Instant counted_at_;
+  Instant counted_at_, next_round_;
+  bool round_scheduled_ = false;
+  Timer timer_{env_};
 };
 
 }  // namespace varde

@@ -15,6 +15,7 @@
 
 #include "catalog/state/state.h"
 #include "shard/leader/leader.h"
+#include "shard/read/standing_grants.h"
 #include "shard/reshape/supersession.h"
 #include "store/tests/test_host.h"
 
@@ -277,8 +278,9 @@ class Transcript : public testing::Test, protected TestHost {
   }
 
   std::shared_ptr<Leader> lead() {
-    return std::make_shared<Leader>(
-        ShardContext{rpc_, env, rpc_.clock(), router_, catalog_, resolver_, compiler_, fence_}, log_, state_);
+    return std::make_shared<Leader>(ShardContext{rpc_, env, rpc_.clock(), router_, catalog_, resolver_,
+                                                 compiler_, fence_, standing_grants_},
+                                    log_, state_);
   }
   void note(const Command& command) {
     const std::string type =
@@ -288,6 +290,7 @@ class Transcript : public testing::Test, protected TestHost {
 
   Rpc rpc_{env, host_id(1, 0)};
   Router router_{rpc_};
+  StandingGrants standing_grants_{rpc_, router_, [](GroupId) { return nullptr; }};
   TxnResolver resolver_{env, router_};
   Compiler compiler_{env};
   testing::NiceMock<QuietCatalog> catalog_;

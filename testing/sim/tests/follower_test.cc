@@ -26,6 +26,7 @@ class Followers : public testing::Test {
       const Verb verb = Decoder(message).read<Verb>();
       grant_messages_ +=
           verb == GrantRequest::kVerb || verb == Granted::kVerb || verb == GrantExchange::kVerb ? 1 : 0;
+      grant_requests_ += verb == GrantRequest::kVerb ? 1 : 0;
       searches_at_leader_ += verb == SearchRequest::kVerb && node_of(to) == shard_.leader ? 1 : 0;
     };
     search(shard_.leader, token_);
@@ -70,7 +71,7 @@ class Followers : public testing::Test {
   ShardState shard_;
   NodeId follower_ = 0, stranger_ = 0;  // The second has no replica of the first town.
   std::string token_, receipt_;
-  size_t grant_messages_ = 0, searches_at_leader_ = 0;
+  size_t grant_messages_ = 0, grant_requests_ = 0, searches_at_leader_ = 0;
   Scope crowd_;
 };
 
@@ -135,6 +136,29 @@ TEST_F(Followers, CostNothingWhileTheLeaderIsPromptOrTheShardIdle) {
   search(follower_, token_, "here");
   stage_.world.run_for(1min);
   EXPECT_EQ(grant_messages_, 1);
+}
+
+TEST_F(Followers, GetTheGrantsOfAllTheirShardsInOneMessageWhileSearchesComeAndNoneAfter) {
+  stage_.split_at(2, 2);
+  const auto search_for = [&](Duration time) {
+    for (const Duration end = stage_.world.now() + time; stage_.world.now() < end;
+         stage_.world.run_for(20ms)) {
+      for (const check::Area area : {check::Area{1, 1, 1, 1}, check::Area{3, 3, 3, 3}}) {
+        std::string old = token_;
+        ASSERT_EQ(search(follower_, old, "here", area).status, 200);
+      }
+    }
+  };
+  search_for(500ms);
+  grant_messages_ = grant_requests_ = searches_at_leader_ = 0;
+  search_for(5s);
+  EXPECT_EQ(grant_requests_, 0);
+  EXPECT_EQ(searches_at_leader_, 0);
+  EXPECT_LE(grant_messages_, 5 * 23);  // Twenty a second, and the renewals of the request.
+  stage_.world.run_for(3s);
+  grant_messages_ = 0;
+  stage_.world.run_for(10s);
+  EXPECT_EQ(grant_messages_, 0);
 }
 
 TEST_F(Followers, ShowASessionItsCommitAndANewcomerEverything) {

@@ -191,5 +191,23 @@ TEST(Routes, SearchesAvoidALeaderThatOwesOnlyTheReadsOfFixes) {
   EXPECT_EQ(routes.plan(5, Answerer::leader, kNow + 300ms).place.peer->url, "http://a");
 }
 
+TEST(Routes, SearchesLeaveALeaderThatStatesAHighLoadForAWhileButFixesStay) {
+  Routes routes({"http://seed"}, 1);
+  Routes::Peer &leader = routes.peer_at("http://a"), &follower = routes.peer_at("http://b");
+  routes.learn({0, kEndKey}, leader, 0, {&leader, &follower});
+  const auto at_follower = [&](Answerer answerer, Instant now) {
+    int count = 0;
+    for (int i = 0; i < 1000; ++i) count += routes.plan(5, answerer, now).place.peer == &follower ? 1 : 0;
+    return count;
+  };
+  EXPECT_EQ(at_follower(Answerer::quickest, kNow), 0);
+  Routes::Trip trip = routes.plan(5, Answerer::quickest, kNow);
+  std::ignore = routes.begin(trip, kNow);
+  routes.end(trip, HttpResponse{200, {{"varde-load", "85"}}}, /*withdrawn=*/false, kNow);
+  EXPECT_NEAR(at_follower(Answerer::quickest, kNow + 1s), 500, 60);
+  EXPECT_EQ(at_follower(Answerer::leader, kNow + 1s), 0);
+  EXPECT_EQ(at_follower(Answerer::quickest, kNow + 4s), 0);
+}
+
 }  // namespace
 }  // namespace varde
