@@ -7,7 +7,8 @@ constexpr Duration kLongestRequest = 100ms, kSweptRow = 200ns;
 constexpr Duration kLatestReply = 1s;   // For a reply, however little of the work was done on this thread.
 constexpr Duration kLongestSweep = 1s;  // Of its tests. It cannot end early.
 constexpr Duration kCostlyTest = 4us;   // Of one row. A walk passes over about 16 for each.
-constexpr size_t kMostUnsure = 1024;
+constexpr Duration kFetchedKilobyte = 200ns, kLongestUsingUp = 10ms;
+constexpr size_t kMostUnsure = 1024, kHeaviestRow = 64 << 10;
 
 }  // namespace
 
@@ -32,22 +33,37 @@ bool Tally::stride(const Store& store, const Stack& stack, Evaluator& evaluator,
   do {
     from_ = next_key_in(read_.area(), from_).value_or(kEndKey);
     if (from_ >= reply.end) return true;
-    if (from_ > request_.key && has_done_enough(reply)) {
+    // What it has waited for is cheaper to use up than to leave to the next request.
+    const bool uses_up =
+        waited_ > 0ns && spent_ - waited_ < kLongestUsingUp && reply.unsure.size() < kMostUnsure;
+    if (from_ > request_.key && has_done_enough(reply) && !uses_up) {
       reply.end = from_;
       return true;
     }
 
     KeyRange keys = stride_.next(from_, reply.end);
     const auto scan = [&](const KeyRange& stretch, Stride::Offer offer) {
-      stack.scan(bounds_of(stretch).clipped(read_.area()), stretch, offer, nullptr);
+      const GridBox area = bounds_of(stretch).clipped(read_.area());
+      if (waited_ == 0ns) return stack.scan(area, stretch, offer, nullptr);
+      // A stretch ends only when all of it is cached, so one that comes from the disk must be short in bytes.
+      const auto weigh = [&](const Version& row, size_t level) {
+        charge(per_kilobyte(kFetchedKilobyte, std::min(row.feature.bytes().size(), kHeaviestRow)));
+        offer(row, level);
+      };
+      stack.scan(area, stretch, weigh, nullptr);
     };
     SearchReply part;
     const auto take = [&](const Version& row, size_t /*level*/) { consider(evaluator, row, part); };
     bool in_time = false;
+    const uint64_t met = stride_.met;
     if (!evaluator.attempt(store,
-                           [&] { in_time = stride_.pass(evaluator.env(), read_, keys, scan, take); }) ||
-        !in_time)
-      return false;
+                           [&] { in_time = stride_.pass(evaluator.env(), read_, keys, scan, take); })) {
+      if (!has_passed_rows_ || !has_done_enough(reply)) return false;
+      reply.end = from_;
+      return true;
+    }
+    if (!in_time) return false;
+    has_passed_rows_ |= stride_.met > met;
     reply.count += part.count;
     reply.digest += part.digest;
     if (reply.count <= kRosterFeatures) std::ranges::move(part.roster, std::back_inserter(reply.roster));
@@ -131,7 +147,11 @@ bool Tally::step(const ShardState& state, Evaluator& evaluator, SearchReply& rep
     reply.unsure.clear();
     return false;
   }
-  if (missed_at_) spent_ += evaluator.env().now() - *missed_at_;
+  if (missed_at_) {
+    const Duration wait = evaluator.env().now() - *missed_at_;
+    spent_ += wait;
+    waited_ += wait;
+  }
   const Duration before = effort.total;
   const uint64_t passed_over = stride_.passed_over;
   const bool walks = walk_ || !stack->flat() || starts_within_a_key() || stride_.is_stuck();

@@ -43,6 +43,8 @@ class Tally {
   Stride stride_;
   std::optional<Walk> walk_;
   std::optional<Sweep> sweep_;
+  Duration waited_{};  // The part of `spent_` that went to waiting, mostly for the disk.
+  bool has_passed_rows_ = false;
   Interior interior_{read_};
   Expander expander_;
   Duration spent_{};

@@ -20,7 +20,7 @@ Fetch::Place Fetch::place_of(const Miss& miss) {
 }
 
 std::vector<std::shared_ptr<Fetch>> Fetch::bring(Env& env, const std::shared_ptr<BlockCache>& cache,
-                                                 std::vector<Miss> misses) {
+                                                 std::vector<Miss> misses, bool in_a_hurry) {
   std::vector<std::shared_ptr<Fetch>> fetches, others;
   std::ranges::stable_sort(misses, {}, place_of);
   for (Miss& miss : misses) {
@@ -32,13 +32,13 @@ std::vector<std::shared_ptr<Fetch>> Fetch::bring(Env& env, const std::shared_ptr
       continue;
     }
     if (fetches.empty() ||
-        (fetches.back()->bytes_ > kBytesForAThread && !fetches.back()->joins_last_read(miss)))
+        (in_a_hurry && fetches.back()->bytes_ > kBytesForAThread && !fetches.back()->joins_last_read(miss)))
       fetches.push_back(std::make_shared<Fetch>(cache));
     fetches.back()->add(std::move(miss));
   }
   for (const std::shared_ptr<Fetch>& fetch : fetches) {
     thread_stats.disk_reads += fetch->reads_.size();
-    env.offload(Work::read, [fetch] { fetch->run(); }, [fetch] { fetch->finish(); });
+    env.offload(Work::read, [fetch] { fetch->run(); }, [fetch, &env] { fetch->finish(env); });
   }
   std::ranges::move(others, std::back_inserter(fetches));
   return fetches;
@@ -99,7 +99,7 @@ bool Fetch::perform(Read& read, bool waits) {
   return stretch.has_value();
 }
 
-void Fetch::finish() {
+void Fetch::finish(Env& env) {
   const std::vector<Miss> misses = std::exchange(misses_, {});
   for (Read& read : std::exchange(reads_, {})) {
     const Segment& segment = *misses[read.first].segment;
@@ -114,7 +114,14 @@ void Fetch::finish() {
     cache_->adopt(*slot, blocks_[i], recipe.upper);
     ++thread_stats.cache_misses;
   }
-  for (const Env::Callback& callback : std::exchange(waiting_, {})) callback();
+  // Many may have waited for the same block, and each has a slice of work to do.
+  for (bool first = true; Env::Callback & callback : std::exchange(waiting_, {})) {
+    if (std::exchange(first, false)) {
+      callback();
+    } else {
+      env.start_timer({}, std::move(callback));
+    }
+  }
 }
 
 }  // namespace varde::storage

@@ -23,9 +23,10 @@ struct Miss {
 // nobody waits any longer. Destroy it on the host's thread.
 class Fetch : public std::enable_shared_from_this<Fetch> {
  public:
-  // Those that bring the misses: new ones, and any that were bringing some of them already.
+  // Those that bring the misses: new ones, and any that were bringing some of them already. `in_a_hurry`
+  // shares them out among threads.
   static std::vector<std::shared_ptr<Fetch>> bring(Env& env, const std::shared_ptr<BlockCache>& cache,
-                                                   std::vector<Miss> misses);
+                                                   std::vector<Miss> misses, bool in_a_hurry);
 
   explicit Fetch(std::shared_ptr<BlockCache> cache) : cache_(std::move(cache)) {}
   Fetch(const Fetch&) = delete;
@@ -52,7 +53,7 @@ class Fetch : public std::enable_shared_from_this<Fetch> {
   [[nodiscard]] bool joins_last_read(const Miss& miss) const;
   void run();
   bool perform(Read& read, bool waits);
-  void finish();
+  void finish(Env& env);
 
   std::shared_ptr<BlockCache> cache_;
   std::vector<Miss> misses_;      // By place.

@@ -75,7 +75,8 @@ void PatientRead::begin_fetch() {
     most_held_bytes_ *= 2;
     let_go_.clear();
   }
-  hold(Fetch::bring(env_, cache_, std::move(misses_)));
+  // Long scans keep to one thread, and leave the others to searches.
+  hold(Fetch::bring(env_, cache_, std::move(misses_), /*in_a_hurry=*/bytes_wanted_ > kUsualBytes));
   forget_misses();
 }
 
