@@ -1,6 +1,6 @@
 // One feature before and after a change, as a table and on the map. Either may be null.
 
-import { same } from "./api.js";
+import { idText, same } from "./api.js";
 import { differences } from "./differences.js";
 import { counted, element } from "./dom.js";
 import { positions } from "./geometry.js";
@@ -60,6 +60,13 @@ export function changeTable(before, after) {
   const line = (tag, cells) => element("tr", {}, ...cells.map((cell) => element(tag, {}, cell)));
   const head = isBoth && rows.length ? [line("th", ["", "Before", "After"])] : [];
   return element("table", {}, ...head, ...rows.map((cells) => line("td", cells)));
+}
+
+// What a split or a join made of it, as one element or none.
+export function tiesNote({ splitFrom, joinedFrom, passedTo }) {
+  const ties = { "Split from": splitFrom === undefined ? undefined : [splitFrom], "Joined from": joinedFrom, "Passed on to": passedTo };
+  const texts = Object.entries(ties).flatMap(([words, ids]) => (ids ? [`${words} ${ids.map(idText).join(", ")}.`] : []));
+  return texts.length ? [element("p", { className: "note" }, texts.join(" "))] : [];
 }
 
 // As [geometry, style].

@@ -2,7 +2,7 @@
 
 import { account } from "./account.js";
 import { idText, same } from "./api.js";
-import { badge, changeShapes, changeTable, kindOf, KINDS } from "./change.js";
+import { badge, changeShapes, changeTable, kindOf, KINDS, tiesNote } from "./change.js";
 import { button, byId, element, onClick, reveal } from "./dom.js";
 import { Listing } from "./listing.js";
 import { persistent } from "./persistent.js";
@@ -98,7 +98,8 @@ export class Changes {
     reveal("change-panel", Boolean(listing));
   }
 
-  #card({ collection, id, base, mine, authors }) {
+  #card(change) {
+    const { collection, id, base, mine, authors } = change;
     const locate = () => this.map.show([base?.geometry, mine?.geometry]);
     const title = [button(`${collection} ${idText(id)}`, locate, "link"), badge(kindOf(base, mine))];
     return element(
@@ -106,6 +107,7 @@ export class Changes {
       { className: "card" },
       element("div", { className: "title" }, ...title),
       changeTable(base, mine),
+      ...tiesNote(change),
       element("p", { className: "note" }, authors ? `by ${authors.join(", ")}` : ""),
     );
   }

@@ -1,5 +1,6 @@
 // One clash: the feature as it was, and as each answer will leave it. The server works out the results.
 
+import { account } from "./account.js";
 import { idText, same } from "./api.js";
 import { differences } from "./differences.js";
 import { element, swatch } from "./dom.js";
@@ -18,16 +19,18 @@ function shapeName(feature, { base, theirs }) {
   return same(feature.geometry, theirs?.geometry) ? "their shape" : "my shape";
 }
 
-function partRow({ feature, side, coEditors = [], ...patches }) {
-  const text = (patch) => (patch ? `stays${Object.keys(patch).length ? `, and gets ${JSON.stringify(patch)}` : ""}` : "goes");
-  const whose = coEditors.length ? `other part by ${coEditors.join(", ")}` : `${side === "mine" ? "my" : "their"} other part`;
-  const title = element("i", {}, `${whose}, ${idText(feature.id)}`);
-  return { title, values: ["—", text(patches.merged), text(patches.theirs)] };
+// A clash is of one feature, or of all that splits and joins have tied together.
+export const membersOf = (clash) => [clash, ...(clash.pieces ?? [])];
+
+function pieceTitle({ id, base, mine, authors = [] }) {
+  const others = authors.filter((author) => author !== account.name);
+  const kind = base ? "joined" : mine ? "my other part" : "their other part";
+  return `${others.length && !base ? `other part by ${others.join(", ")}` : kind}, ${idText(id)}`;
 }
 
-function advice({ merged, theirs, contested, parts }) {
-  if (same(merged, theirs) && parts.length === 0) return "Both answers give the same result.";
-  return contested.length ? "You both changed what is red." : "Your changes and theirs fit together.";
+function advice(clash) {
+  if (membersOf(clash).every(({ merged, theirs }) => same(merged, theirs))) return "Both answers give the same result.";
+  return clash.contested.length ? "You both changed what is red." : "Your changes and theirs fit together.";
 }
 
 export class ClashCard {
@@ -47,18 +50,21 @@ export class ClashCard {
       return made;
     };
     const heads = COLUMNS.map((name) => cell("th", name, swatch(VERSIONS[name].colour), titles[name]));
-    const isContested = (pointer) =>
-      clash.contested.some((one) => one === pointer || (pointer && one.startsWith(`${pointer}/`)));
-    const versions = COLUMNS.map((name) => clash[name]);
-    const own = differences(versions, (feature) => shapeName(feature, clash));
-    const rows = [...own, ...clash.parts.map(partRow)].map(({ title, pointer, values }) =>
-      element(
-        "tr",
-        { className: isContested(pointer) ? "contested" : "" },
-        element("td", {}, title),
-        ...values.map((text, i) => cell("td", COLUMNS[i], text)),
-      ),
-    );
+    const rowsOf = (member) => {
+      const isContested = (pointer) =>
+        member.contested.some((one) => one === pointer || (pointer && one.startsWith(`${pointer}/`)));
+      const versions = COLUMNS.map((name) => member[name]);
+      return differences(versions, (feature) => shapeName(feature, member)).map(({ title, pointer, values }) =>
+        element(
+          "tr",
+          { className: isContested(pointer) ? "contested" : "" },
+          element("td", {}, title),
+          ...values.map((text, i) => cell("td", COLUMNS[i], text)),
+        ),
+      );
+    };
+    const headOf = (piece) => element("tr", {}, element("th", { colSpan: 1 + COLUMNS.length }, pieceTitle(piece)));
+    const rows = [...rowsOf(clash), ...(clash.pieces ?? []).flatMap((piece) => [headOf(piece), ...rowsOf(piece)])];
     this.#chooser = element(
       "select",
       { ariaLabel: "What to keep", onchange: () => this.choose(this.answer) },
@@ -88,14 +94,6 @@ export class ClashCard {
   get resolution() {
     const { collection, id, contested } = this.clash;
     return { collection, id, keep: this.answer === "mine" && !contested.length ? "merge" : this.answer };
-  }
-
-  // What the answer does to the line's other parts.
-  get sequel() {
-    const { collection, parts } = this.clash;
-    return parts
-      .map(({ feature, side, ...patches }) => ({ collection, feature, side, properties: patches[COLUMN_OF_ANSWER[this.answer]] }))
-      .filter(({ properties }) => !same(properties, {}));
   }
 
   choose(answer) {

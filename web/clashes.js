@@ -1,12 +1,10 @@
 // A workspace's clashes, on the map and in a list, and the answers to them.
 
-import { isPassing, pages } from "./api.js";
-import { ClashCard, VERSIONS } from "./clash-card.js";
+import { isPassing, pages, request } from "./api.js";
+import { ClashCard, membersOf, VERSIONS } from "./clash-card.js";
 import { byId, onClick, reveal, say } from "./dom.js";
 import { styleOf } from "./map.js";
-import { addParts } from "./parts.js";
 import { persistent } from "./persistent.js";
-import { awaitsRebase, finishRebase, forgetRebase, rebase } from "./rebase.js";
 
 const STYLES = Object.entries(VERSIONS).map(([name, look], zIndex) => [name, styleOf({ ...look, zIndex })]);
 
@@ -41,28 +39,7 @@ export class Clashes {
     this.#show([]);
   }
 
-  // Completes one that was cut short. False if there is none.
-  async finishRebase() {
-    if (!(await finishRebase(this.layers.root))) return false;
-    this.clear();
-    await Promise.all([this.layers.load(), this.onRebase()]);
-    return true;
-  }
-
-  // Whether a commit may be sent. A rebase that is still on its way would let it land without the parts.
-  async settleRebase() {
-    const root = this.layers.root;
-    await this.finishRebase();
-    if (!awaitsRebase(root)) return true;
-    await this.load();
-    if (this.#cards.length > 0 || root !== this.layers.root) return false;
-    await this.finishRebase();
-    forgetRebase(root); // If it has not come, its clashes have gone by themselves.
-    return true;
-  }
-
   async load() {
-    await this.finishRebase();
     if (!(await this.#list())) return;
     const count = this.#cards.length;
     say(count ? `Clashes: ${count}. Choose what to keep, then rebase.` : "No clashes.");
@@ -89,7 +66,6 @@ export class Clashes {
     const [turn, root, listing] = [++this.#turn, this.layers.root, []];
     for await (const page of pages(`${root}/conflicts`)) listing.push(page);
     const clashes = listing.flatMap((page) => page.conflicts);
-    await addParts(root, clashes);
     if (turn !== this.#turn) return false;
     this.#upTo = listing.at(-1).upTo;
     this.#show(clashes);
@@ -107,36 +83,25 @@ export class Clashes {
       byId("clashes").append(card.element);
     }
     reveal("clash-panel", clashes.length > 0);
-    const shapesOf = (clash, name) => [clash[name], ...clash.parts.map((part) => part[name] && part.feature)];
-    const painted = (clash) => STYLES.flatMap(([name, style]) => shapesOf(clash, name).map((one) => [one?.geometry, style]));
-    this.#paint(clashes.flatMap(painted));
+    const painted = (member) => STYLES.map(([name, style]) => [member[name]?.geometry, style]);
+    this.#paint(clashes.flatMap(membersOf).flatMap(painted));
   }
 
   #locate(clash) {
-    this.map.show(Object.keys(VERSIONS).map((name) => clash[name]?.geometry));
-  }
-
-  async #yieldToEarlierRebase() {
-    if (!(await this.finishRebase())) return false;
-    await this.load();
-    say(`The earlier Rebase had gone through, with the answers that you gave then. ${byId("message").textContent}`);
-    return true;
+    this.map.show(membersOf(clash).flatMap((member) => Object.keys(VERSIONS).map((name) => member[name]?.geometry)));
   }
 
   async #rebase() {
-    if (await this.#yieldToEarlierRebase()) return;
     if (this.#outdated) throw new Error("Wait until the clashes show your last change.");
     const resolve = this.#cards.map((card) => card.resolution);
     if (resolve.some(({ keep }) => !keep)) throw new Error("Choose what to keep for every clash first.");
     const root = this.layers.root;
     // Another tab may have written in this workspace since the cards were made.
     const body = { upTo: this.#upTo, resolve, exact: true };
-    const sequel = this.#cards.flatMap((card) => card.sequel);
-    const refusal = await rebase(root, body, sequel).then(
+    const refusal = await request("POST", `${root}/rebase`, { body }).then(
       () => null,
       (error) => error,
     );
-    if (root === this.layers.root && refusal?.status === 409 && (await this.#yieldToEarlierRebase())) return;
     if (root === this.layers.root && !(refusal && isPassing(refusal))) {
       if (!refusal) this.clear();
       await Promise.all([this.layers.load(), this.onRebase()]);

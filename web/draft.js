@@ -13,7 +13,6 @@ import { isCollapsed, LEAST_VERTICES, positions } from "./geometry.js";
 import { readShape, receiptsOfSnaps } from "./grounds.js";
 import { parseTyped } from "./json.js";
 import { difference, isObject } from "./patch.js";
-import { rememberSplit } from "./splits.js";
 
 // As the server makes one for a single write.
 const madeUpId = () => 2 ** 52 + Number(crypto.getRandomValues(new BigUint64Array(1))[0] >> 12n);
@@ -158,7 +157,7 @@ export class Draft {
       const feature = { type: "Feature", id: clientIds ? madeUpId() : undefined, geometry: other, properties };
       const writes = [
         { op: "update", collection, id, ifMatch: etag, patch: { geometry: kept } },
-        { op: "insert", collection, feature },
+        { op: "insert", collection, feature, splitFrom: id },
       ];
       const [path, content] = [`${this.#root}/transactions`, { geometry: kept, properties }];
       await this.#send({ method: "POST", path, key: newRetryKey(), body: { writes }, content, isSplit: true });
@@ -275,7 +274,6 @@ export class Draft {
       this.#unsettled = [];
       if (!write.isSplit) return;
       [this.geometry, this.#earlier] = [write.content.geometry, []];
-      if (this.#root) rememberSplit(this.#root, this.collection, id, json.ids.at(-1));
     } catch (error) {
       if (isPassing(error)) throw new Error(`Not confirmed. Try again: it will be applied only once. ${error.message}`);
       this.#unsettled = this.#unsettled.filter((one) => one !== write);

@@ -40,7 +40,7 @@ export const withMoved = (geometry, vertex, to) =>
   });
 
 // NaN if the edge has no heights.
-export function heightOn([from, onto], place) {
+function heightOn([from, onto], place) {
   const [behind, ahead] = [getDistance(from, place), getDistance(place, onto)];
   return from[2] + ((onto[2] - from[2]) * behind) / (behind + ahead || 1);
 }

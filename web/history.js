@@ -1,7 +1,7 @@
 // A feature's versions on the live map, and undoing the commit that made one.
 
 import { idText, itemPath } from "./api.js";
-import { badge, changeShapes, changeTable, kindOf } from "./change.js";
+import { badge, changeShapes, changeTable, kindOf, tiesNote } from "./change.js";
 import { button, byId, counted, element, onClick, reveal, say } from "./dom.js";
 import { Listing } from "./listing.js";
 import { persistent } from "./persistent.js";
@@ -95,6 +95,7 @@ export class History {
       { className: "card" },
       element("div", { className: "title" }, ...title),
       changeTable(before, feature),
+      ...tiesNote(version),
       element(
         "div",
         { className: "title" },

@@ -7,7 +7,6 @@ import { get, isPassing, newRetryKey, request, unlessAbsent } from "./api.js";
 import { byId, onClick, reporting, say } from "./dom.js";
 import { OwnEdits } from "./own-edits.js";
 import { persistent } from "./persistent.js";
-import { acceptsPartsLeft } from "./rebase.js";
 
 const LANDED = "That workspace has been committed.";
 
@@ -177,7 +176,6 @@ export class Workspaces {
     if (this.editor.isOpen) throw new Error("Save or close the open feature first.");
     const id = this.#id;
     const { root, ownEdits } = this.layers;
-    if (!(await this.clashes.settleRebase()) || !acceptsPartsLeft(root)) return;
     const edits = await OwnEdits.of(root).catch(() => []); // They are only to be drawn.
     const shown = await this.changes.proof().catch((error) => (error.status === 410 ? this.#refuseUnlisted(id) : unlessAbsent(error)));
     if (await this.changes.check().catch(unlessAbsent)) await this.#refuseUnlisted(id);

@@ -250,8 +250,8 @@ Reply dispatch(Call& call, TimeLimit& limit) {
     }
     if (method != "GET") CO_TRY(call.retry_key());
     if (const auto batch = method != "GET" ? call.header("varde-batch") : std::nullopt) {
-      if (call.workspace != kLiveMap || route.handler != commit_transaction)
-        co_return Error{Errc::invalid, "Varde-Batch is for transactions on the live map"};
+      if (call.workspace != kLiveMap || (route.handler != commit_transaction && route.handler != sync_copy))
+        co_return Error{Errc::invalid, "Varde-Batch is for transactions and syncs on the live map"};
       call.session.batch = CO_TRY(parse_batch(*batch));
     }
     // Not a write, which may be the repeat of a commit that the backup has.

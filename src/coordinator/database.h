@@ -12,6 +12,7 @@
 #include "map/feature/traits.h"
 #include "shard/protocol/changes.h"
 #include "shard/protocol/credits.h"
+#include "shard/protocol/pedigree.h"
 
 namespace varde {
 
@@ -99,7 +100,16 @@ struct Conflict {
   Change change{};
   std::optional<Bytes> base, mine, theirs;  // Features. Workspaces only.
   std::vector<std::string> authors;  // Of `mine`, in a listing of a workspace's changes. The latest is last.
-  static constexpr std::tuple kAdded{Added{4, &Conflict::authors}};
+  // If splits or joins tie it to others. The first has only its own merge, and all that is contested in any.
+  struct Piece {
+    FeatureId id;
+    Bytes client_id;
+    std::optional<Bytes> base, mine, theirs, merged;
+    std::vector<std::string> contested, authors;
+  };
+  std::vector<Piece> pieces;
+  std::optional<Ties> ties;  // In a listing of a workspace's changes.
+  static constexpr std::tuple kAdded{Added{4, &Conflict::authors}, Added{6, &Conflict::pieces}};
 };
 
 struct Conflicts {
@@ -219,8 +229,9 @@ struct FeedEntry {
   FeatureId id;
   Bytes client_id;
   Kind kind{};
-  Bytes feature;        // For put,
-  Timestamp version{};  // with its ETag.
+  Bytes feature;                     // For put,
+  Timestamp version{};               // with its ETag.
+  std::shared_ptr<const Ties> ties;  // If the commit split or joined it.
 };
 
 // Two commits may share a timestamp. Without accounts, a commit has no author.
@@ -272,6 +283,10 @@ struct Revert;
 struct Reverted;
 struct Whereabouts;  // In coordinator/workspace/whereabouts.h.
 
+struct Traced;  // In coordinator/pieces/traced.h.
+struct Sight;
+struct FeatureKey;
+
 struct IndexReport;
 
 class Database {
@@ -311,6 +326,9 @@ class Database {
   // commit, but is not one snapshot, and adds no dependency to a workspace.
   Task<Status> look_up(Session& session, WorkspaceId workspace, std::span<const FeatureName> names,
                        FunctionRef<void(size_t, Feature, Timestamp)> visit, Instant deadline);
+  // The features that splits and joins have tied to the seeds, each after the time that is given for it.
+  Task<Result<Traced>> trace(Session& session, WorkspaceId workspace,
+                             const std::map<FeatureKey, Sight>& seeds, Instant deadline);
   // What a request may take beyond others, if it must ask every shard.
   [[nodiscard]] Duration time_for_all_shards() const;
   [[nodiscard]] std::shared_ptr<MemoryAccount> open_account() const;

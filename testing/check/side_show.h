@@ -46,6 +46,9 @@ std::unique_ptr<SideShow> make_zoning(Gateway& gateway, WorkloadOptions options)
 std::unique_ptr<SideShow> make_register(Gateway& gateway, WorkloadOptions options);
 // Searches, receipts and workspaces in other coordinate systems than the stored one.
 std::unique_ptr<SideShow> make_projection(Gateway& gateway, WorkloadOptions options);
+// Splits, joins and fixes race by every way in. No fix may be halved, and no ground doubled. It needs
+// format 6.
+std::unique_ptr<SideShow> make_network(Gateway& gateway, WorkloadOptions options);
 // A collection is deleted and made anew under its writers. Nothing may cross from one to the next.
 std::unique_ptr<SideShow> make_succession(Gateway& gateway, WorkloadOptions options);
 

@@ -20,7 +20,7 @@ struct Options {
   std::optional<std::vector<std::string>> faults;
   std::string broken;
   bool trace = false, destroy = false, zoned = false, long_lived_only = false, side_shows = false,
-       wrong_answers_only = false, archive = false, indexes = false, projection = false;
+       wrong_answers_only = false, archive = false, indexes = false, projection = false, pieces = false;
   std::string replay;  // The command, up to the seed.
 };
 
@@ -39,6 +39,7 @@ bool passes(uint64_t seed, const Options& options, Totals& totals) {
   scenario.destruction = options.destroy;
   if (options.side_shows) scenario.zoning = scenario.succession = scenario.revival = true;
   scenario.indexes |= options.indexes;
+  scenario.pieces |= options.pieces;
   scenario.projection |= options.projection;
   if (options.archive) scenario.add_archive();
   if (options.destroy && !scenario.survives_destruction()) return true;
@@ -137,6 +138,7 @@ int main(int argc, char** argv) {
                "Skip all seeds but those in which nodes and disks come and go in turn");
   app.add_flag("--rules", options.side_shows, "Let rules and deleted collections come and go in every seed");
   app.add_flag("--indexes", options.indexes, "Search by attributes and race for unique keys in every seed");
+  app.add_flag("--pieces", options.pieces, "Race splits, joins and fixes in every seed without an upgrade");
   app.add_flag("--projection", options.projection,
                "Search and edit in other coordinate systems in every seed");
   app.add_flag("--archive", options.archive, "Keep an archive in every seed, and restore it to two moments");
@@ -155,6 +157,7 @@ int main(int argc, char** argv) {
   if (options.zoned) options.replay += " --zones";
   if (options.side_shows) options.replay += " --rules";
   if (options.indexes) options.replay += " --indexes";
+  if (options.pieces) options.replay += " --pieces";
   if (options.projection) options.replay += " --projection";
   if (options.archive) options.replay += " --archive";
   if (options.trace) setenv("SPDLOG_LEVEL", "debug", /*replace=*/0);

@@ -153,6 +153,7 @@ Scenario Scenario::draw(uint64_t seed) {
   if (random.chance(0.2)) scenario.add_archive();
   scenario.indexes = random.chance(0.12);
   scenario.revival = Random(hash64("revival", seed)).chance(0.12);
+  scenario.pieces = Random(hash64("pieces", seed)).chance(0.12);
   scenario.projection = Random(hash64("projection", seed)).chance(0.06);
   return scenario;
 }
@@ -193,6 +194,7 @@ std::string Scenario::describe() const {
   if (zoning) names.emplace_back("zoning");
   if (succession) names.emplace_back("succession");
   if (revival) names.emplace_back("revival");
+  if (pieces) names.emplace_back("pieces");
   if (projection) names.emplace_back("projection");
   if (indexes) names.emplace_back("indexes");
   if (has_a_large_catalogue(*this)) names.emplace_back("large-catalogue");
@@ -224,6 +226,7 @@ Verdict play(const Scenario& scenario) {
   if (scenario.zoning) side_shows.push_back(check::make_zoning(cluster, options));
   if (scenario.succession) side_shows.push_back(check::make_succession(cluster, options));
   if (scenario.indexes) side_shows.push_back(check::make_register(cluster, options));
+  if (scenario.pieces && !upgrades) side_shows.push_back(check::make_network(cluster, options));
   if (scenario.projection) side_shows.push_back(check::make_projection(cluster, options));
   if (scenario.revival) side_shows.push_back(make_revival(cluster, options));
   std::vector<check::Violation> aside;

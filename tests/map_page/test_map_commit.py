@@ -11,13 +11,6 @@ from map_page.test_map_slips import proxy  # noqa: F401
 pytest.importorskip("selenium.webdriver")
 from browser import HERE, THERE, YONDER, Fault, id_of  # noqa: E402
 
-REFUSE_TRANSACTIONS = """
-const [original, problem] = [window.fetch, JSON.stringify({ code: "unprocessable", detail: "a rule" })];
-const refusal = { status: 422, headers: { "Varde-Session": "0" } };
-window.fetch = async (url, options) =>
-  url.endsWith("/transactions") ? new Response(problem, refusal) : original(url, options);
-"""
-
 
 def test_a_save_just_before_the_commit_does_not_land_unlisted(own_map, workspace, proxy, page):  # noqa: F811
     page.save('{"n": 1}')
@@ -64,31 +57,9 @@ def test_an_answer_that_needs_a_part_beyond_ones_area_is_refused_whole(office, p
     page.click("#commit", then="Clashes: 1")
     page.click("#all-mine")
     if east < FURTHER[0]:
-        page.click("#rebase", then="Not rebased")
+        page.click("#rebase", then="area")
         page.click("#commit", then="Clashes: 1")
     else:
         page.click("#rebase", then="No clashes")
         page.click("#commit", then="Committed")
     assert len(roads(live)) == (2 if east < FURTHER[0] else 1)
-    assert "trial" not in [one["name"] for one in live.get("/workspaces")["workspaces"]]
-
-
-def test_commit_asks_before_it_goes_on_without_a_part(own_map, road, page):  # noqa: F811
-    page.expects_failed_requests = True
-    edit = own_map.workspace()
-    edit.commit(reshape(road, HERE, THERE, YONDER))
-    part = own_map.commit(
-        reshape(road, HERE, FURTHER), insert("roads", line(FURTHER, YONDER, highway="track"))
-    )["ids"][1]
-    page.visit(own_map.url, id_of(edit))
-    page.click("#commit", then="Clashes: 1")
-    page.click("#all-mine")
-    page.browser.execute_script(REFUSE_TRANSACTIONS)
-    page.click("#rebase", then="have not followed")
-    page.click("#commit")
-    assert "have not followed" in page.answer(False)
-    assert len(own_map.item("roads", road)["geometry"]["coordinates"]) == 2
-    page.click("#commit")
-    page.answer(True)
-    page.wait_for("#message", "Committed")
-    assert set(own_map.ids("roads")) == {road, part}

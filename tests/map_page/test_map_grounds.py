@@ -1,7 +1,5 @@
 """An edit on the map page depends on all that it was made from, and a split line's parts follow its clash."""
 
-import json
-
 import pytest
 from cluster import wait_until
 from service import delete, insert, line, update
@@ -120,15 +118,12 @@ def test_an_answer_covers_every_part_of_a_split(own_map, road, workspace, page, 
     assert [span[:2] for span in roads(own_map)] == spans and "my other part" in card
 
 
-@pytest.mark.parametrize(
-    "fault", [("/rebase", "lose"), ("/transactions", "refuse"), ("/transactions", "lose")]
-)
-def test_the_parts_follow_a_rebase_that_was_cut_short(own_map, road, workspace, proxy, page, fault):  # noqa: F811
+def test_the_parts_follow_a_rebase_whose_reply_was_lost(own_map, road, workspace, proxy, page):  # noqa: F811
     split(page)
     own_map.commit(delete("roads", road))
     page.click("#commit", then="Clashes: 1")
     page.click("#all-theirs")
-    proxy.fault = Fault("POST", *fault)
+    proxy.fault = Fault("POST", "/rebase", "lose")
     page.click("#rebase", then="did not answer")
     proxy.fault = None
     page.browser.refresh()
@@ -137,7 +132,7 @@ def test_the_parts_follow_a_rebase_that_was_cut_short(own_map, road, workspace, 
     assert roads(own_map) == []
 
 
-@pytest.mark.parametrize("how", ["refuse", "delay", "lose"])
+@pytest.mark.parametrize("how", ["refuse", "lose"])
 def test_only_an_answer_that_arrived_outlasts_a_change_of_mind(own_map, road, page, proxy, how):  # noqa: F811
     edit = own_map.workspace()
     edit.commit(reshape(road, HERE, ABOVE, YONDER))
@@ -149,46 +144,31 @@ def test_only_an_answer_that_arrived_outlasts_a_change_of_mind(own_map, road, pa
     page.click("#rebase", then="did not answer")
     proxy.fault = None
     page.click("#all-theirs")
-    if how == "delay":  # The first try arrives just before the second.
-        first = json.loads(
-            page.browser.execute_script(
-                "return localStorage[arguments[0]]", f"rebase /workspaces/{id_of(edit)}"
-            )
-        )
-        proxy.hits, proxy.fault = 0, Fault("POST", "/rebase", "delay")
-        page.click("#rebase")
-        wait_until(lambda: proxy.hits)
-        edit.post("/rebase", first["body"], headers={"Idempotency-Key": first["key"] + "-rebase"})
-        proxy.release.set()
-        page.wait_for("#message", "earlier Rebase had gone through")
-    else:
-        page.click("#rebase", then="earlier Rebase had gone through" if how == "lose" else "No clashes")
+    page.click("#rebase", then="answered already" if how == "lose" else "No clashes")
     page.click("#commit", then="Committed")
     assert [span[:2] for span in roads(own_map)] == (
         [(9.515, 9.523), (9.523, 9.525)] if how == "refuse" else [(9.515, 9.525)]
     )
 
 
-def test_no_commit_is_sent_while_a_rebase_may_still_arrive(own_map, road, page, proxy):  # noqa: F811
-    edit = own_map.workspace()
-    edit.commit(reshape(road, HERE, ABOVE, YONDER))
-    split_live(own_map, road, highway="track")
-    page.visit(proxy.url, id_of(edit))
-    page.click("#commit", then="Clashes: 1")
-    page.click("#all-mine")
-    proxy.fault = Fault("POST", "/rebase", "refuse")
-    page.click("#rebase", then="did not answer")
-    proxy.hits, proxy.fault = 0, Fault("POST", "/commit", "refuse")
-    page.click("#commit", then="Clashes: 1")
-    assert proxy.hits == 0
-
-
-def test_an_answer_deletes_no_part_with_a_colleagues_values(own_map, road, workspace, page):
+def test_a_colleagues_value_on_a_part_that_goes_is_shown_as_contested(own_map, road, workspace, page):
     split(page)
     split_live(own_map, road, highway="track", maxspeed=30)
     page.click("#commit", then="Clashes: 1")
+    card = page.find(".clash").text
+    assert "their other part" in card and "maxspeed" in card and "You both changed" in card
     land(page, "mine")
-    assert {"highway": "track", "maxspeed": 30} in [properties for *_, properties in roads(own_map)]
+    assert [span[:2] for span in roads(own_map)] == [(9.515, 9.52), (9.52, 9.525)]
+
+
+def test_keep_both_gives_their_value_to_the_part_that_still_has_the_old_one(own_map, road, workspace, page):
+    split(page)
+    workspace.commit(update("roads", road, highway="primary"))
+    own_map.commit(update("roads", road, highway="primary"))
+    page.click("#commit", then="Clashes: 1")
+    assert "fit together" in page.find(".clash").text
+    land(page, "mine")
+    assert [properties for *_, properties in roads(own_map)] == [{"highway": "primary"}] * 2
 
 
 def test_an_answer_deletes_no_line_that_only_shares_a_stretch(own_map, road, workspace, page):

@@ -162,7 +162,7 @@ def test_a_repeated_approval_that_has_ended_is_not_called_one(reviewed, page):
 
 
 @pytest.mark.parametrize("work", ["renamed", "moved", "drawn", "copied"])
-def test_keep_theirs_leaves_what_a_co_editor_has_made_of_a_part(client, sign_in, page, work):
+def test_keep_theirs_shows_a_co_editors_part_and_doubles_no_road(client, sign_in, page, work):
     client("root").collection(id="roads")
     [road] = client("root").add("roads", line(HERE, YONDER, name="Main"))
     workspace = id_of(client("kari").workspace(editors=["ola"]))
@@ -188,9 +188,9 @@ def test_keep_theirs_leaves_what_a_co_editor_has_made_of_a_part(client, sign_in,
     [card] = page.texts("#clashes")
     page.click("#all-theirs")
     page.click("#rebase", then="No clashes")
-    others = [one for one in ola.features("roads", track="false") if one["id"] != road]
-    assert [{key: one[key] for key in content} for one in others] == ([] if work == "copied" else [content])
-    assert "other part by" in card and "ola" in card
+    is_own_line = work == "drawn"  # Most of it is off the road.
+    assert len(ola.ids("roads", track="false")) == 1 + is_own_line
+    assert is_own_line or ("other part by ola" in card and content["properties"]["name"] in card)
 
 
 @pytest.fixture

@@ -104,6 +104,9 @@ void FileEdits::survey(uint64_t number, Feature in_file, BytesView text) {
   if (!options_.is_table) add_worded_keys(worded_, Feature(named));
   is_saved_by_gdal_ |= !options_.is_table && form_of_geojson(text) == SavedAs::geojson_of_gdal;
   has_geometry_ |= in_file.has_geometry();
+  const ExportBase::Entry* entry = id == FeatureId{} ? nullptr : base_->find(id);
+  const bool is_known = entry != nullptr && !entry->stored.empty();
+  splits_.survey(number, is_known ? std::optional(Feature(entry->as_in_file)) : std::nullopt, Feature(named));
   if (id == FeatureId{}) {
     without_ids_.emplace(number, std::move(named));
     return;
@@ -112,8 +115,7 @@ void FileEdits::survey(uint64_t number, Feature in_file, BytesView text) {
     return Row(with_id(Feature(named), id, in_file.client_id()),
                options_.is_table ? SavedAs::table : form_of_geojson(text));
   };
-  const ExportBase::Entry* entry = base_->find(id);
-  if (entry != nullptr && !entry->stored.empty()) {
+  if (is_known) {
     add_keys(given_columns_, Feature(entry->as_in_file));
     was_given_geometry_ |= Feature(entry->as_in_file).has_geometry();
     if (entry->as_in_file != entry->exported) edited_again_.push_back(row());
@@ -151,6 +153,7 @@ Status FileEdits::end_survey(Timestamp began) {
     worded_ = std::move(both);
   }
   name_additions(began);
+  splits_.end_survey();
   may_be_a_copy_ = std::ranges::any_of(edited_again_, [&](const Row& row) {
     return base_->find(Feature(row.first).id())->is_taken_back_by(as_edited(row));
   });

@@ -6,6 +6,7 @@
 #include <mutex>
 
 #include "bulk/export_base.h"
+#include "bulk/piece_edits.h"
 #include "bulk/renumbering.h"
 #include "bulk/untouched.h"
 
@@ -66,6 +67,7 @@ class FileEdits {
   void suspect_a_copy() { may_be_a_copy_ = true; }
   [[nodiscard]] const ExportBase* base() const { return base_.get(); }
 
+  [[nodiscard]] const SplitFinder& splits() const { return splits_; }
   [[nodiscard]] bool has_base() const { return base_ != nullptr; }
   [[nodiscard]] PropertyKeys dropped_columns() const;
   [[nodiscard]] PropertyKeys columns_retyped_by_gdal() const;  // Perhaps. That counts as no edit.
@@ -116,6 +118,7 @@ class FileEdits {
   bool has_etags_ = false, is_saved_by_gdal_ = false;
   Renumbering renumbering_;  // Until a row has an etag.
   MixedFields mixed_fields_;
+  SplitFinder splits_;
   PropertyKeys worded_;  // See add_worded_keys(). After the survey, those that were so in the export too.
   std::vector<Row> edited_again_;   // Rows of the features that an import has stored.
   std::vector<Row> beside_undone_;  // The other rows, if some edits may have been undone.

@@ -82,6 +82,7 @@ class Import {
       }
       return status;
     });
+    if (loaded) loaded = load_splits();
     if (!batch().empty()) progress_.note(how_to_undo());
     progress_.finish();
     tell_of_edits();
@@ -338,6 +339,42 @@ class Import {
                 spelled(short_crs_name(declared)), options_.crs, kConvertAdvice);
   }
 
+  LoadMode load_mode() {
+    return {workspace_,
+            options_.upsert,
+            logbook_->earlier_runs(),
+            options_.upsert && !options_.resume.empty() ? &late_ : nullptr,
+            options_.overwrite ? OnClash::overwrite : OnClash::refuse,
+            &passed_over_,
+            batch(),
+            logbook_->session(),
+            edits_ ? &*edits_ : nullptr,
+            options_.overwrite_all};
+  }
+
+  Status load_splits() {
+    const auto on_refusal = [&](uint64_t number, const Error& reason) {
+      if (reason.code == Errc::stale) clashed_ = true;
+      return refuse(number, reason);
+    };
+    std::vector<std::vector<LoadRecord>> whole;
+    for (auto& [split, records] : splits_) {
+      for (LoadRecord& record : records) {
+        if (broken_splits_.contains(split))
+          TRY(refuse(record.number,
+                     {Errc::unprocessable, "it is part of a split, of which another part was refused"}));
+        if (const Feature feature(record.feature); is_new(feature) && record.new_id == FeatureId{})
+          record.new_id = content_ids_.next(feature);
+      }
+      if (!broken_splits_.contains(split)) whole.push_back(std::move(records));
+    }
+    if (whole.empty()) return Done{};
+    return Loader(
+               cluster_, options_.collection, on_refusal, [&](uint64_t count) { progress_.add(count, 1); },
+               load_mode())
+        .store_splits(whole);
+  }
+
   Status load_chunks() {
     double share_read = 0;
     bool whole = true;  // Whether the cluster took all of the chunk's features.
@@ -346,12 +383,9 @@ class Import {
       if (edits_ && reason.code == Errc::stale) clashed_ = true;
       return refuse(number, reason);
     };
-    Loader loader(cluster_, options_.collection, on_refusal,
-                  [&](uint64_t count) { progress_.add(count, share_read); },
-                  {workspace_, options_.upsert, logbook_->earlier_runs(),
-                   options_.upsert && !options_.resume.empty() ? &late_ : nullptr,
-                   options_.overwrite ? OnClash::overwrite : OnClash::refuse, &passed_over_, batch(),
-                   logbook_->session(), edits_ ? &*edits_ : nullptr, options_.overwrite_all});
+    Loader loader(
+        cluster_, options_.collection, on_refusal, [&](uint64_t count) { progress_.add(count, share_read); },
+        load_mode());
     while (!stopped_) {
       const NumberedChunk taken = TRY(take_chunk());
       if (taken.chunk.records.empty()) break;
@@ -419,8 +453,16 @@ class Import {
     std::vector<LoadRecord> records;
     records.reserve(chunk.records.size());
     for (const RecordChunk::Record& record : chunk.records) {
-      if (const Status added = add_record(record.number, chunk.text_of(record), records); !added)
-        TRY(refuse(record.number, added.error()));
+      const size_t earlier = records.size();
+      const Status added = add_record(record.number, chunk.text_of(record), records);
+      if (!added) TRY(refuse(record.number, added.error()));
+      const std::optional<uint64_t> split = edits_ ? edits_->splits().split_of(record.number) : std::nullopt;
+      if (!split) continue;
+      const std::scoped_lock lock(mutex_);
+      if (!added) broken_splits_.insert(*split);
+      if (records.size() == earlier) continue;
+      splits_[*split].push_back(std::move(records.back()));
+      records.pop_back();
     }
     if (edits_) TRY(edits_->note_sending(logbook_->opened(), workspace_));
     return records;
@@ -510,6 +552,8 @@ class Import {
   std::string crs_at_end_;
   bool resumable_ = true;
   uint64_t chunks_read_ = 0;
+  std::map<uint64_t, std::vector<LoadRecord>> splits_;  // They wait until all their records have been read.
+  std::set<uint64_t> broken_splits_;
 
   // The first chunks are parsed meanwhile. It needs no guard, and comes last so that it ends first.
   std::shared_future<void> shards_ready_;

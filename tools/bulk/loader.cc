@@ -17,6 +17,8 @@ constexpr int kMostMerges = 20;  // Of one edit, with a feature that goes on cha
 
 bool has_new_id(const LoadRecord& record) { return record.new_id != FeatureId{}; }
 
+bool is_in_doubt(const EditOrigin& origin) { return origin.takes_back || !origin.perhaps.empty(); }
+
 Key key_of_record(const LoadRecord& record, const LoadMode& mode) {
   const Feature feature(record.feature);
   if (const FeatureId id = mode.upsert ? id_named_by(feature) : FeatureId{}; id != FeatureId{})
@@ -210,27 +212,38 @@ Async<Status> Loader::send_or_merge(std::string retry_key, std::span<const LoadR
   co_return co_await send(std::move(retry_key), others);
 }
 
+// What to store over `theirs` if no other feature is concerned. A clash is Errc::stale.
+Async<Result<Bytes>> Loader::merge_alone(const LoadRecord& record, const EditOrigin& theirs) {
+  EditOrigin origin = *record.origin;
+  if (!origin.perhaps.empty() && mode_.workspace.empty()) {
+    const Result<bool> is_settled = co_await never_landed(origin, theirs, client_, collection_);
+    if (CO_TRY(is_settled)) origin.perhaps.clear();
+  }
+  if (theirs.feature && same_feature(Feature(*theirs.feature), Feature(record.feature)))
+    co_return record.feature;
+  Result<Bytes> merged = merge_edit(record.feature, origin, theirs.feature, mode_.on_clash);
+  if (merged) co_return merged;
+  co_return fail(Errc::stale, "{} (id {})", merged.error().detail, name_of(Feature(record.feature)));
+}
+
 // It needs no lasting retry key, since the export's base tells a later run that the edits may have landed.
 Async<Status> Loader::merge_with_present(std::span<const LoadRecord> edits, int merges) {
   std::vector<LoadRecord> again;
   for (const LoadRecord& record : edits) {
-    const Feature mine(record.feature);
-    Result<EditOrigin> theirs = co_await read_present(name_of(mine));
+    Result<EditOrigin> theirs = co_await read_present(name_of(Feature(record.feature)));
     if (!theirs) co_return theirs.error();
-    Result<Bytes> merged = Bytes(record.feature);
-    const auto is_stored = [&] {
-      return theirs->feature && same_feature(Feature(*theirs->feature), Feature(*merged));
-    };
-    EditOrigin origin = *record.origin;
-    if (!origin.perhaps.empty() && mode_.workspace.empty()) {
-      const Result<bool> is_settled = co_await never_landed(origin, *theirs, client_, collection_);
-      if (CO_TRY(is_settled)) origin.perhaps.clear();
+    Result<Bytes> merged = co_await merge_alone(record, *theirs);
+    if (!merged && !merged.is(Errc::stale)) co_return merged.error();
+    const EditOrigin& origin = *record.origin;
+    const bool may_have_pieces =
+        origin.feature && moves_ground(Feature(*origin.feature), std::optional<Feature>(theirs->feature));
+    if (may_have_pieces && (merged || (!theirs->feature && !is_in_doubt(origin)))) {
+      const Result<bool> is_done = co_await merge_with_pieces({&record, 1});
+      if (CO_TRY(is_done)) continue;
     }
-    if (!is_stored()) merged = merge_edit(record.feature, origin, theirs->feature, mode_.on_clash);
     if (!merged) {
-      const Error clash = fail(Errc::stale, "{} (id {})", merged.error().detail, name_of(mine));
-      if (Status goes_on = on_refusal_(record.number, clash); !goes_on) co_return goes_on;
-    } else if (is_stored()) {
+      if (Status goes_on = on_refusal_(record.number, merged.error()); !goes_on) co_return goes_on;
+    } else if (theirs->feature && same_feature(Feature(*theirs->feature), Feature(*merged))) {
       note_outcome({&record, 1}, Landed::yes);
       on_stored_(1);
     } else {
@@ -239,6 +252,88 @@ Async<Status> Loader::merge_with_present(std::span<const LoadRecord> edits, int 
   }
   if (again.empty()) co_return Done{};
   co_return co_await send(client_.new_retry_key(), again, merges + 1);
+}
+
+// Gives a 200, or a refusal that blames the records.
+Async<Result<HttpResponse>> Loader::sync(const SyncedEdits& edits, std::span<const LoadRecord> records) {
+  HttpRequest request{"POST",
+                      (mode_.workspace.empty() ? "" : "/workspaces/" + mode_.workspace) + "/sync",
+                      {{"content-type", "application/json"}, {"idempotency-key", client_.new_retry_key()}},
+                      edits.body()};
+  if (!mode_.batch.empty()) request.headers.emplace_back("varde-batch", mode_.batch);
+  if (session_.empty()) session_ = mode_.session;
+  note_outcome(records, Landed::perhaps);
+  Result<HttpResponse> reply = co_await client_.send(std::move(request), {.token = &session_});
+  if (!reply) co_return reply;
+  if (reply->status != 200 && !blames_the_records(*reply)) co_return error_of(*reply);
+  note_outcome(records, reply->status == 200 ? Landed::yes : Landed::no);
+  if (reply->status == 200) on_stored_(records.size());
+  co_return reply;
+}
+
+Status Loader::refuse_all(std::span<const LoadRecord> records, const Error& reason) {
+  for (const LoadRecord& record : records) TRY(on_refusal_(record.number, reason));
+  return Done{};
+}
+
+// False if it is one record, and clashes by itself.
+Async<Result<bool>> Loader::merge_with_pieces(std::span<const LoadRecord> records) {
+  SyncedEdits edits(collection_, records);
+  for (int merges = 0;; ++merges) {
+    const Result<HttpResponse> reply = co_await sync(edits, records);
+    if (!reply) co_return reply.error();
+    if (reply->status == 200) co_return true;
+    Error reason = error_of(*reply);
+    if (reply->status == 409) {
+      const SyncedEdits::Clashes clashes = CO_TRY(edits.overrule(reply->body));
+      if (!clashes.has_pieces && records.size() == 1 && merges == 0) co_return false;
+      if (mode_.on_clash == OnClash::overwrite && clashes.is_answered && merges < kMostMerges) continue;
+      const auto named = std::ranges::find_if(
+          records, [](const LoadRecord& one) { return one.origin && one.origin->version; });
+      reason = fail(Errc::stale, "a clash: {} (id {})", clashes.description,
+                    name_of(Feature((named == records.end() ? records.front() : *named).feature)));
+    }
+    CO_TRY(refuse_all(records, reason));
+    co_return true;
+  }
+}
+
+// As in send(), a refused request is halved.
+Async<Status> Loader::send_splits(std::span<const std::vector<LoadRecord>> splits) {
+  if (splits.size() == 1) {
+    const Result<bool> is_done = co_await merge_with_pieces(splits.front());
+    if (CO_TRY(is_done)) co_return Done{};
+    co_return co_await send_or_merge(client_.new_retry_key(), splits.front());
+  }
+  std::vector<LoadRecord> all;
+  for (const std::vector<LoadRecord>& split : splits) std::ranges::copy(split, std::back_inserter(all));
+  if (batch_length(all) == all.size()) {
+    const Result<HttpResponse> reply = co_await sync(SyncedEdits(collection_, all), all);
+    if (!reply) co_return reply.error();
+    if (reply->status == 200) co_return Done{};
+  }
+  std::vector<LoadRecord>().swap(all);
+  const Status first = co_await send_splits(splits.first(splits.size() / 2));
+  if (!first) co_return first;
+  co_return co_await send_splits(splits.subspan(splits.size() / 2));
+}
+
+Status Loader::store_splits(std::span<const std::vector<LoadRecord>> splits) {
+  std::vector<std::vector<LoadRecord>> meant;
+  for (const std::vector<LoadRecord>& split : splits) {
+    Status is_meant = Done{};
+    for (const LoadRecord& record : split) {
+      if (!is_meant || !record.origin || !is_in_doubt(*record.origin)) continue;
+      const EditOrigin theirs = TRY(block_on(io_, read_present(name_of(Feature(record.feature)))));
+      if (!record.origin->version && !theirs.feature) continue;  // The export's base has answered for that.
+      if (const Result<Bytes> merged = block_on(io_, merge_alone(record, theirs)); !merged)
+        is_meant = merged.error();
+    }
+    if (!is_meant && !is_meant.is(Errc::stale)) return is_meant;
+    if (is_meant) meant.push_back(split);
+    if (!is_meant) TRY(refuse_all(split, is_meant.error()));
+  }
+  return meant.empty() ? Done{} : block_on(io_, send_splits(meant));
 }
 
 Async<Result<std::vector<LoadRecord>>> Loader::without_stored(std::span<const LoadRecord> batch) {

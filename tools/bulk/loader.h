@@ -67,6 +67,8 @@ class Loader {
   using AwaitTurn = FunctionRef<bool(Key first, Key last)>;
   Result<bool> store_in_turn(std::string_view chunk_name, std::vector<LoadRecord> records,
                              AwaitTurn await_turn);
+  // Each split is a feature and its new pieces, which are stored together or not at all.
+  Status store_splits(std::span<const std::vector<LoadRecord>> splits);
   [[nodiscard]] const std::string& session() const { return session_; }  // Has seen all that it stored.
 
  private:
@@ -75,6 +77,11 @@ class Loader {
   Async<Status> send(std::string retry_key, std::span<const LoadRecord> batch, int merges = 0);
   Async<Status> send_or_merge(std::string retry_key, std::span<const LoadRecord> batch);
   Async<Status> merge_with_present(std::span<const LoadRecord> edits, int merges);
+  Async<Result<Bytes>> merge_alone(const LoadRecord& record, const EditOrigin& theirs);
+  Async<Result<HttpResponse>> sync(const SyncedEdits& edits, std::span<const LoadRecord> records);
+  Async<Result<bool>> merge_with_pieces(std::span<const LoadRecord> records);
+  Async<Status> send_splits(std::span<const std::vector<LoadRecord>> splits);
+  Status refuse_all(std::span<const LoadRecord> records, const Error& reason);
   Async<Result<std::vector<LoadRecord>>> without_stored(std::span<const LoadRecord> batch);
   Async<Status> pass_over(const LoadRecord& record);
   Async<Result<EditOrigin>> read_present(std::string name) {

@@ -29,4 +29,17 @@ std::string describe_difference(simdjson::dom::element before, simdjson::dom::el
   return parts.empty() ? "only in how it is written" : fmt::to_string(fmt::join(parts, ", "));
 }
 
+std::string describe_ties(simdjson::dom::element change) {
+  std::string text;
+  if (simdjson::dom::element source; change["splitFrom"].get(source) == simdjson::SUCCESS)
+    text = ", split from " + simdjson::minify(source);
+  for (const auto& [member, words] : {std::pair{"joinedFrom", "joined from"}, {"passedTo", "passed on to"}}) {
+    if (!change[member].is_array()) continue;
+    std::vector<std::string> ids;
+    for (const simdjson::dom::element id : change[member]) ids.push_back(simdjson::minify(id));
+    text += fmt::format(", {} {}", words, fmt::join(ids, " and "));
+  }
+  return text;
+}
+
 }  // namespace varde

@@ -39,7 +39,8 @@ void print_version(element version, std::optional<element> earlier, bool first_e
   }
   const std::string date(text_or_empty(version["time"]));
   fmt::print("{}  {}{}: {}\n", text_or_empty(version["commit"]),
-             date.empty() ? "undated" : fmt::format("{:.19}Z", date), people_of(version), what);
+             date.empty() ? "undated" : fmt::format("{:.19}Z", date), people_of(version),
+             what + describe_ties(version));
 }
 
 Status history(const Options& options) {

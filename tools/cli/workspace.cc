@@ -70,6 +70,21 @@ void explain_contest(simdjson::dom::element clash) {
   fmt::print(stderr, "{}: both sides changed {}\n", describe(clash), fmt::join(places, ", "));
 }
 
+// What each answer makes of the other features that a split or a join ties to the clash.
+void list_pieces(simdjson::dom::element clash) {
+  if (!clash["pieces"].is_array()) return;
+  for (const simdjson::dom::element piece : clash["pieces"]) {
+    const simdjson::dom::element own = piece["mine"].is_null() ? piece["theirs"] : piece["mine"];
+    const auto fate = [&](simdjson::dom::element result) -> std::string {
+      if (result.is_null()) return "goes";
+      if (own.is_null() || simdjson::minify(own) == simdjson::minify(result)) return "stays";
+      return "gets " + describe_difference(own, result);
+    };
+    fmt::print("  piece {}: with {} it {}; with theirs it {}\n", simdjson::minify(piece["id"]),
+               contested(clash).empty() ? "merge" : "mine", fate(piece["merged"]), fate(piece["theirs"]));
+  }
+}
+
 Result<Json> send_rebase(const Options& options, std::string_view up_to) {
   std::vector<std::string> answers;
   for (const auto& [keep, names] :
@@ -165,7 +180,7 @@ Status changes(const Options& options) {
   size_t count = 0;
   const Json last_page = TRY(for_each_listed(options, "changes", [&](simdjson::dom::element change) {
     fmt::print("{}\n", options.json ? simdjson::minify(change)
-                                    : describe(change) + by(change) + ": " +
+                                    : describe(change) + by(change) + describe_ties(change) + ": " +
                                           describe_difference(change["base"], change["mine"]));
     ++count;
   }));
@@ -191,6 +206,7 @@ Status conflicts(const Options& options) {
   size_t count = 0;
   const std::string up_to = TRY(for_each_clash(options, [&](simdjson::dom::element clash) {
     fmt::print("{}\n", options.json ? simdjson::minify(clash) : describe(clash));
+    if (!options.json) list_pieces(clash);
     if (!options.json && !contested(clash).empty()) explain_contest(clash);
     ++count;
   }));

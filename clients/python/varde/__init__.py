@@ -16,7 +16,20 @@ from .map import Map, Transaction
 from .mirror import Mirror
 from .offline import Synced
 from .pins import Pin
-from .values import BBox, Change, Changes, Clash, Commit, Count, Feature, FeatureId, Features, Keep, Review
+from .values import (
+    BBox,
+    Change,
+    Changes,
+    Clash,
+    Commit,
+    Count,
+    Feature,
+    FeatureId,
+    Features,
+    Keep,
+    Review,
+    Ties,
+)
 from .workspace import Difference, Differences, Workspace
 
 __all__ = [
@@ -45,6 +58,7 @@ __all__ = [
     "RuleBroken",
     "Stale",
     "Synced",
+    "Ties",
     "Transaction",
     "Unavailable",
     "VardeError",

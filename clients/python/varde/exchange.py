@@ -4,7 +4,7 @@ import json
 import struct
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field, replace
-from functools import reduce
+from functools import cache, reduce
 from hashlib import sha256
 from operator import xor
 from typing import NamedTuple
@@ -19,6 +19,7 @@ from .values import FeatureId, Json
 
 _PARTS, _WORD = 3, 0xFFFF_FFFF
 _MOST_MISSES = 3
+_MOST_PAIRS = 1_000_000
 
 
 class Edit(NamedTuple):
@@ -29,6 +30,7 @@ class Edit(NamedTuple):
     etag: str | None
     base: Json | None
     mine: Json | None
+    since: str | None = None  # Without an ETag: that of the newest version that the base has all of.
 
 
 def narrowed(edit: Edit, feature: Json | None) -> Json | None:
@@ -52,7 +54,42 @@ def still_wanted(sent: Sequence[Edit], edits: Sequence[Edit]) -> bool:
     return all(map(stands, sent))
 
 
-def _spell(edit: Edit) -> Json:
+def _box_of(edit: Edit) -> tuple[float, ...] | None:
+    """Around a line or polygon that it adds, deletes or reshapes. None for any other edit."""
+    if edit.base and edit.mine and not is_moved(edit.base, edit.mine):
+        return None
+    shapes = [side["geometry"] for side in (edit.base, edit.mine) if side and side["geometry"]]
+    points = [point for shape in shapes if "Point" not in shape["type"] for point in positions(shape)]
+    if not points:
+        return None
+    xs, ys = [point[0] for point in points], [point[1] for point in points]
+    reach = 1e-6 if all(abs(y) <= 90 for y in ys) else 0.1
+    return min(xs) - reach, min(ys) - reach, max(xs) + reach, max(ys) + reach
+
+
+def _perhaps_cut(edits: Sequence[Edit]) -> set[int]:
+    """The places of those that may be part of a split or a join. The cluster needs all of their bases."""
+    groups: dict[tuple[str, bool, bool], list[int]] = {}
+    for place, edit in enumerate(edits):
+        groups.setdefault((edit.collection, bool(edit.base), bool(edit.mine)), []).append(place)
+    box_at = cache(lambda place: _box_of(edits[place]))
+    found = set()
+    for group, places in groups.items():
+        others = [one for key, some in groups.items() if key != group and key[0] == group[0] for one in some]
+        if not (group[1] and others):
+            continue
+        boxes = [box for place in others if (box := box_at(place))]
+        are_many = len(boxes) * len(places) > _MOST_PAIRS
+        for place in places if boxes else ():
+            if (own := box_at(place)) and (
+                are_many
+                or any(w <= own[2] and s <= own[3] and own[0] <= e and own[1] <= n for w, s, e, n in boxes)
+            ):
+                found.add(place)
+    return found
+
+
+def _spell(edit: Edit, is_whole: bool) -> Json:
     base, mine = edit.base, edit.mine
     whole = base or mine or {}
     keys = changed_keys(base, mine) if base and mine else whole["properties"]
@@ -61,9 +98,14 @@ def _spell(edit: Edit) -> Json:
     def fields(side: Json) -> Json:
         return {"properties": {key: side["properties"][key] for key in keys if key in side["properties"]}}
 
-    spelt: Json = {"collection": edit.collection, "id": whole["id"]} | (
-        {"etag": edit.etag} if edit.etag else {}
-    )
+    spelt: Json = {"collection": edit.collection, "id": whole["id"]}
+    spelt |= {"etag": edit.etag} if edit.etag else {"since": edit.since} if edit.since and base else {}
+    if is_whole:
+        return spelt | {
+            name: {"type": "Feature", "geometry": side["geometry"], "properties": side["properties"]}
+            for name, side in (("was", base), ("mine", narrowed(edit, mine)))
+            if side
+        }
     if base:
         spelt["base"] = fields(base)
         if moves:
@@ -78,7 +120,8 @@ def _spell(edit: Edit) -> Json:
 
 
 def body_of(edits: Sequence[Edit]) -> str:
-    return to_json({"edits": list(map(_spell, edits))})
+    whole = _perhaps_cut(edits)
+    return to_json({"edits": [_spell(edit, place in whole) for place, edit in enumerate(edits)]})
 
 
 def in_parts(edits: Sequence[Edit], size: int) -> Iterator[list[Edit]]:

@@ -8,7 +8,7 @@ from urllib.parse import quote
 
 from .errors import VardeError
 from .transport import Transport, next_cursor
-from .values import Feature, FeatureId, Json
+from .values import Feature, FeatureId, Json, Ties
 from .workspace import Workspace
 
 _PAGE = 1000
@@ -33,6 +33,7 @@ class Version:
     pick: str | None = None  # For `revert`: it tells the commit from others with its timestamp.
     co_authors: tuple[str, ...] = ()  # They wrote other fields of it in the same workspace.
     message: str | None = None
+    ties: Ties | None = None
 
     @staticmethod
     def parse(json: Json) -> Version:
@@ -46,6 +47,7 @@ class Version:
             json.get("pick"),
             tuple(json.get("coAuthors", ())),
             json.get("message"),
+            Ties.parse(json),
         )
 
 

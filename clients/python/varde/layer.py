@@ -31,6 +31,8 @@ from .unseen import Unseen
 from .values import FeatureId, Json
 
 REBASE = "held = coalesce(held, base), base = ?, digest = NULL"
+# A base that is not the snapshot's has no ETag. This tells which splits and joins it has been through.
+NOTE_SINCE = "INSERT OR REPLACE INTO gpkgext_varde_bases VALUES (?, ?, ?)"
 
 
 class Layer:
@@ -127,9 +129,8 @@ class Layer:
             else:
                 self._name_new(row, digest, "" if name in self._fids else name, noted)
         for name in noted.keys() - self._fids.keys():
-            etag, base = self._base_of(name)
-            if base:
-                self.edits[name] = Edit(self._collection, name, etag, base, None)
+            if (deletion := self._edit_to(name, None)).base:
+                self.edits[name] = deletion
 
     def _mend_old_spellings(self, rewrites: set[int] | None) -> None:
         """A row that was read before its column was widened has the text "12" as what now means a number."""
@@ -195,7 +196,7 @@ class Layer:
 
     def _doubt_old_values(self, rewrites: set[int] | None) -> None:
         """Those that a program may have read before a sync, and saved after it: see replaced.py."""
-        for name, (*_, base, mine) in self.edits.items():
+        for name, (*_, base, mine, _) in self.edits.items():
             if base and not mine and rewrites is None and self._replaced.was_added(name):
                 self.unseen.note_paths(name, base, [[]])
             elif base and mine and (rewrites is None or self._fids[name] in rewrites):
@@ -212,6 +213,16 @@ class Layer:
         """With its ETag, if that is known."""
         found = self._select("CASE WHEN held ISNULL THEN etag END, base", "name = ?", name).fetchone()
         return (found[0], json.loads(found[1])) if found else (None, None)
+
+    def _edit_to(self, name: str, mine: Json | None) -> Edit:
+        etag, base = self._base_of(name)
+        query = "SELECT since FROM gpkgext_varde_bases WHERE collection = ? AND name = ?"
+        found = self._db.execute(query, (self._collection, name)).fetchall() if base and not etag else []
+        return Edit(self._collection, name, etag, base, mine, found[0][0] if found else None)
+
+    def unchanged(self, name: str) -> Edit:
+        edit = self._edit_to(name, None)
+        return edit._replace(mine=edit.base)
 
     def _origin_of(self, name: str) -> Json | None:
         query = "SELECT origin FROM gpkgext_varde_origins WHERE collection = ? AND name = ?"
@@ -236,12 +247,12 @@ class Layer:
         return {"id": id, "geometry": None, "properties": {}}
 
     def _compare(self, name: str, row: Row, digest: bytes) -> None:
-        etag, base = self._base_of(name)
+        _, base = self._base_of(name)
         mine = self.table.feature_of(row, base or self._origin_of(name) or self._blank(name))
         self._fids[name] = row[0]
         self._update(name, "fid = ?, digest = ?", row[0], digest if mine is base else None)
         if mine is not base:
-            self.edits[name] = Edit(self._collection, name, etag, base, mine)
+            self.edits[name] = self._edit_to(name, mine)
 
     def _name_new(self, row: Row, digest: bytes, name: str, noted: Mapping[str, object]) -> None:
         """The id follows from the row's birth or contents, so two copies of the file add the feature once."""
@@ -279,8 +290,13 @@ class Layer:
             table.retype_inexact()
         return undone
 
-    def rebase(self, name: str, base: Json | None) -> None:
+    def _note_since(self, name: str, since: str | None) -> None:
+        if since := since or self._base_of(name)[0]:
+            self._db.execute(NOTE_SINCE, (self._collection, name, since))
+
+    def rebase(self, name: str, base: Json | None, since: str | None = None) -> None:
         """Changes what the row's edits count from."""
+        self._note_since(name, since)
         if base is None and (former := self._base_of(name)[1]):
             self._note_origin(name, former)
         self._update(name, REBASE, to_json(base))
@@ -295,15 +311,16 @@ class Layer:
             self.table.note_change()
             self.table.forget_rewrites()
 
-    def answer(self, edit: Edit, theirs: Json | None, chosen: Json | None) -> None:
-        """Makes the row `chosen`, as an edit of `theirs`. What was edited after `edit` stays."""
-        if self.table.is_in_use:  # Their other changes come in as any do.
-            theirs, chosen = narrowed(edit, theirs), narrowed(edit, chosen)
+    def answer(self, edit: Edit, listed: Json, chosen: Json | None, is_piece: bool) -> None:
+        """Makes the row `chosen`, as an edit of the listed "theirs". What was edited after `edit` stays."""
+        theirs, since = listed["theirs"], listed.get("etag")
+        if self.table.is_in_use and not is_piece:  # Their other changes come in as any do.
+            theirs, chosen, since = narrowed(edit, theirs), narrowed(edit, chosen), None
         now = self.edits[edit.name].mine if edit.name in self.edits else edit.base
         result = with_changes(chosen, edit.mine, now)
         self.unseen.note_answered(edit)
         self._note_incoming(edit.name, now, result)
-        self.rebase(edit.name, theirs)
+        self.rebase(edit.name, theirs, since)
         self.write({edit.name: result})
 
     def unsend(self, edit: Edit) -> None:
@@ -311,7 +328,7 @@ class Layer:
         _, base = self._base_of(edit.name)
         if base is None and edit.mine and edit.name not in self._fids:
             self.write({edit.name: edit.mine})
-        self.rebase(edit.name, with_changes(base or edit.mine, edit.mine, edit.base))
+        self.rebase(edit.name, with_changes(base or edit.mine, edit.mine, edit.base), edit.etag or edit.since)
 
     def take_as_landed(self, edit: Edit) -> bool:
         """Undoes unsend(), where the row's edits still count from what that left. Returns whether any do."""
@@ -350,6 +367,7 @@ class Layer:
             if self.table.is_in_use and (not self.table.fits(feature) if feature else name in self._fids)
         ]
         for name in (*waiting, *(due.keys() & self.edits.keys())):
+            self._note_since(name, None)
             self._update(name, "etag = ?, held = ?, shape_bytes = 0", holding.etags.get(name), texts[name])
             del due[name]
             news.pop(name, None)
@@ -373,6 +391,10 @@ class Layer:
         self._db.execute(
             "DELETE FROM gpkgext_varde_origins AS o WHERE NOT EXISTS (SELECT 1 FROM gpkgext_varde_features "
             "WHERE collection = o.collection AND name = o.name AND base = 'null')"
+        )
+        self._db.execute(
+            "DELETE FROM gpkgext_varde_bases AS b WHERE NOT EXISTS (SELECT 1 FROM gpkgext_varde_features "
+            "WHERE collection = b.collection AND name = b.name AND held NOTNULL)"
         )
         self.table.record_births()
         self._about |= {"since": holding.since, "identity": holding.identity}

@@ -15,7 +15,7 @@ from .differences import pointer_to
 from .errors import VardeError
 from .exchange import Edit, Holding
 from .geopackage import add_index_functions, create_geopackage
-from .layer import REBASE, Layer
+from .layer import NOTE_SINCE, REBASE, Layer
 from .restores import Line, era_of, has_commit
 from .sharing import leave_wal_if_alone, may_be_edited, without_users_rules
 from .unseen import Unseen
@@ -31,7 +31,7 @@ CREATE TABLE gpkgext_varde_features (collection TEXT NOT NULL, name TEXT NOT NUL
   PRIMARY KEY (collection, name));
 CREATE TABLE gpkgext_varde_landed (at TEXT NOT NULL, edits TEXT NOT NULL);
 """
-# A checkout by 0.4.0 lacks these.
+# A checkout by an earlier release lacks some of these.
 _LATER_TABLES = """
 CREATE TABLE IF NOT EXISTS gpkgext_varde_origins (collection TEXT NOT NULL, name TEXT NOT NULL,
   origin TEXT NOT NULL, PRIMARY KEY (collection, name));
@@ -45,6 +45,8 @@ CREATE TABLE IF NOT EXISTS gpkgext_varde_replaced (collection TEXT NOT NULL, nam
   at REAL NOT NULL, paths TEXT NOT NULL, former TEXT NOT NULL);
 CREATE INDEX IF NOT EXISTS gpkgext_varde_replaced_by_name ON gpkgext_varde_replaced (collection, name);
 CREATE TABLE IF NOT EXISTS gpkgext_varde_lost (at TEXT NOT NULL, era TEXT NOT NULL, edits TEXT NOT NULL);
+CREATE TABLE IF NOT EXISTS gpkgext_varde_bases (collection TEXT NOT NULL, name TEXT NOT NULL, since TEXT,
+  PRIMARY KEY (collection, name));
 CREATE TABLE IF NOT EXISTS gpkgext_varde_copies (tag TEXT NOT NULL, answers TEXT NOT NULL DEFAULT '{}');
 """
 
@@ -173,6 +175,7 @@ class Ledger:
             f"UPDATE gpkgext_varde_features SET {REBASE} WHERE collection = ? AND name = ?",
             [(to_json(edit.mine), edit.collection, edit.name) for edit in edits],
         )
+        self.db.executemany(NOTE_SINCE, [(edit.collection, edit.name, f'"{commit}"') for edit in edits])
         self.copies.part()
         oldest = f"{max(int(commit, 16) - _LANDED_NANOSECONDS, 0):016x}"
         for table in ("gpkgext_varde_landed", "gpkgext_varde_lost"):

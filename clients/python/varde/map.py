@@ -62,6 +62,13 @@ def _east_and_north(point: Point | Geometry) -> Point:
     return float(east), float(north)
 
 
+def _sources(joined_from: Iterable[FeatureId] | None, split_from: FeatureId | None = None) -> Json:
+    if isinstance(joined_from, str):
+        raise ValueError("joined_from is a list of ids, not one id")
+    members = {"splitFrom": split_from, "joinedFrom": None if joined_from is None else list(joined_from)}
+    return {name: value for name, value in members.items() if value is not None}
+
+
 class _Reader:
     def __init__(self, transport: Transport, root: str, crs: str | None) -> None:
         self._transport = transport
@@ -232,9 +239,16 @@ class Transaction(_Reader):
         properties: Mapping[str, Any] | None = None,
         *,
         id: FeatureId | None = None,
+        split_from: FeatureId | None = None,
+        joined_from: Iterable[FeatureId] | None = None,
     ) -> None:
-        """`id` is for collections whose ids clients choose."""
-        self._write("insert", collection, feature=self._feature(id, geometry, properties))
+        """`id` is for collections whose ids clients choose.
+
+        Here and below, `split_from` and `joined_from` name the features whose ground it takes. This
+        transaction must reshape or delete them. Without either, the server goes by where it lies.
+        """
+        feature = self._feature(id, geometry, properties)
+        self._write("insert", collection, feature=feature, **_sources(joined_from, split_from))
 
     def upsert(
         self,
@@ -254,12 +268,14 @@ class Transaction(_Reader):
         properties: Mapping[str, Any],
         *,
         if_match: str | None = _ANY,
+        joined_from: Iterable[FeatureId] | None = None,
     ) -> None:
         """Here and below, commit() raises Stale unless the feature's `etag` is still `if_match`.
 
         A feature without an ETag cannot be checked, so `if_match=None` raises ValueError.
         """
-        self._write("replace", collection, if_match, id=id, feature=self._feature(id, geometry, properties))
+        feature = self._feature(id, geometry, properties)
+        self._write("replace", collection, if_match, id=id, feature=feature, **_sources(joined_from))
 
     def update(
         self,
@@ -269,12 +285,12 @@ class Transaction(_Reader):
         *,
         geometry: Geometry | None = None,
         if_match: str | None = _ANY,
+        joined_from: Iterable[FeatureId] | None = None,
     ) -> None:
         """Merges `properties`, where None removes one, and replaces the geometry if one is given."""
         patch = {"properties": dict(properties or {}), "geometry": as_geojson(geometry)}
-        self._write(
-            "update", collection, if_match, id=id, patch={name: part for name, part in patch.items() if part}
-        )
+        patch = {name: part for name, part in patch.items() if part}
+        self._write("update", collection, if_match, id=id, patch=patch, **_sources(joined_from))
 
     def delete(self, collection: str, id: FeatureId, *, if_match: str | None = _ANY) -> None:
         self._write("delete", collection, if_match, id=id)

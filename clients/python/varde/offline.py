@@ -381,21 +381,36 @@ class _Sync:
             if is_current:
                 reply.checked()
 
+    def _unedited_pieces(
+        self, clashes: Sequence[Json], edits: Mapping[tuple[str, str], Edit]
+    ) -> dict[tuple[str, str], Edit]:
+        """Each with an edit that changes nothing of it."""
+        names = {(one["collection"], str(piece["id"])) for one in clashes for piece in one.get("pieces", ())}
+        if not (names := names - edits.keys()):
+            return {}
+        with self._ledger.transaction():
+            layers = self._ledger.layers()
+            return {name: layers[name[0]].unchanged(name[1]) for name in names}
+
     def _answer_clashes(self, batch: Sequence[Edit], problem: Json, after: str = "") -> None:
         edits = {(edit.collection, edit.name): edit for edit in batch}
-        answered: list[tuple[Edit, Json | None, Json | None]] = []
+        answered: list[tuple[Edit, Json, Json | None, bool]] = []  # As Layer.answer() takes them.
+        edits |= (unedited := self._unedited_pieces(problem["conflicts"], edits))
         left, listed, dropped = [], {}, set()
         meant, causes = self._ledger.copies.answers(), set()
         for one in problem["conflicts"]:
             key = one["collection"], str(one["id"])
-            edit, label, theirs = edits[key], "/".join(key), one["theirs"]
-            change = "deleted" if theirs is None else "updated" if edit.base else "inserted"
-            sides = {"change": change, "base": edit.base, "mine": edit.mine, "merged": edit.mine} | one
-            clash = Clash.parse(sides)
+            if key not in edits:  # It has been answered as a piece of another.
+                continue
+            edit, label = edits[key], "/".join(key)
+            members = {(key[0], str(each["id"])): each for each in (one, *one.get("pieces", ()))}
+            sides = {name: _with_sides(each, edits[name]) for name, each in members.items() if name in edits}
+            clash = Clash.parse(sides[key] | {"pieces": list(sides.values())[1:]})
             if self._crs:
                 clash = in_system(clash, self._state["layers"][edit.collection]["epsg"], self._crs)
             # An answer holds only for the clash as it was listed.
             keep, shown = self._answers.pop(key, "merge"), [one.get("etag"), one["contested"]]
+            shown += [[str(piece["id"]), piece.get("etag")] for piece in one.get("pieces", ())]
             if one.get("sentByCopy") and keep != "theirs" and meant.get(label, "") == one.get("etag"):
                 keep = "mine"
             elif key not in self._named:
@@ -409,22 +424,31 @@ class _Sync:
                 listed[label] = shown
                 causes |= {cause for mark, cause in _CAUSES.items() if one.get(mark)}
             else:
-                answered.append((edits.pop(key), theirs, theirs if keep == "theirs" else sides["merged"]))
+                for name, each in sides.items():
+                    own = edits.pop(name)
+                    is_known = own.base or own.mine or "merged" in members[name]
+                    if is_known and (keep == "mine" or name not in unedited):
+                        chosen = each["theirs" if keep == "theirs" else "merged"]
+                        answered.append((own, each, chosen, "pieces" in one))
             if keep == "mine":
                 meant[label] = one.get("etag")
             if keep == "theirs":
                 dropped.add(label)
+        edits = {name: edit for name, edit in edits.items() if name not in unedited}
         for edit in self._to_drop(edits.values()):  # Its clash has gone.
             if (label := "/".join(edit[:2])) not in self._state["listed"]:
                 if not problem.get("inDoubt"):
                     self._set_batch()
                 raise VardeError("invalid", f"nothing was written: no clash of {label} has been listed")
-            answered.append((edits.pop(edit[:2]), edit.base, edit.base))
+            for id in (edit.name, *(id for id, _ in self._state["listed"][label][2:])):
+                if (edit.collection, id) in edits:
+                    own = edits.pop((edit.collection, id))
+                    answered.append((own, {"theirs": own.base}, own.base, False))
             dropped.add(label)
         with self._ledger.transaction():
             layers = self._ledger.layers() if answered else {}
-            for edit, theirs, chosen in answered:
-                layers[edit.collection].answer(edit, theirs, chosen)
+            for answer in answered:
+                layers[answer[0].collection].answer(*answer)
             if answered:
                 is_whole = (
                     not left
@@ -596,6 +620,10 @@ class _Sync:
             if reply.status not in (200, 409):
                 break
         return refusals
+
+
+def _with_sides(listed: Json, edit: Edit) -> Json:
+    return {"base": edit.base, "mine": edit.mine, "merged": edit.mine} | listed
 
 
 def _is_too_large(body: str) -> bool:

@@ -35,4 +35,4 @@ def in_system(clash: Clash, epsg: int, crs: str) -> Clash:
         for name in ("base", "mine", "theirs", "merged")
         if (side := getattr(clash, name)) and side.geometry
     }
-    return replace(clash, **sides)
+    return replace(clash, pieces=tuple(in_system(piece, epsg, crs) for piece in clash.pieces), **sides)

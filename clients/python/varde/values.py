@@ -206,6 +206,20 @@ class Commit:
 
 
 @dataclass(frozen=True)
+class Ties:
+    """What a split or a join made of a feature."""
+
+    split_from: FeatureId | None = None
+    joined_from: tuple[FeatureId, ...] = ()
+    passed_to: tuple[FeatureId, ...] = ()  # Those that took its ground, or some of it.
+
+    @staticmethod
+    def parse(json: Json) -> Ties | None:
+        ties = Ties(json.get("splitFrom"), tuple(json.get("joinedFrom", ())), tuple(json.get("passedTo", ())))
+        return None if ties == Ties() else ties
+
+
+@dataclass(frozen=True)
 class Change:
     """A feature that "left" still exists, but outside the box or the filter. "removed" may be either."""
 
@@ -216,6 +230,7 @@ class Change:
     change: Literal["put", "deleted", "left", "removed"]
     feature: Feature | None  # For "put".
     message: str | None = None  # Of its commit.
+    ties: Ties | None = None
 
     @staticmethod
     def parse(commit: Json, json: Json, net: bool = False) -> Change:
@@ -234,6 +249,7 @@ class Change:
             json["change"],
             feature,
             commit.get("message"),
+            Ties.parse(json),
         )
 
 
@@ -261,6 +277,8 @@ class Clash:
     theirs: Feature | None
     merged: Feature | None = None  # What "merge" and "mine" produce.
     contested: tuple[str, ...] = ()  # JSON Pointers to what both sides changed differently.
+    # The other features that splits or joins tie to it. They take its answer, and add to `contested`.
+    pieces: tuple[Clash, ...] = ()
 
     @staticmethod
     def parse(json: Json) -> Clash:
@@ -269,7 +287,10 @@ class Clash:
             for name in ("base", "mine", "theirs", "merged")
         )
         contested = tuple(json.get("contested", ()))
-        return Clash(json["collection"], json["id"], json["change"], base, mine, theirs, merged, contested)
+        collection = json["collection"]
+        change = json.get("change", "deleted" if not theirs else "updated" if base else "inserted")
+        pieces = tuple(Clash.parse(one | {"collection": collection}) for one in json.get("pieces", ()))
+        return Clash(collection, json["id"], change, base, mine, theirs, merged, contested, pieces)
 
 
 @dataclass(frozen=True)

@@ -8,7 +8,7 @@ from typing import Literal, TypeVar
 from .errors import Conflict, NotFound, OutcomeUnknown, Unavailable, VardeError
 from .map import Map
 from .transport import Transport, Tries, next_cursor
-from .values import Clash, Feature, FeatureId, Json, Keep, Review
+from .values import Clash, Feature, FeatureId, Json, Keep, Review, Ties
 
 Resolver = Keep | Callable[[Clash], Keep]
 _Item = TypeVar("_Item")
@@ -27,12 +27,14 @@ class Difference:
     base: Feature | None
     mine: Feature | None
     authors: tuple[str, ...] = ()  # The latest is last.
+    ties: Ties | None = None
 
     @staticmethod
     def parse(json: Json) -> "Difference":
         base, mine = (Feature.parse(json[name]) if json[name] else None for name in ("base", "mine"))
+        authors = tuple(json.get("authors", ()))
         return Difference(
-            json["collection"], json["id"], json["change"], base, mine, tuple(json.get("authors", ()))
+            json["collection"], json["id"], json["change"], base, mine, authors, Ties.parse(json)
         )
 
 

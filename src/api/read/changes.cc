@@ -3,6 +3,7 @@
 #include "api/http/preconditions.h"
 #include "api/read/query.h"
 #include "api/read/resume_token.h"
+#include "api/read/ties.h"
 #include "api/routes.h"
 #include "map/feature/geojson.h"
 
@@ -65,11 +66,12 @@ JsonText approvers_in(const People& people) {
 Bytes describe(const FeedEntry& change, const Followed& collection) {
   constexpr std::array<std::string_view, 4> kKinds{"put", "deleted", "left", "removed"};
   const bool is_put = change.kind == FeedEntry::Kind::put;
-  Bytes text = JsonText::object({{"collection", collection.name},
-                                 {"id", id_json(change.id, change.client_id)},
-                                 {"change", kKinds.at(static_cast<size_t>(change.kind))},
-                                 {"etag", is_put ? format_etag(change.version) : JsonText()}})
-                   .text();
+  std::vector<JsonText::Member> members{{"collection", collection.name},
+                                        {"id", id_json(change.id, change.client_id)},
+                                        {"change", kKinds.at(static_cast<size_t>(change.kind))},
+                                        {"etag", is_put ? format_etag(change.version) : JsonText()}};
+  if (change.ties) describe_ties(*change.ties, members);
+  Bytes text = JsonText::object(members).text();
   text.pop_back();
   return is_put ? text + R"(,"feature":)" : text;
 }

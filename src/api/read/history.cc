@@ -6,6 +6,7 @@
 #include "api/http/json_stream.h"
 #include "api/names.h"
 #include "api/read/dates.h"
+#include "api/read/ties.h"
 #include "api/routes.h"
 #include "catalog/state/known_dates.h"
 #include "coordinator/history/past.h"
@@ -46,18 +47,18 @@ class Calendar {
 };
 
 // Open-ended, for the feature to follow.
-Bytes describe(const Calendar& calendar, const PastVersion& version) {
-  Bytes text =
-      JsonText::object({{"commit", version.commit},
-                        {"pick", version.pick ? JsonText(format_hex(*version.pick)) : JsonText()},
-                        {"time", calendar.date_if_known(version.commit)},
-                        {"author", unless_empty(version.author)},
-                        {"coAuthors", version.credits.co_authors.empty()
-                                          ? JsonText()
-                                          : JsonText::array_of(version.credits.co_authors, std::identity())},
-                        {"approver", unless_empty(version.approver)},
-                        {"message", unless_empty(version.credits.message)}})
-          .text();
+Bytes describe(const Calendar& calendar, const PastVersion& version, const Ties& ties) {
+  const std::set<std::string>& co_authors = version.credits.co_authors;
+  std::vector<JsonText::Member> members{
+      {"commit", version.commit},
+      {"pick", version.pick ? JsonText(format_hex(*version.pick)) : JsonText()},
+      {"time", calendar.date_if_known(version.commit)},
+      {"author", unless_empty(version.author)},
+      {"coAuthors", co_authors.empty() ? JsonText() : JsonText::array_of(co_authors, std::identity())},
+      {"approver", unless_empty(version.approver)},
+      {"message", unless_empty(version.credits.message)}};
+  describe_ties(ties, members);
+  Bytes text = JsonText::object(members).text();
   text.back() = ',';
   return text + (version.feature ? R"("feature":)" : R"("feature":null)");
 }
@@ -135,7 +136,8 @@ Reply history_of_feature(Call& call, bool is_dated) {
   for (PastVersion& version : page.versions) {
     co_await meter.pace();
     charge(2us);
-    Bytes start = describe(calendar, version), feature = std::move(version.feature).value_or("");
+    Bytes start = describe(calendar, version, page.ties[version.commit]),
+          feature = std::move(version.feature).value_or("");
     if (!feature.empty()) CO_TRY(check_geometry(Feature(feature)));
     if (!feature.empty() && !conversion.changes_nothing())
       feature = CO_TRY(co_await conversion.apply(call.env, Feature(feature)));

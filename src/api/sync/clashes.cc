@@ -24,7 +24,7 @@ void append_step(const Env& env, SyncClash& clash, size_t index, Bytes& text) {
   } else if (index % kSteps == kEnd) {
     text += '}';
     std::ignore = std::exchange(clash, {});
-  } else if (clash.theirs) {
+  } else if (clash.shows_merged) {
     append_feature(env, clash.merged, text += R"(,"merged":)");
   }
 }
@@ -37,7 +37,7 @@ Task<HttpResponse> with_clashes(Call& call, HttpResponse refusal, std::vector<Sy
   for (size_t bytes = 0; listed < clashes.size() && bytes < kMostLongTextBytes; ++listed) {
     for (const Step step : {kTheirs, kMerged}) {
       const std::optional<Bytes>& feature = step == kTheirs ? clashes[listed].theirs : clashes[listed].merged;
-      if (!feature) break;
+      if (!feature || (step == kMerged && !clashes[listed].shows_merged)) continue;
       if (!has_long_geojson(call.env, Feature(*feature))) continue;
       Bytes text = co_await geojson_of(call.env, Feature(*feature));
       bytes += text.size();

@@ -6,8 +6,9 @@
 namespace varde::api {
 
 struct SyncClash {
-  JsonText about;                       // An object, which the two features join.
-  std::optional<Bytes> theirs, merged;  // The latter is shown only with the former.
+  JsonText about;  // An object, which the two features join.
+  std::optional<Bytes> theirs, merged;
+  bool shows_merged = false;
 };
 
 // Adds "conflicts" to a problem. If huge features take too much, the list ends early, with "more": true.

@@ -2,6 +2,7 @@
 
 #include "api/http/json_object.h"
 #include "api/http/preconditions.h"
+#include "api/write/sources.h"
 #include "base/hash.h"
 #include "map/feature/geojson.h"
 #include "map/geo/wkb.h"
@@ -21,12 +22,28 @@ Geometry unlike_both(Feature one, Feature other) {
   return stand_in;
 }
 
+Result<std::optional<Timestamp>> parse_etag(const JsonObject& object, std::string_view name) {
+  const auto etag = TRY(object.find<std::string_view>(name));
+  if (!etag) return std::optional<Timestamp>();
+  const std::vector<Timestamp> versions = parse_if_match(*etag);
+  if (versions.size() != 1) return fail(Errc::invalid, R"("{}" must be one ETag)", name);
+  return std::optional(versions.front());
+}
+
+// Leaves in `base` and `mine` only what differs, as other edits have it.
+void take_whole_sides(OfflineEdit& edit, Bytes was) {
+  const auto& [before, after] = edit.whole.emplace(std::move(was), std::move(edit.mine));
+  const FieldSet changed = after ? changed_fields(Feature(before), Feature(*after)) : FieldSet{.all = true};
+  const Bytes blank = *make_feature({}, "{}");
+  edit.base = *make_feature({}, Feature(lay_over(Feature(blank), Feature(before), changed)).properties());
+  if (after) edit.mine = lay_over(Feature(blank), Feature(*after), changed);
+  if (changed.all || changed.geometry) edit.base_geometry = hash_of_geometry(Feature(before));
+}
+
 Result<OfflineEdit> parse_sides(const JsonObject& object, OfflineEdit edit) {
-  if (const auto etag = TRY(object.find<std::string_view>("etag"))) {
-    const std::vector<Timestamp> versions = parse_if_match(*etag);
-    if (versions.size() != 1) return Error{Errc::invalid, R"("etag" must be one ETag)"};
-    edit.etag = versions.front();
-  }
+  edit.etag = TRY(parse_etag(object, "etag"));
+  edit.since = TRY(parse_etag(object, "since"));
+  edit.sources = TRY(read_sources(object));
   if (const auto given = TRY(object.find<JsonElement>("base"))) {
     const JsonObject base = TRY(JsonObject::of(*given, "a base", {"properties", "geometryHash"}));
     const std::optional<JsonElement> properties = TRY(base.find<JsonElement>("properties"));
@@ -34,8 +51,13 @@ Result<OfflineEdit> parse_sides(const JsonObject& object, OfflineEdit edit) {
     edit.base_geometry = TRY(base.find<std::string_view>("geometryHash"));
   }
   const std::optional<JsonElement> mine = TRY(object.find<JsonElement>("mine"));
-  if (!mine && !edit.base) return Error{Errc::invalid, R"(it needs "base", "mine" or both)"};
   if (mine) edit.mine = TRY(parse_feature(*mine, Foreign::refused));
+  if (const auto was = TRY(object.find<JsonElement>("was"))) {
+    if (edit.base) return Error{Errc::invalid, R"(it may have "base" or "was", not both)"};
+    take_whole_sides(edit, TRY(parse_feature(*was, Foreign::refused)));
+  }
+  if (!mine && !edit.base) return Error{Errc::invalid, R"(it needs "base", "mine" or both)"};
+  if (!mine && edit.sources) return Error{Errc::invalid, "a deletion is no piece of anything"};
   const bool replaces_geometry = !mine || Feature(*edit.mine).has_geometry();
   if (edit.base && replaces_geometry && !edit.base_geometry)
     return Error{Errc::invalid, R"(it changes the geometry, so its base needs a "geometryHash")"};
@@ -47,7 +69,11 @@ Result<OfflineEdit> parse_sides(const JsonObject& object, OfflineEdit edit) {
 Merged OfflineEdit::laid_over(const std::optional<Bytes>& theirs) const {
   if (!base) return merge_changes(base, mine, theirs);
   if (!theirs) return mine ? Merged{std::nullopt, {""}} : Merged{};
-  const Feature present(*theirs);
+  const auto [before, after] = sides_beside(Feature(*theirs));
+  return merge_changes(before, after, theirs);
+}
+
+std::pair<Bytes, std::optional<Bytes>> OfflineEdit::sides_beside(Feature present) const {
   FieldSet fields{.all = !mine, .geometry = base_geometry.has_value()};
   for (const Feature side : {Feature(*base), Feature(mine ? *mine : *base)}) {
     for (const json::Member& member : json::members(side.properties()))
@@ -58,11 +84,11 @@ Merged OfflineEdit::laid_over(const std::optional<Bytes>& theirs) const {
   Bytes before = lay_over(present, Feature(*base), fields);
   if (base_geometry) {
     const Bytes shape = *base_geometry == hash_of_geometry(present)
-                            ? *theirs
-                            : *make_feature(unlike_both(present, Feature(after ? *after : *theirs)), "null");
+                            ? Bytes(present.bytes())
+                            : *make_feature(unlike_both(present, after ? Feature(*after) : present), "null");
     before = lay_over(Feature(before), Feature(shape), {.geometry = true});
   }
-  return merge_changes(before, after, theirs);
+  return {std::move(before), std::move(after)};
 }
 
 Result<std::vector<OfflineEdit>> parse_offline_edits(std::string_view body) {
@@ -73,8 +99,9 @@ Result<std::vector<OfflineEdit>> parse_offline_edits(std::string_view body) {
   constexpr size_t kShortestEdit = 32;
   edits.reserve(std::min(elements.size(), body.size() / kShortestEdit));
   for (const JsonElement element : elements) {
-    const JsonObject object =
-        TRY(JsonObject::of(element, "an edit", {"collection", "id", "etag", "base", "mine"}));
+    const JsonObject object = TRY(JsonObject::of(
+        element, "an edit",
+        {"collection", "id", "etag", "since", "base", "was", "mine", "splitFrom", "joinedFrom"}));
     const std::string collection(TRY(object.require<std::string_view>("collection")));
     const Bytes id = TRY(object.require<JsonId>("id")).json;
     Result<OfflineEdit> edit = parse_sides(object, {collection, id});

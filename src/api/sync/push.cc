@@ -3,10 +3,12 @@
 #include "api/collection/rules.h"
 #include "api/http/compression.h"
 #include "api/http/json_pieces.h"
+#include "api/http/json_stream.h"
 #include "api/http/preconditions.h"
 #include "api/read/binary.h"
 #include "api/read/resume_token.h"
 #include "api/sync/clashes.h"
+#include "api/sync/families.h"
 #include "api/sync/siblings.h"
 #include "api/write/edit.h"
 #include "api/write/keys.h"
@@ -17,24 +19,8 @@ namespace {
 
 constexpr uint64_t kMostRounds = 8;
 
-struct Step {
-  OfflineEdit edit;
-  std::optional<Bytes> theirs;
-  std::optional<Timestamp> version;
-  Merged merged;
-  bool writes = false;
-  bool is_shared = false;  // Another copy of the file has sent what it writes, and the map has gone on.
-
-  [[nodiscard]] bool meets_its_base() const { return edit.base ? version && version == edit.etag : !theirs; }
-  [[nodiscard]] bool may_have_landed() const { return writes && !(theirs && meets_its_base()); }
-  [[nodiscard]] bool clashes() const { return !merged.contested.empty(); }
-};
-
 Step merged(Step step) {
-  step.merged = step.edit.laid_over(step.theirs);
-  const std::optional<Bytes>& result = step.merged.feature;
-  step.writes =
-      result && step.theirs ? !same_feature(Feature(*result), Feature(*step.theirs)) : result != step.theirs;
+  step.become(step.edit.laid_over(step.theirs));
   return step;
 }
 
@@ -156,6 +142,8 @@ class Push {
   }
 
   Task<Status> merge() {
+    std::erase_if(steps_, [](const Step& step) { return step.is_unedited; });
+    names_.resize(steps_.size());
     for (Step& step : steps_) step = {std::move(step.edit)};
     size_t bytes = 0;
     const auto note = [&](size_t place, Feature feature, Timestamp version) {
@@ -178,13 +166,13 @@ class Push {
         step = merged(std::move(step));
       }
     }
-    co_return Done{};
+    co_return co_await merge_families(call_, steps_, names_, deadline_);
   }
 
   Task<Status> find_shared() {
     if (!siblings_.may_matter() || too_much_) co_return Done{};
     for (Step& step : steps_) {
-      if (!step.may_have_landed() || step.clashes()) continue;
+      if (!step.may_have_landed() || step.clashes() || step.is_unedited) continue;
       CO_TRY(co_await siblings_.look_up(deadline_));
       charge(1us);
       co_await meter_.pace();
@@ -194,7 +182,8 @@ class Push {
   }
 
   [[nodiscard]] bool is_listed(const Step& step) const {
-    return step.clashes() || step.is_shared || (in_doubt_ && step.writes);
+    return step.clashes() || step.is_shared ||
+           (in_doubt_ && !step.is_unedited && (step.writes || step.writes_pieces));
   }
 
   Task<Status> add_writes(Edit& edit) {
@@ -203,6 +192,8 @@ class Push {
       if (!step.writes) continue;
       if (meter_.spent()) co_await meter_.refill();
       Stated write = write_of(step);
+      // Otherwise the split is on the map already, or is as a colleague has made it.
+      if (step.moves_ground()) write.sources = step.edit.sources;
       Status added = Done{};
       if (!step.theirs && !CO_TRY(find_dataset(call_, step.edit.collection)).client_ids) {
         write.binary_id = parse_id(name_of_client_id(step.edit.id));
@@ -282,12 +273,28 @@ class Push {
     for (size_t index = 0; index < steps_.size(); ++index) {
       if (meter_.spent()) co_await meter_.refill();
       charge(200ns);
-      if (call_.workspace == kLiveMap) siblings_.add_own(steps_[index].edit);
-      if (Step& step = steps_[index]; step.writes && step.merged.feature && step.meets_its_base())
+      if (call_.workspace == kLiveMap && !steps_[index].is_unedited) siblings_.add_own(steps_[index].edit);
+      if (Step& step = steps_[index];
+          step.writes && step.merged.feature && step.meets_its_base() && !step.is_in_family)
         pushed.unmerged[names_[index]] = {index, *std::move(step.merged.feature)};
     }
     co_await siblings_.note_own();
     co_return std::move(pushed);
+  }
+
+  Task<JsonText> describe_piece(const Step& step) {
+    co_await meter_.pace();
+    const auto text_of = [&](const std::optional<Bytes>& feature) -> Task<JsonText> {
+      if (!feature) co_return JsonText::raw("null");
+      co_return JsonText::raw(co_await geojson_of(call_.env, Feature(*feature)));
+    };
+    const JsonText theirs = co_await text_of(step.theirs);
+    const JsonText result = co_await text_of(step.merged.feature);
+    co_return JsonText::object({{"id", JsonText::raw(step.edit.id)},
+                                {"contested", step.merged.contested},
+                                {"etag", step.version ? format_etag(*step.version) : JsonText()},
+                                {"theirs", theirs},
+                                {"merged", step.is_as_held ? JsonText() : result}});
   }
 
   // It takes the steps' features.
@@ -297,12 +304,19 @@ class Push {
       if (!is_listed(step)) continue;
       charge(1us);
       co_await meter_.pace();
+      const bool has_theirs = step.theirs.has_value();
+      std::vector<JsonText> pieces;
+      for (const size_t relative : step.relatives)
+        pieces.push_back(co_await describe_piece(steps_[relative]));
       clashes.push_back({JsonText::object({{"collection", step.edit.collection},
+                                           {"pieces", pieces.empty() ? JsonText() : JsonText(pieces)},
                                            {"id", JsonText::raw(step.edit.id)},
                                            {"contested", step.merged.contested},
                                            {"sentByCopy", step.is_shared ? JsonText(true) : JsonText()},
                                            {"etag", step.version ? format_etag(*step.version) : JsonText()}}),
-                         std::move(step.theirs), std::move(step.merged.feature)});
+                         step.is_in_family ? step.theirs : std::move(step.theirs),
+                         step.is_in_family ? step.merged.feature : std::move(step.merged.feature),
+                         step.is_in_family ? !step.is_as_held : has_theirs});
     }
     std::string detail = "nothing was written, and this key is used up: send the edits with a new one";
     if (in_doubt_ && !clashes.empty()) {

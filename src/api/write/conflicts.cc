@@ -3,6 +3,7 @@
 #include "api/collection/dataset.h"
 #include "api/collection/rules.h"
 #include "api/http/json_stream.h"
+#include "api/read/ties.h"
 #include "map/feature/geojson.h"
 #include "map/feature/merge.h"
 
@@ -11,6 +12,28 @@ namespace {
 
 enum class Features : uint8_t { none, base_and_mine, all };
 
+using Versions = std::initializer_list<std::pair<std::string_view, const std::optional<Bytes>*>>;
+
+Status add_versions(std::vector<JsonText::Member>& members, Versions versions, const Conversion& conversion) {
+  for (const auto& [name, feature] : versions) {
+    if (*feature) TRY(check_geometry(Feature(**feature)));
+    Bytes text = *feature ? to_geojson(Feature(TRY(conversion.apply(Feature(**feature))))) : "null";
+    members.emplace_back(name, JsonText::raw(std::move(text)));
+  }
+  return Done{};
+}
+
+Result<JsonText> describe(const Conflict::Piece& piece, const Conversion& conversion) {
+  std::vector<JsonText::Member> members{{"id", id_json(piece.id, piece.client_id)},
+                                        {"contested", piece.contested}};
+  if (!piece.authors.empty()) members.emplace_back("authors", piece.authors);
+  TRY(add_versions(
+      members,
+      {{"base", &piece.base}, {"mine", &piece.mine}, {"theirs", &piece.theirs}, {"merged", &piece.merged}},
+      conversion));
+  return JsonText::object(members);
+}
+
 Result<JsonText> describe(const Conflict& conflict, const Collection& collection, Crs crs, Features shown) {
   constexpr std::array<std::string_view, 3> kChanges{"inserted", "updated", "deleted"};
   charge(1us);
@@ -18,21 +41,22 @@ Result<JsonText> describe(const Conflict& conflict, const Collection& collection
                                         {"id", id_json(conflict.id, conflict.client_id)},
                                         {"change", kChanges.at(static_cast<size_t>(conflict.change))}};
   if (!conflict.authors.empty()) members.emplace_back("authors", conflict.authors);
+  if (conflict.ties) describe_ties(*conflict.ties, members);
   if (shown == Features::none) return JsonText::object(members);
-  std::vector<std::pair<std::string_view, const std::optional<Bytes>*>> features{{"base", &conflict.base},
-                                                                                 {"mine", &conflict.mine}};
+  const Conversion conversion = TRY(Conversion::between(Dataset::of(collection).storage.as_stored(), crs));
   Merged merged;
   if (shown == Features::all) {
-    merged = merge_changes(conflict.base, conflict.mine, conflict.theirs);
+    merged = conflict.pieces.empty() ? merge_changes(conflict.base, conflict.mine, conflict.theirs)
+                                     : Merged{conflict.pieces[0].merged, conflict.pieces[0].contested};
     members.emplace_back("contested", merged.contested);
-    features.insert(features.end(), {{"theirs", &conflict.theirs}, {"merged", &merged.feature}});
   }
-  const Conversion conversion = TRY(Conversion::between(Dataset::of(collection).storage.as_stored(), crs));
-  for (const auto& [name, feature] : features) {
-    if (*feature) TRY(check_geometry(Feature(**feature)));
-    Bytes text = *feature ? to_geojson(Feature(TRY(conversion.apply(Feature(**feature))))) : "null";
-    members.emplace_back(name, JsonText::raw(std::move(text)));
-  }
+  TRY(add_versions(members, {{"base", &conflict.base}, {"mine", &conflict.mine}}, conversion));
+  if (shown == Features::all)
+    TRY(add_versions(members, {{"theirs", &conflict.theirs}, {"merged", &merged.feature}}, conversion));
+  std::vector<JsonText> pieces;
+  for (size_t i = 1; i < conflict.pieces.size(); ++i)
+    pieces.push_back(TRY(describe(conflict.pieces[i], conversion)));
+  if (!pieces.empty()) members.emplace_back("pieces", pieces);
   return JsonText::object(members);
 }
 
@@ -54,7 +78,7 @@ Task<Result<std::vector<JsonText>>> describe(Call& call, std::span<const Conflic
     co_await meter.pace();
     if (!collections.contains(conflict.collection)) continue;
     const Collection& collection = collections.at(conflict.collection);
-    size_t bytes = 0;
+    size_t bytes = encoded_size(conflict.pieces);
     for (const auto* image : {&conflict.base, &conflict.mine, &conflict.theirs})
       bytes += *image ? (*image)->size() : 0;
     if (is_too_long(call.env, per_kilobyte(50us, bytes))) {  // To merge, convert and write them.

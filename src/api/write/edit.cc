@@ -79,6 +79,11 @@ Result<Write> check(const Target& target, Stated& stated) {
               .if_match = std::move(stated.if_match),
               .if_none_match = std::move(stated.if_none_match)};
   stated.id = TRY(identify(target.dataset, stated, write));
+  if (stated.sources) {
+    write.sources.emplace();
+    for (const Bytes& source : *stated.sources)
+      write.sources->insert(target.dataset.feature_id(name_of_client_id(source)));
+  }
   if (write.patch.geometry) TRY(to_stored_coordinates(target, *write.patch.geometry, write));
   if (!stated.feature.empty()) {
     write.feature = std::move(stated.feature);

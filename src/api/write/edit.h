@@ -15,6 +15,7 @@ struct Stated {
   Bytes feature;
   Patch patch;
   std::optional<std::vector<Timestamp>> if_match, if_none_match;
+  std::optional<std::vector<Bytes>> sources;  // The ids, as JSON, of the features whose ground it takes.
 };
 
 // A collection, and the CRS in which the request writes to it.

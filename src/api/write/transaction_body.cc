@@ -4,6 +4,7 @@
 #include "api/http/json_pieces.h"
 #include "api/http/preconditions.h"
 #include "api/read/binary.h"
+#include "api/write/sources.h"
 #include "map/feature/geojson.h"
 
 namespace varde::api {
@@ -15,19 +16,20 @@ constexpr size_t kPieceBytes = 32 << 10;
 constexpr Duration kBinaryKilobyte = 3us;
 
 Result<Stated> read_write(JsonElement element, Foreign foreign) {
-  const JsonObject any =
-      TRY(JsonObject::of(element, "a write", {"op", "collection", "id", "feature", "patch", "ifMatch"}));
+  const JsonObject any = TRY(
+      JsonObject::of(element, "a write",
+                     {"op", "collection", "id", "feature", "patch", "ifMatch", "splitFrom", "joinedFrom"}));
   const auto op = TRY(any.require<std::string_view>("op"));
   Stated stated{.collection = std::string(TRY(any.require<std::string_view>("collection")))};
   if (op == "insert" || op == "upsert") {
     stated.op = op == "insert" ? Op::insert : Op::upsert;
-    TRY(JsonObject::of(element, op, {"op", "collection", "feature"}));
+    TRY(JsonObject::of(element, op, {"op", "collection", "feature", "splitFrom", "joinedFrom"}));
   } else if (op == "replace") {
     stated.op = Op::replace;
-    TRY(JsonObject::of(element, op, {"op", "collection", "id", "feature", "ifMatch"}));
+    TRY(JsonObject::of(element, op, {"op", "collection", "id", "feature", "ifMatch", "joinedFrom"}));
   } else if (op == "update") {
     stated.op = Op::update;
-    TRY(JsonObject::of(element, op, {"op", "collection", "id", "patch", "ifMatch"}));
+    TRY(JsonObject::of(element, op, {"op", "collection", "id", "patch", "ifMatch", "joinedFrom"}));
   } else if (op == "delete") {
     stated.op = Op::erase;
     TRY(JsonObject::of(element, op, {"op", "collection", "id", "ifMatch"}));
@@ -42,6 +44,7 @@ Result<Stated> read_write(JsonElement element, Foreign foreign) {
     stated.feature = TRY(parse_feature(TRY(any.require<JsonElement>("feature")), foreign));
   }
   if (const auto tags = TRY(any.find<std::string_view>("ifMatch"))) stated.if_match = parse_if_match(*tags);
+  stated.sources = TRY(read_sources(any));
   return stated;
 }
 

@@ -15,10 +15,11 @@ class MemoryAccount {
  public:
   // Each counts at the most that it has been.
   enum class Need : uint8_t {
-    input,     // The parsed URL and body, and their copies.
-    attempt,   // The features that an attempt to commit rewrites.
-    kept,      // Features that it merges, or marks of them.
-    inspected  // What rules are checked on.
+    input,      // The parsed URL and body, and their copies.
+    attempt,    // The features that an attempt to commit rewrites.
+    kept,       // Features that it merges, or marks of them.
+    inspected,  // What rules are checked on.
+    pieces      // Features that may have been split or joined.
   };
 
   explicit MemoryAccount(std::shared_ptr<ReplyMemory> memory) : reservation_(std::move(memory)) {}
@@ -37,7 +38,7 @@ class MemoryAccount {
   [[nodiscard]] size_t charged(size_t more = 0) const;
 
   Reservation reservation_;  // Of no size while it has the overdraft, so that others keep all the room.
-  std::array<size_t, 4> held_{};
+  std::array<size_t, 5> held_{};
 };
 
 }  // namespace varde

@@ -10,6 +10,7 @@
 #include "shard/protocol/archive.h"
 #include "shard/protocol/changes.h"
 #include "shard/protocol/overlay.h"
+#include "shard/protocol/pedigree.h"
 #include "shard/protocol/stamps.h"
 
 namespace varde {
@@ -98,8 +99,8 @@ bool sound(const Error& error) { return error.code <= Errc::deleted && sound(err
 
 bool sound(const Refusal& refusal) {
   const auto plain = [](const Conflict& conflict) {
-    return !conflict.base && !conflict.mine && !conflict.theirs &&
-           conflict.change <= Conflict::Change::deleted && sound(conflict.client_id);
+    return !conflict.base && !conflict.mine && !conflict.theirs && conflict.pieces.empty() &&
+           !conflict.ties && conflict.change <= Conflict::Change::deleted && sound(conflict.client_id);
   };
   const Conflicts conflicts = refusal.conflicts.value_or(Conflicts{});
   return sound(refusal.error) && std::ranges::all_of(conflicts.list, plain) &&
@@ -126,6 +127,26 @@ bool is_remembered(const LayerVersion& version) {
   if (version.layer.collection == 0 && decode<ConvertedIds>(note.payload())) return true;
   const auto opened = decode<Workspace>(note.payload());
   return version.layer.collection == 0 && (opened ? sound(*opened) : bool(decode<uint64_t>(note.payload())));
+}
+
+bool sound(const Ties& ties) {
+  const auto is_named = [](const auto& one) {
+    return is_point(one.first.home) && (one.second.empty() || make_feature({}, "null", one.second));
+  };
+  return std::ranges::all_of(ties.sources, is_named) && std::ranges::all_of(ties.heirs, is_named) &&
+         (!ties.former || is_feature(*ties.former));
+}
+
+bool is_ties(Feature note) {
+  const auto ties = decode<Ties>(note.payload());
+  return ties && sound(*ties);
+}
+
+bool is_pedigree(Feature note) {
+  const auto pedigree = decode<Pedigree>(note.payload());
+  return pedigree && std::ranges::is_sorted(pedigree->events, {}, &Pedigree::Event::at) &&
+         std::ranges::all_of(pedigree->events,
+                             [](const Pedigree::Event& event) { return sound(event.ties); });
 }
 
 bool is_stamp(Feature note) {
@@ -164,6 +185,8 @@ bool is_row(const LayerVersion& version) {
     case Layer::Kind::stamps:
     case Layer::Kind::landings:
       return !in_workspace && is_stamp(row);
+    case Layer::Kind::ties:
+      return row.box() == box_of(row.id().home) && (in_workspace ? is_ties(row) : is_pedigree(row));
   }
   return false;
 }

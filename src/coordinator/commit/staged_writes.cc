@@ -22,6 +22,11 @@ Change change_of(Rewrite feature) {
           feature.new_id};
 }
 
+Change change_of(const FeatureKey& key, const Ties& ties) {
+  charge(500ns);
+  return {{pedigree_layer(key.collection), key.id}, std::nullopt, ties_note(key.id, ties), /*new_id=*/true};
+}
+
 Task<Status> StagedWrites::add_to(Plan& plan) {
   // A wait for a hold can outlast a short recent window, and with it the history that a review needs.
   const bool lapsing =
@@ -46,6 +51,7 @@ Task<Status> StagedWrites::add_to(Plan& plan) {
     ++setbacks_;
     staging_->revise();
     CO_TRY(co_await rewriter_.run_again({ReadTime::exactly(read_at_)}, changed, take));
+    CO_TRY(co_await stage_ties());
   }
   plan.landing = Landing{staging_->space(), read_at_};
   // Or else any collection's new definition would refuse it, and its hold would keep others waiting
@@ -63,7 +69,25 @@ Task<Status> StagedWrites::stage_all() {
   read_at_ = CO_TRY(co_await Reader(context_, deadline_).fresh_time(std::move(homes)));
   advance(session_, read_at_);
   const auto take = [this](std::vector<Rewrite> rewrites) { return stage(std::move(rewrites)); };
-  co_return co_await rewriter_.run({ReadTime::exactly(read_at_)}, take);
+  CO_TRY(co_await rewriter_.run({ReadTime::exactly(read_at_)}, take));
+  ties_.clear();
+  co_return co_await stage_ties();
+}
+
+// Those that differ from what is staged.
+Task<Status> StagedWrites::stage_ties() {
+  if (!rewriter_.cuts().is_watching()) co_return Done{};
+  TiesByFeature old = std::exchange(ties_, CO_TRY(co_await rewriter_.cuts().ties(context_.env)));
+  Meter meter(context_.env);
+  std::vector<Change> changes;
+  for (const auto& [key, ties] : ties_) {
+    if (meter.spent()) co_await meter.refill();
+    charge(100ns);
+    if (const auto staged = old.extract(key); !staged || staged.mapped() != ties)
+      changes.push_back(change_of(key, ties));
+  }
+  for (const auto& [key, ties] : old) changes.push_back(change_of(key, {}));
+  co_return co_await staging_->add(std::move(changes));
 }
 
 Task<Status> StagedWrites::stage(std::vector<Rewrite> rewrites) {

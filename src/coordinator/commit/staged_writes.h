@@ -7,7 +7,9 @@
 
 namespace varde {
 
-Change change_of(Rewrite feature);  // On the live map.
+// On the live map.
+Change change_of(Rewrite feature);
+Change change_of(const FeatureKey& key, const Ties& ties);
 
 class StagedWrites {
  public:
@@ -21,10 +23,12 @@ class StagedWrites {
 
   // For each attempt. It stages the writes once, and later only those whose features have changed.
   Task<Status> add_to(Plan& plan);
+  [[nodiscard]] const TiesByFeature& ties() const { return ties_; }
 
  private:
   Task<Status> stage_all();
   Task<Status> stage(std::vector<Rewrite> rewrites);
+  Task<Status> stage_ties();
   Task<Result<std::vector<FeatureKey>>> review(const Plan& plan);
 
   const Context& context_;
@@ -33,6 +37,7 @@ class StagedWrites {
   Session& session_;
   Instant deadline_;
   std::optional<Staging> staging_;
+  TiesByFeature ties_;  // That are staged.
   bool reads_ = false;  // Some of its writes name a feature.
   Timestamp read_at_{};
   int setbacks_ = 0;

@@ -25,7 +25,8 @@ struct Write {
     std::shared_ptr<const Converted> geometry;
   } converted;
   std::optional<std::vector<Timestamp>> if_none_match;  // Empty: it must not exist.
-  static constexpr std::tuple kAdded{Added{2, &Write::if_none_match}};
+  std::optional<std::set<FeatureId>> sources;           // Whose ground it takes, if the client says so.
+  static constexpr std::tuple kAdded{Added{2, &Write::if_none_match}, Added{6, &Write::sources}};
 };
 
 // Writes in their encoding. A small one takes a third of the memory, and a million are freed at once.

@@ -6,6 +6,7 @@
 #include "coordinator/commit/staged_writes.h"
 #include "coordinator/commit/stranded.h"
 #include "coordinator/commit/writes.h"
+#include "coordinator/pieces/drafted.h"
 #include "coordinator/search/receipts.h"
 #include "coordinator/workspace/authorship.h"
 #include "shard/protocol/outline.h"
@@ -44,6 +45,7 @@ class ShortTransaction {
     for (const FeatureId record : transaction_.retry.records) {
       if (enforced("retry-keys")) retry_records_.push_back(make_retry_record(record, result_for(seed)));
     }
+    if (rewriter_.cuts().has_statements()) CO_TRY(co_await await_format(context_, kPiecesFormat, deadline_));
     if (transaction_.retry.refusal) {
       error_ = transaction_.retry.refusal;
       const Status settled = co_await settle_failure();
@@ -326,9 +328,47 @@ class ShortTransaction {
       CO_TRY(co_await start_staging());
       co_return Error{Errc::too_large};
     };
-    const Status added = co_await rewriter_.run({time}, add);
+    Status added = co_await rewriter_.run({time}, add);
+    if (added && rewriter_.cuts().is_watching()) added = co_await add_ties(plan);
     if (time.mode == ReadTime::Mode::fresh) advance(session_, rewriter_.read_at());
     co_return added;
+  }
+
+  Task<Status> add_ties(Plan& plan) {
+    const TiesByFeature all = CO_TRY(co_await rewriter_.cuts().ties(context_.env));
+    Meter meter(context_.env);
+    for (const auto& [key, ties] : all) {
+      if (meter.spent()) co_await meter.refill();
+      plan.changes.push_back(change_of(key, ties));
+    }
+    co_return co_await check_sources_were_seen(all);
+  }
+
+  // Pieces take over all the fields of their source, also those that its receipts have left out.
+  Task<Status> check_sources_were_seen(const TiesByFeature& all) {
+    if (std::ranges::none_of(receipts_, [](const Receipt& one) { return one.query.fields.has_value(); }))
+      co_return Done{};
+    Conflicts conflicts;
+    Meter meter(context_.env);
+    for (const auto& [key, ties] : all) {
+      const Cuts::Moved& source = rewriter_.cuts().moved().at(key.collection).at(key.id);
+      if (ties.heirs.empty() || source.unchecked == kNever) continue;
+      co_await meter.pace();
+      charge(Duration(100ns) * receipts_.size());
+      std::optional<Timestamp> seen;
+      for (const Receipt& receipt : receipts_) {
+        const Query& read = receipt.query;
+        const GridBox box = Feature(*source.change->before).box();
+        if (read.collection == key.collection && !read.ids_only &&
+            (read.id ? read.id == key.id : Predicate::area_of(read).touches(box)))
+          seen = std::max(seen.value_or(kNever), read.fields ? receipt.at : kForever);
+      }
+      if (seen && *seen < source.unchecked)
+        conflicts.list.push_back({key.collection, key.id, source.client_id(), Conflict::Change::updated});
+    }
+    if (conflicts.list.empty()) co_return Done{};
+    outcome_.refused = std::move(conflicts);
+    co_return Error{Errc::conflict};
   }
 
   Task<Status> start_staging() {
@@ -342,12 +382,15 @@ class ShortTransaction {
     if (!staged_) {
       // The votes check a guess that leads to a commit. One that leads to an error has to be checked here.
       Status added = co_await add_changes(plan, {ReadTime::Mode::peek});
-      if (!added && !done_before_ && !added.is(Errc::unavailable) && !added.is(Errc::too_large))
+      if (!added && !done_before_ && !added.is(Errc::unavailable) && !added.is(Errc::too_large)) {
+        outcome_.refused.reset();
         added = co_await add_changes(plan, {ReadTime::Mode::fresh});
+      }
       if (!staged_) co_return added;
       plan.changes.clear();
     }
-    co_return co_await staged_->add_to(plan);
+    CO_TRY(co_await staged_->add_to(plan));
+    co_return co_await check_sources_were_seen(staged_->ties());
   }
 
   // One without a key is promised to be decided in a fixed time, and staged rows are kept only for that long.
@@ -446,7 +489,12 @@ class ShortTransaction {
       }
       co_return co_await draft.unload(context_, committer_, deadline_);
     };
-    CO_TRY(co_await rewriter_.run(draft.view(), write));
+    const std::map<CollectionId, uint8_t> reshapings = draft.record.reshapings;
+    CO_TRY(co_await rewriter_.run(draft.view(), write, /*follows_cuts=*/!reshapings.empty()));
+    if (rewriter_.cuts().is_watching()) {
+      CO_TRY(co_await tie_writes(reader_, draft, rewriter_.cuts(), reshapings));
+      CO_TRY(co_await draft.unload(context_, committer_, deadline_));
+    }
     if (draft.staging()) staged_draft_ = std::make_unique<Draft>(draft);
     co_return Done{};
   }

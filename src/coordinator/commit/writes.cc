@@ -176,6 +176,7 @@ Task<std::vector<FeatureId>> Rewriter::identify(uint64_t seed) {
     const uint64_t tag = tags.next();
     ids.push_back(write.id ? *write.id : FeatureId{home_of(write).value_or(off_map_key(tag)), tag});
     steps_.push_back({{write.collection, ids.back()}, index, !write.id});
+    cuts_.foresee(write, ids.back(), index);
     if (write.converted.geometry && !write.id) converted_inserts_.push_back(index);
     if (write.converted.geometry)
       showings_.try_emplace(write.collection, write.converted.geometry->showing());
@@ -203,7 +204,8 @@ Task<std::vector<GridBox>> Rewriter::homes() {
   co_return homes;
 }
 
-Task<Status> Rewriter::run(View view, Take take) {
+Task<Status> Rewriter::run(View view, Take take, bool follows_cuts) {
+  cuts_.restart(context_.catalog.format(), follows_cuts);
   shown_.clear();
   inspection_.restart();
   for (const auto& [collection, showing] : showings_)
@@ -369,6 +371,10 @@ Task<Status> Rewriter::rewrite(Steps batch, std::vector<Lookup> found, Take take
     if (failure_) {
       done.clear();
       continue;
+    }
+    if (cuts_.is_watching()) {
+      cuts_.note(key, state.was, state.image, state.deliberate);
+      CO_TRY(co_await session_.hold(Session::Need::pieces, cuts_.bytes(), deadline_));
     }
     bytes += state.image ? state.image->size() : 0;
     if (batch.empty() || done.size() == kRewritesAtOnce || bytes > kBytesAtOnce) {

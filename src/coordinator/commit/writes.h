@@ -3,6 +3,7 @@
 
 #include "base/env/meter.h"
 #include "base/hash.h"
+#include "coordinator/pieces/cuts.h"
 #include "coordinator/rules/inspection.h"
 
 namespace varde {
@@ -57,10 +58,12 @@ class Rewriter {
 
   // Applies the writes to the features in `view`, and gives `take` the results in the order of their keys.
   // It fails if one breaks a rule of its own, which inspection() then tells.
-  Task<Status> run(View view, Take take);
+  // `follows_cuts` is for a workspace that has moved ground before.
+  Task<Status> run(View view, Take take, bool follows_cuts = false);
   // Likewise for some features only, which are sorted.
   Task<Status> run_again(View view, std::span<const FeatureKey> features, Take take);
   [[nodiscard]] Timestamp read_at() const { return read_at_; }  // The latest time of the last run's reads.
+  [[nodiscard]] const Cuts& cuts() const { return cuts_; }
   Inspection& inspection() { return inspection_; }
   // Whether a collection that it writes has been deleted, or may have other rules, since the last whole run
   // began.
@@ -97,6 +100,7 @@ class Rewriter {
   Instant deadline_;
   Meter meter_;
   Inspection inspection_;
+  Cuts cuts_;
   std::vector<Step> steps_;                      // Sorted.
   std::map<CollectionId, Projection> showings_;  // Of the collections whose geometries came in another CRS.
   std::vector<uint32_t> converted_inserts_;

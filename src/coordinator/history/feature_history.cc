@@ -1,8 +1,10 @@
 #include "coordinator/history/feature_history.h"
 
 #include "coordinator/commit/authors.h"
+#include "coordinator/pieces/descent.h"
 #include "coordinator/search/reader.h"
 #include "coordinator/tokens.h"
+#include "map/pieces/ground.h"
 #include "shard/protocol/stamps.h"
 
 namespace varde {
@@ -76,8 +78,37 @@ Task<Result<HistoryPage>> read_history(const Context& context, Session& session,
   advance(session, reply.at);
   HistoryPage page{std::move(reply.versions), reply.since};
   if (reply.more) page.next = sign(context, HistoryCursor{collection, id, page.versions.back().commit});
+  Reader reader(context, deadline);
+  const std::array feature{FeatureKey{collection, id}};
+  auto pedigrees = CO_TRY(co_await read_pedigrees(reader, feature, reply.at));
+  for (Pedigree::Event& event : pedigrees[feature[0]].events) page.ties[event.at] = std::move(event.ties);
   CO_TRY(co_await add_noted_authors(context, page.versions, request, !session.user.empty(), deadline));
   co_return std::move(page);
+}
+
+Task<Status> add_ties(Reader& reader, FeedPage& page, Timestamp until) {
+  std::vector<FeatureKey> features;
+  for (const FeedEntry& change : page.changes) {
+    if (change.kind == FeedEntry::Kind::deleted ||
+        (!change.feature.empty() && has_ground(Feature(change.feature))))
+      features.push_back({change.collection, change.id});
+  }
+  std::ranges::sort(features);
+  features.erase(std::ranges::unique(features).begin(), features.end());
+  charge(Duration(100ns) * features.size());
+  const auto pedigrees = CO_TRY(co_await read_pedigrees(reader, features, until));
+  Meter meter(reader.env());
+  for (FeedEntry& change : page.changes) {
+    const auto found = pedigrees.find({change.collection, change.id});
+    if (found == pedigrees.end()) continue;
+    co_await meter.pace();
+    charge(500ns);
+    const auto& events = found->second.events;
+    const auto event = std::ranges::lower_bound(events, change.commit, {}, &Pedigree::Event::at);
+    if (event != events.end() && event->at == change.commit)
+      change.ties = std::make_shared<Ties>(event->ties);
+  }
+  co_return Done{};
 }
 
 Task<Status> add_authors(const Context& context, FeedPage& page, std::vector<GridBox> areas,

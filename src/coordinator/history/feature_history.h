@@ -2,6 +2,7 @@
 
 #include "coordinator/context.h"
 #include "coordinator/history/past.h"
+#include "coordinator/search/reader.h"
 
 namespace varde {
 
@@ -12,5 +13,8 @@ Task<Result<HistoryPage>> read_history(const Context& context, Session& session,
 // Adds the people that are known from stamps to a page of the feed. Their notes expire sooner.
 Task<Status> add_authors(const Context& context, FeedPage& page, std::vector<GridBox> areas,
                          bool has_accounts, Instant deadline);
+
+// Says which of the page's changes were splits or joins.
+Task<Status> add_ties(Reader& reader, FeedPage& page, Timestamp until);
 
 }  // namespace varde

@@ -296,6 +296,7 @@ Task<Result<FeedPage>> read_feed(const Context& context, Session& session, Feed 
     CO_TRY(co_await reader.while_wanted(vouch_for(context, feed, areas, since, until, deadline)));
   }
   if (!feed.net) CO_TRY(co_await add_authors(context, page, areas, !session.user.empty(), deadline));
+  if (!feed.net) CO_TRY(co_await add_ties(reader, page, cursor.until));
   advance(session, cursor.until);
   const std::set<size_t> passers = CO_TRY(co_await find_passers_by(reader, reads, feed, areas, page.changes));
   const bool was_cut = !feed.cursor.empty() && !cursor.between_commits;

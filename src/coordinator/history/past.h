@@ -3,6 +3,7 @@
 
 #include "coordinator/database.h"
 #include "shard/protocol/past.h"
+#include "shard/protocol/pedigree.h"
 
 namespace varde {
 
@@ -10,6 +11,7 @@ struct HistoryPage {
   std::vector<PastVersion> versions;  // Newest first.
   Timestamp since{};                  // Versions that had ended by then are no longer kept.
   std::string next;
+  std::map<Timestamp, Ties> ties;  // Of the commits that split or joined it.
 };
 
 struct Revert {

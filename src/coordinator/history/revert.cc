@@ -3,11 +3,13 @@
 #include <deque>
 
 #include "coordinator/commit/retries.h"
+#include "coordinator/pieces/descent.h"
 #include "coordinator/rights.h"
 #include "coordinator/search/canvass.h"
 #include "coordinator/search/cells.h"
 #include "coordinator/search/searches.h"
 #include "coordinator/workspace/authorship.h"
+#include "map/pieces/ground.h"
 #include "shard/protocol/overlay.h"
 
 namespace varde {
@@ -212,6 +214,7 @@ class Reverter {
   [[nodiscard]] Instant deadline() const { return deadline_; }
 
   Task<Status> fill(Draft& draft) {
+    if (context_.catalog.format() >= kPiecesFormat) draft.record.undone = {at_, batch_};
     const auto take = [&](KeyRange /*homes*/, CommitRequest::Reply reply) {
       return write_back(draft, std::move(reply.changes));
     };
@@ -239,10 +242,22 @@ class Reverter {
       for (const PastChange& change : batch) keys.push_back({change.collection, change.id});
       const Reader::Lookups present =
           CO_TRY(co_await reader.look_up(keys, {ReadTime::exactly(draft.record.about.base)}));
+      std::vector<FeatureKey> reshaped;
+      for (const PastChange& change : batch) {
+        if (moves_ground(std::optional<Feature>(change.before), std::optional<Feature>(change.after)))
+          reshaped.push_back({change.collection, change.id});
+      }
+      const auto pedigrees = CO_TRY(co_await read_pedigrees(reader, reshaped, draft.record.about.base));
       for (size_t i = 0; i < count; ++i) {
         if (meter.spent()) co_await meter.refill();
+        bool has_passed_on = false;
+        if (const auto pedigree = pedigrees.find(keys[i]); pedigree != pedigrees.end()) {
+          const Ties ties = reversed(pedigree->second, batch[i]);
+          has_passed_on = has_later_ties(pedigree->second, ties, draft.record.about.base);
+          draft.tie(keys[i], std::nullopt, ties);
+        }
         if (session_.rights) CO_TRY(co_await check_rights(batch[i]));
-        write_back(draft, std::move(batch[i]), present.found[i]);
+        write_back(draft, std::move(batch[i]), present.found[i], has_passed_on);
       }
       CO_TRY(co_await draft.unload(context_, committer_, deadline_));
       if (!draft.staging()) co_return true;
@@ -255,18 +270,47 @@ class Reverter {
     co_return co_await reader.in_batches(changes.size(), write);
   }
 
+  [[nodiscard]] bool is_undone(const Pedigree::Event& event) const {
+    return batch_ == 0 ? event.at == at_ : event.batch == batch_;
+  }
+
+  // With features that the commit did not tie to it. Then it may look as it did before, and yet nothing is
+  // undone.
+  [[nodiscard]] bool has_later_ties(const Pedigree& pedigree, const Ties& own, Timestamp until) const {
+    const auto is_a_stranger = [&](const auto& one) {
+      return !own.sources.contains(one.first) && !own.heirs.contains(one.first);
+    };
+    return own.is_needed() && std::ranges::any_of(pedigree.events, [&](const Pedigree::Event& event) {
+             return event.at > at_ && event.at <= until && !is_undone(event) &&
+                    (std::ranges::any_of(event.ties.heirs, is_a_stranger) ||
+                     std::ranges::any_of(event.ties.sources, is_a_stranger));
+           });
+  }
+
+  // To undo a split is to join its pieces, and the other way round.
+  [[nodiscard]] Ties reversed(const Pedigree& pedigree, const PastChange& change) const {
+    Ties ties{.is_new = !change.after};
+    for (const Pedigree::Event& event : pedigree.events) {
+      charge(100ns);
+      if (!is_undone(event)) continue;
+      if (change.before) ties.sources.insert(event.ties.heirs.begin(), event.ties.heirs.end());
+      ties.heirs.insert(event.ties.sources.begin(), event.ties.sources.end());
+    }
+    return ties;
+  }
+
   // The landing checks it again, against the map as it is then.
   Task<Status> check_rights(const PastChange& change) {
     return check_write(context_.env, context_.catalog, session_, change.collection,
                        std::optional<Feature>(change.after), std::optional<Feature>(change.before));
   }
 
-  void write_back(Draft& draft, PastChange change, const Lookup& present) {
+  void write_back(Draft& draft, PastChange change, const Lookup& present, bool has_passed_on) {
     const auto holds = [&](const std::optional<Bytes>& feature) {
       return present.base ? feature && is_unchanged(Feature(*feature), present.base->feature()) : !feature;
     };
     charge(500ns + per_kilobyte(300ns, present.base ? present.base->bytes.size() : 0));
-    if (holds(change.before)) return;
+    if (holds(change.before) && !has_passed_on) return;
     const FeatureKey key{change.collection, change.id};
     if (!present.base) extend(revived_[key.collection], box_of(key.id.home));
     std::optional<Edit::Older> older;

@@ -91,17 +91,21 @@ Task<Status> Lander::compare(const Draft& draft, Timestamp up_to, std::span<cons
 
 Task<Result<Conflicts>> Lander::describe(const Draft& draft, Timestamp up_to,
                                          std::span<const Finding> clashes, uint32_t limit) {
+  const auto listed = clashes.first(std::min<size_t>(limit, clashes.size()));
+  const Kindred kindred = CO_TRY(co_await kindred_of(draft, up_to, listed));
   PageRoom room(context_, session_, kCopiesOfConflicts);
   const auto fill = [&](size_t& bytes) -> Task<Result<Conflicts>> {
     Conflicts page{.up_to = sign(context_, Listing{id_, up_to})};
     const auto list = [&](const Finding& clash, const Own& mine, const Lookup& theirs) -> Result<bool> {
       if (theirs.unknown) return listing_too_old();
-      const Conflict& conflict = page.list.emplace_back(conflict_of(key_of(clash), mine, theirs));
+      const Kin* kin = kindred.headed_by(clash);
+      const Conflict& conflict =
+          page.list.emplace_back(kin != nullptr ? kin->conflict() : conflict_of(key_of(clash), mine, theirs));
+      if (kin != nullptr) bytes += encoded_size(conflict.pieces);
       for (const auto* image : {&conflict.mine, &conflict.base, &conflict.theirs})
         bytes += *image ? (*image)->size() : 0;
       return !room.is_full(bytes);
     };
-    const auto listed = clashes.first(std::min<size_t>(limit, clashes.size()));
     CO_TRY(co_await compare_with(context_, deadline_, draft, up_to, listed, list, /*charged=*/nullptr));
     co_return std::move(page);
   };
@@ -144,7 +148,9 @@ Task<Result<Conflicts>> Lander::list(Listing listing, uint32_t limit, bool pin) 
   if (!clashes) {
     Findings findings = CO_TRY(co_await review_changes(
         context_, draft, draft.record.about.base, listing.up_to, leeway(), session_, /*while_wanted=*/true));
-    if (pin) CO_TRY(co_await pin_review(draft, listing.up_to, findings));
+    const Kindred kindred = CO_TRY(co_await kindred_of(draft, listing.up_to, findings));
+    kindred.fold(findings);
+    if (pin) CO_TRY(co_await pin_review(draft, listing.up_to, findings, kindred));
     std::erase_if(findings, [](const Finding& finding) { return !finding.clash; });
     clashes = std::make_shared<Findings>(std::move(findings));
     if (clashes->size() > limit) context_.listings.keep(id_, listing.up_to, clashes);
@@ -154,8 +160,10 @@ Task<Result<Conflicts>> Lander::list(Listing listing, uint32_t limit, bool pin) 
 }
 
 // Without the pin, the listing is still good for as long as recent versions are kept.
-Task<Status> Lander::pin_review(Draft draft, Timestamp up_to, const Findings& findings) {
+Task<Status> Lander::pin_review(Draft draft, Timestamp up_to, const Findings& findings,
+                                const Kindred& kindred) {
   for (const Finding& finding : findings) draft.keep_history_of(finding.id, std::nullopt);
+  for (const FeatureKey& member : kindred.members()) draft.keep_history_of(member.id, std::nullopt);
   const Pin pin{Pin::Kind::review, id_, up_to, draft.record.pinned};
   const Status pinned = co_await context_.catalog.add_pin(pin, context_.env.now() + 1s);
   // Overload passes, so the client should ask again rather than review a listing that will lapse.

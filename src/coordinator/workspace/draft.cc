@@ -3,6 +3,7 @@
 #include "base/hash.h"
 #include "coordinator/search/cells.h"
 #include "coordinator/search/changed_shards.h"
+#include "map/pieces/ground.h"
 #include "shard/protocol/overlay.h"
 #include "shard/protocol/pins.h"
 
@@ -196,11 +197,15 @@ void Draft::put(const FeatureKey& key, const Lookup& was, const std::optional<Ro
   const bool is_a_name =
       key.id.home >= kOffMap && !new_id && (!was.image || !was.image->feature().client_id().empty());
   edit.is_void = !base && !image;
-  if (edit.is_void && !is_a_name) return unwrite(key, was);
+  if (edit.is_void && !is_a_name && !edit.older) return unwrite(key, was);
   if (base) keep_history_of(key.id, base);
   const auto note_place = [&](Feature feature) {
     if (feature.has_geometry()) extend(record.places[key.collection], feature.box());
   };
+  if (moves_ground(base ? std::optional(base->feature()) : std::nullopt, std::optional<Feature>(image)))
+    record.reshapings[key.collection] |= !base   ? Reshaping::added
+                                         : image ? Reshaping::reshaped
+                                                 : Reshaping::deleted;
   if (base) note_place(base->feature());
   if (image) note_place(Feature(*image));
   const GridBox box = base ? base->feature().box() : box_of(key.id.home);
@@ -212,6 +217,14 @@ void Draft::put(const FeatureKey& key, const Lookup& was, const std::optional<Ro
 void Draft::unwrite(const FeatureKey& key, const Lookup& was) {
   change({{edit_layer(id(), key.collection), key.id}, was.edit});
   change({{image_layer(id(), key.collection), key.id}, was.image});
+}
+
+void Draft::tie(const FeatureKey& key, std::optional<Row> was, const Ties& ties) {
+  std::optional<Bytes> note;
+  if (ties.is_needed()) note = ties_note(key.id, ties);
+  if (was && was->bytes == note) return;
+  record.has_ties |= note.has_value();
+  change({{ties_layer(id(), key.collection), key.id}, std::move(was), std::move(note)});
 }
 
 void Draft::revive(CollectionId collection, const GridBox& homes) {
@@ -320,7 +333,7 @@ void Draft::change(Change change) {
   ++record.rows;
   charge(300ns);
   const Layer::Kind kind = change.row.layer.kind;
-  if (kind != Layer::Kind::features && kind != Layer::Kind::edits)
+  if (kind != Layer::Kind::features && kind != Layer::Kind::edits && kind != Layer::Kind::ties)
     return changes_.push_back(std::move(change));
   written_bytes_ += bytes_of(change);
   writes_.push_back(std::move(change));
@@ -339,6 +352,8 @@ void Draft::resume(const Draft& earlier) {
   written_ = earlier.written_;
   record.edition = earlier.record.edition;
   record.places = earlier.record.places;
+  record.reshapings = earlier.record.reshapings;
+  record.has_ties = earlier.record.has_ties;
   record.rows = std::max(record.rows, earlier.record.rows) + 1;
   for (const GridBox& box : earlier.record.extent) extend(record.extent, box);
   if (earlier.record.pinned) keep_history_in(*earlier.record.pinned);
@@ -358,6 +373,7 @@ Task<Result<Plan>> Draft::finish(const Context& context, Committer& committer, I
     CO_TRY(harmless(pinned));
   }
   if (record.content() != old.content()) record.about.approver.clear();
+  if (context.catalog.format() < kPiecesFormat) record.reshapings.clear();
   record.approval_is_vetted = !record.about.approver.empty();
   if (record.about.owner != old.about.owner) record.first_owner = old.unnamed_writer();
   if (record.content() != old.content()) record.last_write = context.clock.now();

@@ -10,6 +10,7 @@
 #include "coordinator/workspace/sharing.h"
 #include "shard/protocol/edits.h"
 #include "shard/protocol/overlay.h"
+#include "shard/protocol/pedigree.h"
 
 namespace varde {
 
@@ -38,9 +39,14 @@ struct WorkspaceRecord {
   std::map<RowKey, Query> wide_reads;
   std::string first_owner;          // Once it has been handed over, since format 5.
   bool approval_is_vetted = false;  // It has been written since format 5, in which a loss ends it.
+  // The kinds of Reshaping that its writes have been, and whether it has had any ties.
+  std::map<CollectionId, uint8_t> reshapings;
+  bool has_ties = false;
+  std::optional<std::pair<Timestamp, uint64_t>> undone;  // Of a revert: as in Tracing.
   static constexpr std::tuple kAdded{
       Added{2, &WorkspaceRecord::idle_editions}, Added{3, &WorkspaceRecord::last_rebase},
-      Added{4, &WorkspaceRecord::places}, Added{5, &WorkspaceRecord::first_owner}};
+      Added{4, &WorkspaceRecord::places}, Added{5, &WorkspaceRecord::first_owner},
+      Added{6, &WorkspaceRecord::reshapings}};
 
   // While this stays the same, so does the listing of its changes.
   [[nodiscard]] uint64_t content() const { return edition - idle_editions; }
@@ -89,6 +95,7 @@ class Draft {
   void write_back(const FeatureKey& key, const Lookup& was, std::optional<Bytes> image,
                   std::optional<Edit::Older> older, std::vector<Edit::Writer> writers);
   void unwrite(const FeatureKey& key, const Lookup& was);
+  void tie(const FeatureKey& key, std::optional<Row> was, const Ties& ties);
   // The workspace keeps features with these homes that its base no longer has.
   void revive(CollectionId collection, const GridBox& homes);
   // Records reads, unless they are known already.
@@ -126,7 +133,7 @@ class Draft {
   Row home_;
   Timestamp at_{};
   std::vector<Change> changes_;  // Of notes and records.
-  std::vector<Change> writes_;   // Of images and edits, until they are staged.
+  std::vector<Change> writes_;   // Of images, edits and ties, until they are staged.
   size_t written_bytes_ = 0;
   std::set<CollectionId> written_;
   std::shared_ptr<Staging> staging_;

@@ -36,6 +36,7 @@ Task<Result<bool>> Lander::catch_up(const Draft& draft) {
     const Timestamp since = to_merge_.empty() ? reviewed_ : draft.record.about.base;
     const Findings findings = CO_TRY(co_await review(draft, since, up_to));
     if (std::ranges::any_of(findings, &Finding::clash)) co_return false;
+    if (!CO_TRY(co_await kindred_of(draft, up_to, findings)).by_head().empty()) co_return false;
     reviewed_ = up_to;
     const Findings earlier = std::exchange(to_merge_, {});
     std::ranges::set_union(earlier, findings, std::back_inserter(to_merge_));

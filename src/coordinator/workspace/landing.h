@@ -3,6 +3,7 @@
 
 #include "coordinator/rules/inspection.h"
 #include "coordinator/tokens.h"
+#include "coordinator/workspace/kindred.h"
 #include "coordinator/workspace/review.h"
 #include "coordinator/workspace/workspaces.h"
 
@@ -56,12 +57,16 @@ class Lander {
   Task<Result<Conflicts>> list(Listing listing, uint32_t limit, bool pin);
   Task<Result<Conflicts>> describe(const Draft& draft, Timestamp up_to, std::span<const Finding> clashes,
                                    uint32_t limit);
-  Task<Status> pin_review(Draft draft, Timestamp up_to, const Findings& findings);
+  Task<Status> pin_review(Draft draft, Timestamp up_to, const Findings& findings, const Kindred& kindred);
+
+  // kindred.cc
+  Task<Result<Kindred>> kindred_of(const Draft& draft, Timestamp up_to, std::span<const Finding> findings);
+  Task<Status> check_may_answer(const Kin& kin, bool give_up);
 
   // rebase.cc
   Task<Result<Findings>> needing_work(const Draft& draft, Findings findings);
   // Moves the draft's base, laying its edits over each finding except those that it gives up.
-  Task<Status> move_base(Draft& draft, Timestamp up_to, const Findings& findings,
+  Task<Status> move_base(Draft& draft, Timestamp up_to, const Findings& findings, const Kindred& kindred,
                          const std::set<FeatureKey>& given_up);
   // Applies the answers, or else sets `refused` and fails.
   Task<Status> check_may_answer(const Draft& draft, Timestamp up_to, Findings answered);

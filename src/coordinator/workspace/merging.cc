@@ -12,12 +12,15 @@ Merged merge_of(const Lookup& mine, const Lookup& theirs) {
   return merge_changes(bytes_of(mine.base), bytes_of(mine.visible()), bytes_of(theirs.base));
 }
 
+Status check_merged_size(const std::optional<Bytes>& image) {
+  if (!image || image->size() <= kMaxFeatureBytes) return Done{};
+  return fail(Errc::too_large, "with both sides' changes, a feature would take {} bytes; the limit is {}",
+              image->size(), kMaxFeatureBytes);
+}
+
 Result<std::optional<Bytes>> merged_image(const Lookup& mine, const Lookup& theirs) {
   std::optional<Bytes> image = merge_of(mine, theirs).feature;
-  if (image && image->size() > kMaxFeatureBytes) {
-    return fail(Errc::too_large, "with both sides' changes, a feature would take {} bytes; the limit is {}",
-                image->size(), kMaxFeatureBytes);
-  }
+  TRY(check_merged_size(image));
   return image;
 }
 

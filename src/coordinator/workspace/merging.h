@@ -10,6 +10,7 @@ Error listing_too_old();
 std::optional<Bytes> bytes_of(const std::optional<Row>& row);
 
 Merged merge_of(const Lookup& mine, const Lookup& theirs);
+Status check_merged_size(const std::optional<Bytes>& image);
 // Nothing if the result is a deletion. Errc::too_large if it could not be stored.
 Result<std::optional<Bytes>> merged_image(const Lookup& mine, const Lookup& theirs);
 

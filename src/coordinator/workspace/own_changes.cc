@@ -60,13 +60,16 @@ class Lister {
     shows_spelling_ = is_second_person(draft.record, session_) || !draft.record.written_is_whole;
 
     PageRoom room(context_, session_, kCopies);
-    co_return co_await room.fill(deadline_, [&](size_t& bytes) {
+    const auto fill_page = [&](size_t& bytes) {
       const ChangesCursor& start = earlier ? *earlier : now;
       cursor_.from = start.from;
       cursor_.put_off = start.put_off;
       cursor_.in_second_pass = start.in_second_pass;
       return fill(limit, room, bytes);
-    });
+    };
+    OwnChanges page = CO_TRY(co_await room.fill(deadline_, fill_page));
+    if (draft.record.has_ties) CO_TRY(co_await add_ties(page.list));
+    co_return page;
   }
 
   [[nodiscard]] bool behind() const { return behind_; }  // It has listed a state that the workspace has left.
@@ -75,6 +78,22 @@ class Lister {
   [[nodiscard]] bool is_hidden(CollectionId id) const {
     const CatalogView& view = context_.catalog.view();
     return !session_.may_read(view, id) && !view.definitions.is_deleted(id);
+  }
+
+  Task<Status> add_ties(std::vector<Conflict>& changes) {
+    const auto take = [&](size_t first, size_t count) -> Task<Result<bool>> {
+      std::vector<FetchRequest::Wanted> wanted;
+      for (const Conflict& change : std::span(changes).subspan(first, count))
+        wanted.push_back({{ties_layer(cursor_.shown.workspace, change.collection), change.id}});
+      const auto reply = CO_TRY(co_await reader_.fetch(std::move(wanted), ReadTime::exactly(cursor_.at)));
+      charge(Duration(200ns) * count);
+      for (size_t i = 0; i < count; ++i) {
+        if (const std::optional<Row>& row = reply.found[i].row)
+          changes[first + i].ties.emplace(decode_trusted<Ties>(row->feature().payload())).former.reset();
+      }
+      co_return true;
+    };
+    co_return co_await reader_.in_batches(changes.size(), take);
   }
 
   // Whether this pass lists a write that keeps the feature.

@@ -34,6 +34,13 @@ uint64_t digest_of(const Rebase& rebase) {
   return hash64(text);
 }
 
+std::set<std::string> contested_in(const Kindred& kindred, const Finding& clash, const Lookup& mine,
+                                   const Lookup& theirs) {
+  if (const Kin* kin = kindred.headed_by(clash)) return kin->merge.contested();
+  const std::vector<std::string> places = merge_of(mine, theirs).contested;
+  return {places.begin(), places.end()};
+}
+
 // Lays the draft's edit of a feature, if it has one, over the new base.
 Status carry_over(Draft& draft, const FeatureKey& key, const Lookup& mine, const Lookup& theirs,
                   bool give_up) {
@@ -79,7 +86,7 @@ Task<Result<Findings>> Lander::needing_work(const Draft& draft, Findings finding
 }
 
 Task<Status> Lander::move_base(Draft& draft, Timestamp up_to, const Findings& findings,
-                               const std::set<FeatureKey>& given_up) {
+                               const Kindred& kindred, const std::set<FeatureKey>& given_up) {
   // Without a list of its collections, a deletion counts only while the base is before it.
   if (!draft.record.written_is_whole && draft.record.content() > 0)
     CO_TRY(harmless(co_await context_.catalog.refresh(deadline_)));
@@ -88,6 +95,7 @@ Task<Status> Lander::move_base(Draft& draft, Timestamp up_to, const Findings& fi
   // Every edit that rests on an older version is among the findings.
   bool idle = !std::exchange(draft.record.older_edits, false);
   const auto carry = [&](const Finding& finding, const Lookup& mine, const Lookup& theirs) -> Result<bool> {
+    if (kindred.headed_by(finding) != nullptr) return true;
     TRY(carry_over(draft, key_of(finding), mine, theirs, given_up.contains(key_of(finding))));
     // A write that changed nothing becomes their version, and so stays unlisted.
     idle &= !mine.edit || bytes_of(mine.base) == bytes_of(mine.image);
@@ -95,6 +103,12 @@ Task<Status> Lander::move_base(Draft& draft, Timestamp up_to, const Findings& fi
   };
   const Findings needed = CO_TRY(co_await needing_work(draft, findings));
   CO_TRY(co_await compare(draft, up_to, needed, carry));
+  Meter meter(context_.env);
+  for (const auto& [head, kin] : kindred.by_head()) {
+    co_await meter.pace();
+    CO_TRY(carry_over(draft, kin, given_up.contains(head)));
+    idle = false;
+  }
   draft.record.about.base = up_to;
   ++draft.record.edition;
   if (idle) draft.record.idle_editions = draft.record.edition - content;
@@ -111,16 +125,19 @@ Task<> Lander::release_old_bases(Timestamp base) {
 Task<Result<bool>> Lander::contests_more(const Draft& then, const Draft& now, Timestamp up_to,
                                          const Findings& clashes) {
   std::map<FeatureKey, std::set<std::string>> shown;
+  Kindred kindred = CO_TRY(co_await kindred_of(then, up_to, clashes));
   const auto note = [&](const Finding& clash, const Own& own, const Lookup& live) -> Result<bool> {
-    for (std::string& place : merge_of(own, live).contested) shown[key_of(clash)].insert(std::move(place));
+    if (auto places = contested_in(kindred, clash, own, live); !places.empty())
+      shown[key_of(clash)] = std::move(places);
     return true;
   };
   CO_TRY(co_await compare(then, up_to, clashes, note));
   bool more = false;
+  kindred = CO_TRY(co_await kindred_of(now, up_to, clashes));
   const auto check = [&](const Finding& clash, const Own& own, const Lookup& live) -> Result<bool> {
     const auto places = shown.find(key_of(clash));
     if (places == shown.end()) return true;
-    for (const std::string& place : merge_of(own, live).contested) more |= !places->second.contains(place);
+    more = !std::ranges::includes(places->second, contested_in(kindred, clash, own, live));
     return !more;
   };
   CO_TRY(co_await compare(now, up_to, clashes, check));
@@ -174,14 +191,19 @@ Task<Status> Lander::answer(Draft& draft, Timestamp up_to, const Rebase& rebase,
   };
 
   const Timestamp base = draft.record.about.base;
-  const Findings findings = CO_TRY(co_await review(draft, base, up_to));
+  Findings findings = CO_TRY(co_await review(draft, base, up_to));
+  const Kindred kindred = CO_TRY(co_await kindred_of(draft, up_to, findings));
+  kindred.fold(findings);
   Findings listed = findings;
   std::optional<Draft> then;  // If it has changed since.
   if (draft.revision() > up_to && enforced("rebase-only-seen") &&
       (has_answers(rebase) || std::ranges::any_of(findings, &Finding::clash))) {
     then = CO_TRY(co_await Draft::read_open({context_, deadline_}, session_, id_, ReadTime::exactly(up_to)));
     if (then->record.about.base != base) co_return co_await refuse_with_new_listing(refused);
-    if (then->record.rows != draft.record.rows) listed = CO_TRY(co_await review(*then, base, up_to));
+    if (then->record.rows != draft.record.rows) {
+      listed = CO_TRY(co_await review(*then, base, up_to));
+      CO_TRY(co_await kindred_of(*then, up_to, listed)).fold(listed);
+    }
   }
   const auto was_listed = [&](const FeatureKey& key) {
     return std::ranges::binary_search(listed, Finding{key.collection, key.id, true});
@@ -203,10 +225,13 @@ Task<Status> Lander::answer(Draft& draft, Timestamp up_to, const Rebase& rebase,
     if (keep == merge || (keep && then)) conditional.push_back(finding);
   }
   const auto check = [&](const Finding& clash, const Own& own, const Lookup& live) -> Result<bool> {
-    const bool is_new = own.edit && own.edit->version > up_to;
+    const Kin* kin = kindred.headed_by(clash);
+    const bool is_new =
+        kin != nullptr ? kin->was_written_after(up_to) : own.edit && own.edit->version > up_to;
     if (answer_to(clash) == theirs || rebase.exact) unseen |= is_new;
     if (answer_to(clash) == mine && is_new) rewritten.push_back(clash);
-    if (answer_to(clash) == merge && !merge_of(own, live).contested.empty()) unanswered.push_back(clash);
+    if (answer_to(clash) == merge && !contested_in(kindred, clash, own, live).empty())
+      unanswered.push_back(clash);
     return !unseen;
   };
   if (!unseen) {
@@ -216,7 +241,12 @@ Task<Status> Lander::answer(Draft& draft, Timestamp up_to, const Rebase& rebase,
   if (!unseen && !rewritten.empty()) unseen = CO_TRY(co_await contests_more(*then, draft, up_to, rewritten));
   if (unseen) co_return co_await refuse_with_new_listing(refused);
   if (!answered.empty()) CO_TRY(co_await check_may_answer(draft, up_to, std::move(answered)));
-  if (unanswered.empty()) co_return co_await move_base(draft, up_to, findings, given_up);
+  if (unanswered.empty()) {
+    for (const auto& [head, kin] : kindred.by_head()) {
+      if (session_.rights) CO_TRY(co_await check_may_answer(kin, given_up.contains(head)));
+    }
+    co_return co_await move_base(draft, up_to, findings, kindred, given_up);
+  }
 
   std::ranges::sort(unanswered);
   refused = CO_TRY(co_await describe(draft, up_to, unanswered, kConflictsInRefusal));

@@ -15,6 +15,7 @@ Task<Result<Violations>> Lander::violations() {
   reviewed_ = CO_TRY(co_await Reader(context_, deadline_).fresh_time(draft.record.extent));
   advance(session_, reviewed_);
   to_merge_ = CO_TRY(co_await review(draft, draft.record.about.base, reviewed_));
+  CO_TRY(co_await kindred_of(draft, reviewed_, to_merge_)).fold(to_merge_);
   std::erase_if(to_merge_, [](const Finding& finding) { return finding.clash; });
   const std::vector<Merge> merges = CO_TRY(co_await work_out_merges(draft));
   Plan unused;

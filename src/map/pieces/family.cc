@@ -44,6 +44,7 @@ class Merger {
     std::optional<Pairs> pairs = both ? twins() : std::nullopt;
     result_.keeps_my_shapes = mine_.reshapes() && !pairs;
     if (both && !pairs && enforced("rival-splits")) contest_shapes();
+    const bool are_twins = pairs.has_value();
     if (!pairs) pairs = counterparts();
     for (size_t i = 0; i < count_; ++i) {
       Merged& merged = result_.members[i];
@@ -55,6 +56,7 @@ class Merger {
       merged.feature = shaper().features[i];
       for (const size_t under : (*pairs)[i]) {
         if (under == i || enforced("fields-reach-pieces")) lay(under, (*pairs)[i], i);
+        if (are_twins) contest_rival_joins(under, i);
         if (result_.keeps_my_shapes && under != i) result_.sources[i].insert(family_[under].id);
       }
       std::ranges::sort(merged.contested);
@@ -166,6 +168,23 @@ class Merger {
       if (result_.keeps_my_shapes) partial.properties.insert(name);
     }
     merged.feature = lay_over(Feature(*fields.feature), Feature(own), partial);
+  }
+
+  // Where the sources of two equal joins differed, neither side has left the field as it was.
+  void contest_rival_joins(size_t own, size_t piece) {
+    Merged& merged = result_.members[piece];
+    const Feature mine(*mine_.features[own]), theirs(*theirs_.features[piece]);
+    FieldSet chosen;
+    for (const std::string& name : changed_fields(mine, theirs).properties) {
+      const auto differs = [&](size_t origin) {
+        spend(1us);
+        return !same_field(Feature(*family_[origin].base), Feature(base_of(own)), name);
+      };
+      if (same_field(mine, theirs, name) || std::ranges::none_of(mine_.origins[own], differs)) continue;
+      merged.contested.push_back(pointer_to_property(name));
+      chosen.properties.insert(name);
+    }
+    merged.feature = lay_over(Feature(*merged.feature), mine, chosen);
   }
 
   const Family& family_;

@@ -14,6 +14,7 @@ using Area = geos::Owned<GEOSGeometry>;
 
 constexpr Duration kEdge = 40ns;
 constexpr double kReachInDegrees = 5e-7, kReachInMetres = 0.05;  // Clients round a cut, or make it on screen.
+constexpr double kLevel = 10;     // Features whose heights are further apart lie above one another.
 constexpr double kSliver = 0.01;  // Of the smaller of two areas, which neighbours may share by rounding.
 
 // A feature's polygons, or else its lines.
@@ -37,6 +38,11 @@ class Ground {
         for (size_t i = 1; i < path.size(); ++i) edges_.emplace_back(path[i - 1], path[i]);
       }
     }
+    for_each_vertex(shape_, [&](const Vertex& vertex) {
+      if (!vertex.has_z() || vertex.z == 0) return;  // A GIS writes zero for none.
+      lowest_ = std::min(lowest_, vertex.z);
+      highest_ = std::max(highest_, vertex.z);
+    });
     if (const std::optional<Box> box = envelope(shape_); box && !Box{-360, -90, 360, 90}.contains(*box))
       reach_ = kReachInMetres;
   }
@@ -46,7 +52,7 @@ class Ground {
 
   // The share of its length, or of its area, that lies on `whole` and not on `except`.
   double share_on(Ground& whole, Ground& except) {
-    if (type() != whole.type() || edges_.empty()) return 0;
+    if (type() != whole.type() || edges_.empty() || is_above(whole) || whole.is_above(*this)) return 0;
     if (is_area()) {
       Area common = overlay(GEOSIntersection_r, area(), whole.area());
       const double shared = size_of(common);
@@ -64,12 +70,30 @@ class Ground {
     return shared == 0 ? 0 : shared / length;
   }
 
+  // Wherever two lines share a stretch, an edge of one begins on the other, and sets off along it.
+  bool sets_off_along(Ground& other) const {
+    const auto follows = [&](const Vertex& from, const Vertex& to) {
+      const double length = std::hypot(to.x - from.x, to.y - from.y);
+      const double share = length == 0 ? 0 : std::min(4 * other.reach_ / length, 0.5);
+      return share > 0 && other.is_near(from) &&
+             other.is_near({from.x + share * (to.x - from.x), from.y + share * (to.y - from.y)});
+    };
+    return std::ranges::any_of(edges_, [&](const Edge& edge) {
+      return follows(edge.first, edge.second) || follows(edge.second, edge.first);
+    });
+  }
+
   bool reaches_outline_of(Ground& other) const {
     return std::ranges::any_of(edges_, [&](const Edge& edge) { return other.is_near(edge.first); });
   }
 
  private:
   using Edge = std::pair<Vertex, Vertex>;
+
+  [[nodiscard]] bool has_heights() const { return lowest_ <= highest_; }
+  [[nodiscard]] bool is_above(const Ground& other) const {
+    return has_heights() && other.has_heights() && lowest_ > other.highest_ + kLevel;
+  }
 
   static Area overlay(decltype(GEOSIntersection_r) operation, const Area& a, const Area& b) {
     Area result(a && b ? operation(Geos::handle(), a.get(), b.get()) : nullptr);
@@ -123,7 +147,7 @@ class Ground {
 
   Geometry shape_;
   std::vector<Edge> edges_;
-  double reach_ = kReachInDegrees;
+  double reach_ = kReachInDegrees, lowest_ = kFar, highest_ = -kFar;
   BoxIndex index_;
   size_t indexed_ = 0;
   Area area_;
@@ -175,8 +199,8 @@ bool share_ground(Feature a, Feature b) {
   if (!a.has_geometry() || !b.has_geometry() || packed_geometry_of(a) == packed_geometry_of(b)) return true;
   if (!a.box().touches(b.box())) return false;
   Ground one(Bytes(a.bytes())), other(Bytes(b.bytes())), none(std::nullopt);
-  const double least = one.is_area() ? kSliver : 0;
-  return one.share_on(other, none) > least || other.share_on(one, none) > least;
+  if (!one.is_area() || !other.is_area()) return one.sets_off_along(other) || other.sets_off_along(one);
+  return one.share_on(other, none) > kSliver || other.share_on(one, none) > kSliver;
 }
 
 // An overlay of polygons cannot be cut short on the loop, and takes long if their rings cross often.
@@ -194,8 +218,8 @@ Duration Suspicion::cost() const {
   return sum;
 }
 
-std::vector<Link> Suspicion::links() const {
-  std::vector<Link> found;
+std::vector<Transfer> Suspicion::links() const {
+  std::vector<Transfer> found;
   Ground before(whole->before), after(whole->after);
   for (const SharedReshaping& part : parts) {
     const bool is_added = !part->before;
@@ -206,7 +230,7 @@ std::vector<Link> Suspicion::links() const {
     // A house is no piece of the wood that was cleared for it.
     if (ground.is_area() && !share_a_value(Feature(*own), other) && !ground.reaches_outline_of(under))
       continue;
-    found.push_back(is_added ? Link{whole->id, part->id} : Link{part->id, whole->id});
+    found.push_back(is_added ? Transfer{whole->id, part->id} : Transfer{part->id, whole->id});
   }
   return found;
 }

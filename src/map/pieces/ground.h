@@ -1,5 +1,5 @@
 // Whether ground has passed from one feature to another, as in a split or a join. docs/guides/pieces.md has
-// the rule. Only lines and polygons have ground, and heights do not count.
+// the rule. Only lines and polygons have ground.
 #pragma once
 
 #include <memory>
@@ -24,9 +24,9 @@ struct Reshaping {
 using SharedReshaping = std::shared_ptr<const Reshaping>;
 
 // `heir` has ground that `source` had.
-struct Link {
+struct Transfer {
   FeatureId source, heir;
-  auto operator<=>(const Link&) const = default;
+  auto operator<=>(const Transfer&) const = default;
 };
 
 bool has_ground(Feature feature);                                                // Perhaps. It is cheap.
@@ -40,7 +40,7 @@ struct Suspicion {
   std::vector<SharedReshaping> parts;
 
   [[nodiscard]] Duration cost() const;
-  [[nodiscard]] std::vector<Link> links() const;  // It calls spend().
+  [[nodiscard]] std::vector<Transfer> links() const;  // It calls spend().
 };
 
 // Finds the suspicions among the features of one change to one collection.

@@ -1,6 +1,9 @@
 #include "shard/protocol/pedigree.h"
 
 #include "base/effort.h"
+#include "base/hash.h"
+#include "map/feature/geometry_traits.h"
+#include "shard/protocol/overlay.h"
 
 namespace varde {
 namespace {
@@ -8,6 +11,11 @@ namespace {
 constexpr size_t kMostEvents = 1000, kMostEarlierBytes = 1 << 20;
 
 }  // namespace
+
+uint64_t hash_of_shape(Feature feature) {
+  charge(per_kilobyte(100ns, feature.bytes().size()));
+  return hash64(packed_geometry_of(feature));
+}
 
 Bytes ties_note(FeatureId id, const Ties& ties) { return make_note(id, box_of(id.home), encode(ties)); }
 
@@ -18,6 +26,8 @@ void add_to_pedigree(Store& store, CollectionId collection, Feature ties, const 
                         decode_trusted<Ties>(ties.payload())};
   if (event.ties.sources.empty() && event.ties.heirs.empty()) return;
   event.ties.former.reset();
+  if (const std::optional<Version> left = store.find(live_layer(collection), id))
+    event.shape = hash_of_shape(left->feature);
   Pedigree pedigree;
   if (const std::optional<Version> old = store.find(pedigree_layer(collection), id)) {
     charge(per_kilobyte(5us, old->feature.bytes().size()));

@@ -35,13 +35,15 @@ struct Pedigree {
     Timestamp at{};
     uint64_t batch = 0;  // As in Credits.
     Ties ties;
+    uint64_t shape = 0;  // hash_of_shape() of what it left of the feature, or zero.
   };
   std::vector<Event> events;  // In order.
   Timestamp forgotten{};      // It had too many, and has dropped those up to this time.
 };
 
+uint64_t hash_of_shape(Feature feature);
 Bytes ties_note(FeatureId id, const Ties& ties);
-// At its home. `ties` is such a note.
+// At its home, once the feature has its new version. `ties` is such a note.
 void add_to_pedigree(Store& store, CollectionId collection, Feature ties, const Signature* signature,
                      Timestamp at);
 

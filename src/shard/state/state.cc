@@ -3,6 +3,7 @@
 #include "shard/protocol/archive.h"
 #include "shard/protocol/outcome.h"
 #include "shard/protocol/overlay.h"
+#include "shard/protocol/pedigree.h"
 #include "shard/protocol/stamps.h"
 
 namespace varde {
@@ -223,6 +224,11 @@ void ShardState::commit(const Part& part, Timestamp at, const command::AllReplac
     const RowWrite& write = part.writes[i];
     VARDE_CHECK(write.version < at);
     fold(write.row);
+    if (write.row.layer == pedigree_layer(write.row.layer.collection)) {
+      add_to_pedigree(*store_, write.row.layer.collection, Feature(write.image.value()), part.signature.get(),
+                      at);
+      continue;
+    }
     if (i < replaced.size() && replaced[i]) {
       VARDE_CHECK(replaced[i]->begin < at);
       store_->end(write.row.layer, replaced[i]->version(), at);

@@ -2,6 +2,7 @@
 
 import json
 import sys
+from collections.abc import Iterable
 from dataclasses import asdict
 
 from varde.client import Client
@@ -42,21 +43,28 @@ def checkout(path: str, url: str, collections: list[str], bbox: str, crs: str, f
 
 def _as_json(clash: Clash) -> Json:
     sides = {name: (side := getattr(clash, name)) and side.__geo_interface__ for name in (*SIDES, "merged")}
-    return vars(clash) | sides
+    return vars(clash) | sides | {"pieces": list(map(_as_json, clash.pieces))}
 
 
-def _show(clash: Json) -> None:
-    _print(f"{clash['collection']}/{clash['id']}")
-    for pointer in clash["contested"] or [""]:
-        _print(f"  {pointer.removeprefix('/properties').removeprefix('/') or 'the whole feature'}")
-        for name in SIDES:
+def _show_versions(clash: Json, pointers: Iterable[str], names: Iterable[str], indent: str) -> None:
+    for pointer in pointers:
+        _print(f"{indent}{pointer.removeprefix('/properties').removeprefix('/') or 'the whole feature'}")
+        for name in names:
             value = clash[name]
             for step in pointer.split("/")[1:]:
                 value = (
                     value.get(step.replace("~1", "/").replace("~0", "~")) if isinstance(value, dict) else None
                 )
             text = to_json(value) if clash[name] else "(no feature)"
-            _print(f"    {name + ':':8}{text[:300]}{'...' * (len(text) > 300)}")
+            _print(f"{indent}  {name + ':':8}{text[:300]}{'...' * (len(text) > 300)}")
+
+
+def _show(clash: Json) -> None:
+    _print(f"{clash['collection']}/{clash['id']}")
+    _show_versions(clash, clash["contested"] or [""], SIDES, "  ")
+    for piece in clash["pieces"]:
+        _print(f"  with the piece {piece['id']}, which has the same answer")
+        _show_versions(piece, clash["contested"], SIDES[1:], "    ")
 
 
 def sync(

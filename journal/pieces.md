@@ -1,0 +1,46 @@
+# Pieces: a split never loses a colleague's fix
+
+## The problem
+
+A road of 400 m was split while a colleague lowered its limit. Both landed, and 150 m kept the old limit, with no clash, by sync in either order, by a workspace whose `track` left out the field, and by a plain `merge`.
+Two rival splits landed 521 m of a 401 m road. An independent tester (a model) found these. Only the map page knew of pieces: it guessed them in the browser, and patched them in a second request after the rebase.
+
+## Where the knowledge is kept
+
+The hard case is the tablet that fixed a field a month ago. It sends an ETag and one old value, and the cluster may keep no history at all. So the record must be permanent, and be found from the feature's id.
+
+| Option | Why not |
+| --- | --- |
+| A source id inside each piece's bytes | It reaches the feed and backups for free, but changes the encoding that every binary client decodes, and leads from the piece to the road. The tablet needs the other direction |
+| In the stamps of history | They end with the version, and exist only where history is on. Lasting stamps also make every later fix of the collection look one up |
+| Recognising again at merge time, from geometry | The tablet has not sent its geometry, and a piece that was moved afterwards is lost. This was the map page's way |
+| A hidden companion collection | Overlays would land it for free, but every look-up of a collection would need an exception |
+| **A note of its own kind at the feature's home** | Chosen. A change writes *ties* at both ends, and the home appends them to a *pedigree* with the commit's time |
+
+The shard appends, not the coordinator. A landing does not carry its rows, and cannot know its timestamp or what the pedigree holds by then. Ties are rows beside a workspace's edits and not inside them, since a huge
+transaction has staged its edits before it knows what they are tied to.
+
+Nothing new is checked at a vote. A pedigree changes only in a commit that writes its feature, so the checks on that feature's version cover it.
+
+## When a workspace's pieces are recognised
+
+At the write, not at the landing. A landing would have to read every edit, and a piece that was moved after the split would no longer lie on the road. A GIS sends the shortened road and the piece in separate requests,
+so a write asks the shards for the workspace's earlier edits that touch it. It does so only if the workspace has made a kind of change that could pair with it: a load of inserts alone, or of reshapings alone, asks nothing.
+
+## A family is always a clash in a workspace
+
+A landing could have merged pieces by itself, as it merges fields. It would then write features that the workspace never named, under holds, rights, rules and approval, all in the commit's hottest path.
+A rebase already does all that, and ends an approval. So a family is listed, and `merge` answers it. That costs one more request, and only under a race.
+
+## The rule
+
+"Wholly on what was lost" was the first idea. It misses a piece whose end was snapped elsewhere in the same offline session, and a miss is a silent loss, while a false piece at worst takes a value that its ground had.
+So it is "more than half". Two false pieces seemed likely enough to exclude: a house in a cleared wood, and a tunnel under a deleted road.
+
+A join spreads or drops a fix of one source, whichever way it is merged, so that is contested. Laying the fix over the whole joined road would have given a limit to a stretch that nobody had surveyed.
+
+## Wrong guesses
+
+- That an ETag dates every edit. A checkout has none after an answered clash, and an export's second round has the first round's. The first would have missed pieces, and the second took the file's own split for a colleague's.
+  Hence `since`, and the hash of the shape that each event left.
+- That a sync's usual base would do. It has only the fields that were changed, so a piece's 50 could be the base's or the surveyor's. Hence `was`. Without it, such a piece is contested.

@@ -1,0 +1,38 @@
+// One feature of a batch of offline edits, merged with the map.
+#pragma once
+
+#include "api/sync/offline_edit.h"
+#include "map/pieces/ground.h"
+
+namespace varde::api {
+
+struct Step {
+  OfflineEdit edit;
+  std::optional<Bytes> theirs;
+  std::optional<Timestamp> version;
+  Merged merged;
+  bool writes = false;
+  bool is_shared = false;  // Another copy of the file has sent what it writes, and the map has gone on.
+  // The rest is for features that are tied by splits or joins.
+  bool is_unedited = false;       // The batch does not name it. Its `edit` has only its name.
+  bool is_in_family = false;      // It was merged together with others.
+  bool is_as_held = false;        // "mine" makes it what the client has, which is not known here.
+  bool writes_pieces = false;     // It names a family of which some member is written.
+  std::vector<size_t> relatives;  // The other steps of the family that it names.
+
+  [[nodiscard]] bool meets_its_base() const { return edit.base ? version && version == edit.etag : !theirs; }
+  [[nodiscard]] bool may_have_landed() const { return writes && !(theirs && meets_its_base()); }
+  [[nodiscard]] bool clashes() const {
+    return !merged.contested.empty() && (!is_in_family || !relatives.empty());
+  }
+  [[nodiscard]] bool moves_ground() const {
+    return varde::moves_ground(std::optional<Feature>(theirs), std::optional<Feature>(merged.feature));
+  }
+  void become(Merged result) {
+    merged = std::move(result);
+    writes = merged.feature && theirs ? !same_feature(Feature(*merged.feature), Feature(*theirs))
+                                      : merged.feature != theirs;
+  }
+};
+
+}  // namespace varde::api

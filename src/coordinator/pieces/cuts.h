@@ -1,0 +1,58 @@
+// The splits and joins among one request's writes.
+#pragma once
+
+#include "coordinator/search/reader.h"
+#include "map/pieces/ground.h"
+#include "shard/protocol/pedigree.h"
+
+namespace varde {
+
+// Among changes to one collection, by the rule of map/pieces/ground.h.
+Task<std::set<Transfer>> recognise(Env& env, std::vector<SharedReshaping> reshapings);
+
+using TiesByFeature = std::map<FeatureKey, Ties>;
+
+class Cuts {
+ public:
+  // A write that has moved ground.
+  struct Moved {
+    SharedReshaping change;
+    std::optional<Bytes> base;  // In a workspace, if it is not what was there before the write.
+    bool is_from_base = true;
+    Timestamp unchecked{};  // The version that it replaces, unless the write has a condition.
+
+    [[nodiscard]] const std::optional<Bytes>& in_base() const { return is_from_base ? change->before : base; }
+    [[nodiscard]] Bytes client_id() const;
+  };
+  using MovedById = std::map<FeatureId, Moved>;
+
+  // Comes first, for each write.
+  void foresee(const Write& write, FeatureId id, uint32_t index);
+  // Before the writes are applied. It notes them only if they may be tied to each other, or to earlier ones.
+  void restart(Format format, bool has_earlier_ones);
+  [[nodiscard]] bool is_watching() const { return is_watching_; }
+  void note(const FeatureKey& key, const Lookup& was, const std::optional<Bytes>& image, bool has_condition);
+  [[nodiscard]] size_t bytes() const { return bytes_; }  // That it keeps.
+
+  [[nodiscard]] bool has_statements() const { return !stated_.empty(); }
+  [[nodiscard]] bool is_stated(const FeatureKey& key) const { return stated_.contains(key); }
+  [[nodiscard]] const std::map<CollectionId, MovedById>& moved() const { return moved_; }
+  // Errc::unprocessable if a write names a source that gives up no ground.
+  Task<Result<std::map<CollectionId, std::set<Transfer>>>> links(Env& env) const;
+  Task<Result<TiesByFeature>> ties(Env& env) const;  // On the live map.
+
+ private:
+  struct Statement {
+    std::set<FeatureId> sources;
+    uint32_t write = 0;
+  };
+
+  uint8_t kinds_ = 0;  // Of Reshaping, as far as the writes alone tell.
+  size_t writes_ = 0;  // That may move ground.
+  std::map<FeatureKey, Statement> stated_;
+  bool is_watching_ = false;
+  std::map<CollectionId, MovedById> moved_;
+  size_t bytes_ = 0;
+};
+
+}  // namespace varde

@@ -1,0 +1,192 @@
+#include "coordinator/pieces/descent.h"
+
+#include <ranges>
+
+#include "shard/protocol/overlay.h"
+
+namespace varde {
+namespace {
+
+// Calls take(place, row) for each that exists.
+Task<Status> fetch_each(Reader& reader, std::span<const FeatureKey> features, Layer layer, ReadTime time,
+                        FunctionRef<void(size_t, Row)> take) {
+  const auto fetch = [&](size_t first, size_t count) -> Task<Result<bool>> {
+    std::vector<FetchRequest::Wanted> wanted;
+    wanted.reserve(count);
+    for (const auto& [collection, id] : features.subspan(first, count))
+      wanted.push_back({{{layer.space, layer.kind, collection}, id}});
+    FetchRequest::Reply reply = CO_TRY(co_await reader.fetch(std::move(wanted), time));
+    Meter meter(reader.env());
+    for (size_t i = 0; i < count; ++i) {
+      std::optional<Row>& row = reply.found[i].row;
+      if (!row) continue;
+      if (meter.spent()) co_await meter.refill();
+      charge(300ns + per_kilobyte(5us, row->bytes.size()));
+      take(first + i, *std::move(row));
+    }
+    co_return true;
+  };
+  co_return co_await reader.in_batches(features.size(), fetch);
+}
+
+class Tracer {
+ public:
+  Tracer(Reader& reader, Tracing tracing)
+      : reader_(reader), tracing_(std::move(tracing)), meter_(reader.env()) {}
+
+  Task<Result<Descents>> run() {
+    for (std::map<FeatureKey, Sight> next = std::move(tracing_.seeds); !next.empty();) {
+      CO_TRY(co_await fetch(next));
+      for (const auto& [key, sight] : std::exchange(next, {})) {
+        if (meter_.spent()) co_await meter_.refill();
+        charge(100ns);
+        if (const auto found = read_.find(key); found != read_.end()) follow(key, sight, found->second, next);
+      }
+    }
+    co_await flatten();
+    co_return std::move(descents_);
+  }
+
+ private:
+  struct Read {
+    Pedigree pedigree;
+    std::optional<Row> own_ties;
+    bool is_older = false;
+    Timestamp followed = kForever;  // From when.
+    bool is_followed = false;
+  };
+
+  Task<Status> fetch(const std::map<FeatureKey, Sight>& features) {
+    std::vector<FeatureKey> keys;
+    for (const FeatureKey& key : std::views::keys(features)) {
+      if (meter_.spent()) co_await meter_.refill();
+      charge(50ns);
+      if (!read_.contains(key)) keys.push_back(key);
+    }
+    auto pedigrees = CO_TRY(co_await read_pedigrees(reader_, keys, tracing_.until));
+    const Tracing::Overlay& overlay = tracing_.overlay;
+    for (auto& [key, pedigree] : pedigrees) {
+      std::erase_if(pedigree.events, [&](const Pedigree::Event& event) {
+        return event.at > tracing_.until ||
+               (overlay.undone && event.batch != 0 && event.batch == overlay.undone->second);
+      });
+      read_[key].pedigree = std::move(pedigree);
+    }
+    const auto add_ties = [&](size_t place, Row row) {
+      Read& read = read_[keys[place]];
+      if (overlay.is_mine) {
+        read.own_ties = std::move(row);
+      } else {
+        read.pedigree.events.push_back({row.version, 0, decode_trusted<Ties>(row.feature().payload())});
+      }
+    };
+    const ReadTime time = ReadTime::exactly(overlay.at);
+    if (overlay.has_ties)
+      CO_TRY(co_await fetch_each(reader_, keys, ties_layer(overlay.space, 0), time, add_ties));
+    if (!overlay.undone) co_return Done{};
+    std::erase_if(keys, [&](const FeatureKey& key) { return !read_.contains(key); });
+    const auto add_edit = [&](size_t place, const Row& row) {
+      read_[keys[place]].is_older = decode_trusted<Edit>(row.feature().payload()).older.has_value();
+    };
+    co_return co_await fetch_each(reader_, keys, edit_layer(overlay.space, 0), time, add_edit);
+  }
+
+  void follow(const FeatureKey& key, Sight sight, Read& read, std::map<FeatureKey, Sight>& next) {
+    Timestamp since = sight.since;
+    for (const Pedigree::Event& event : read.pedigree.events) {
+      if (sight.shape != 0 && event.shape == sight.shape) since = std::max(since, event.at);
+    }
+    if (read.is_older) since = std::min(since, tracing_.overlay.undone->first);
+    if (std::exchange(read.is_followed, true) && read.followed <= since) return;
+    read.followed = since;
+    const auto reach = [&](const Ties& ties, Timestamp from) {
+      charge(Duration(300ns) * (1 + ties.sources.size() + ties.heirs.size()));
+      for (const Relations* relations : {&ties.sources, &ties.heirs}) {
+        for (const auto& [id, client_id] : *relations) {
+          descents_[{key.collection, id}].client_id = client_id;
+          Timestamp& known = next.try_emplace({key.collection, id}, Sight{from}).first->second.since;
+          known = std::min(known, from);
+          descents_[key].own_ties = read.own_ties;
+        }
+      }
+    };
+    for (const Pedigree::Event& event : read.pedigree.events) {
+      if (event.at > since) reach(event.ties, tracing_.base ? since : event.at - 1ns);
+    }
+    if (read.own_ties) reach(decode_trusted<Ties>(read.own_ties->feature().payload()), since);
+  }
+
+  // Plays the events in order. All those of one commit read what was there before it.
+  Task<> flatten() {
+    std::map<Timestamp, std::vector<std::pair<FeatureKey, const Ties*>>> commits;
+    for (auto& [key, descent] : descents_) {
+      if (meter_.spent()) co_await meter_.refill();
+      charge(200ns);
+      descent.sources = {key.id};
+      const auto read = read_.find(key);
+      if (read == read_.end()) continue;
+      descent.since = read->second.followed;
+      descent.own_ties = read->second.own_ties;
+      descent.is_in_doubt = read->second.pedigree.forgotten > descent.since;
+      for (const Pedigree::Event& event : read->second.pedigree.events) {
+        if (event.at <= descent.since) continue;
+        charge(100ns);
+        if (descent.first == kNever)
+          std::tie(descent.first, descent.is_new) = std::pair(event.at, event.ties.is_new);
+        commits[event.at].emplace_back(key, &event.ties);
+      }
+    }
+    for (const auto& events : std::views::values(commits)) {
+      std::vector<std::set<FeatureId>> after;
+      for (const auto& [key, ties] : events) {
+        if (meter_.spent()) co_await meter_.refill();
+        auto& sources = after.emplace_back(ties->is_new ? std::set<FeatureId>() : descents_.at(key).sources);
+        for (const FeatureId source : std::views::keys(ties->sources)) {
+          const std::set<FeatureId>& theirs = descents_.at({key.collection, source}).sources;
+          charge(Duration(100ns) * (1 + theirs.size()));
+          sources.insert(theirs.begin(), theirs.end());
+        }
+      }
+      for (size_t i = 0; i < events.size(); ++i) descents_.at(events[i].first).sources = std::move(after[i]);
+    }
+  }
+
+  Reader& reader_;
+  Tracing tracing_;
+  Meter meter_;
+  std::map<FeatureKey, Read> read_;  // Those that have a pedigree or ties.
+  Descents descents_;
+};
+
+}  // namespace
+
+Task<Result<std::map<FeatureKey, Pedigree>>> read_pedigrees(Reader& reader,
+                                                            std::span<const FeatureKey> features,
+                                                            Timestamp at) {
+  std::map<FeatureKey, Pedigree> pedigrees;
+  if (reader.context().catalog.format() < kPiecesFormat) co_return pedigrees;
+  const auto add = [&](size_t place, const Row& row) {
+    pedigrees[features[place]] = decode_trusted<Pedigree>(row.feature().payload());
+  };
+  CO_TRY(co_await fetch_each(reader, features, pedigree_layer(0), {ReadTime::Mode::current, at}, add));
+  co_return pedigrees;
+}
+
+Task<Result<Descents>> trace_descents(Reader& reader, Tracing tracing) {
+  co_return co_await Tracer(reader, std::move(tracing)).run();
+}
+
+Task<std::vector<Family>> families_without_stalling(Env& env, std::vector<Relative> relatives) {
+  const Duration cost = Duration(1us) * relatives.size();
+  auto group = [relatives = std::move(relatives)]() mutable { return families_among(std::move(relatives)); };
+  co_return co_await run_whole(env, cost, std::move(group));
+}
+
+Task<FamilyMerge> merge_without_stalling(Env& env, std::shared_ptr<const Family> family) {
+  const Duration cost = cost_to_merge(*family);
+  if (!is_too_long(env, cost)) charge(cost);
+  auto merge = [family = std::move(family)] { return merge_family(*family); };
+  co_return co_await run_whole(env, cost, std::move(merge));
+}
+
+}  // namespace varde

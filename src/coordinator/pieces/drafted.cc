@@ -1,0 +1,261 @@
+#include "coordinator/pieces/drafted.h"
+
+#include <ranges>
+
+#include "base/env/sort.h"
+#include "coordinator/search/cells.h"
+#include "coordinator/workspace/merging.h"
+#include "map/feature/geometry_traits.h"
+
+namespace varde {
+namespace {
+
+constexpr size_t kAreasAtOnce = 512, kLargestFormer = 1 << 20;
+
+bool moves(const std::optional<Bytes>& before, const std::optional<Bytes>& after) {
+  return moves_ground(std::optional<Feature>(before), std::optional<Feature>(after));
+}
+
+// For one collection.
+class Tier {
+ public:
+  Tier(Reader& reader, Draft& draft, const Cuts& cuts, CollectionId collection)
+      : reader_(reader),
+        draft_(draft),
+        cuts_(cuts),
+        collection_(collection),
+        moved_(cuts.moved().at(collection)),
+        had_ties_(draft.record.has_ties),
+        meter_(reader.env()) {}
+
+  Task<Status> run(std::set<Transfer> recent, uint8_t earlier_kinds) {
+    std::set<Transfer> from_base;
+    for (const auto& [id, one] : moved_) {
+      if (meter_.spent()) co_await meter_.refill();
+      charge(200ns);
+      known_[id] = {one.client_id(), one.in_base().has_value()};
+    }
+    if (earlier_kinds != 0) CO_TRY(co_await add_neighbours(earlier_kinds));
+    CO_TRY(co_await fetch_ties());
+    if (earlier_kinds != 0) {
+      from_base = co_await recognise(reader_.env(), co_await net_changes());
+      recent.merge(co_await recognise_on_former_shapes());
+    }
+    co_await link(recent, from_base);
+    co_await note_own_changes();
+    CO_TRY(co_await mirror());
+    for (auto& [id, one] : known_) {
+      if (meter_.spent()) co_await meter_.refill();
+      charge(200ns);
+      if (one.is_in_base) one.ties.is_new = !*one.is_in_base;
+      draft_.tie({collection_, id}, std::move(one.row), one.ties);
+    }
+    co_return Done{};
+  }
+
+ private:
+  struct Known {
+    Bytes client_id;
+    std::optional<bool> is_in_base;
+    bool is_fetched = false;
+    std::optional<Row> row;
+    Ties ties;
+    Relations sources_before;
+  };
+
+  // The earlier edits that a write may have exchanged ground with.
+  Task<Status> add_neighbours(uint8_t earlier_kinds) {
+    std::vector<std::pair<Key, const Reshaping*>> places;
+    for (const auto& [id, one] : moved_) {
+      if (meter_.spent()) co_await meter_.refill();
+      charge(100ns);
+      const uint8_t kind = !one.in_base() ? Reshaping::added : one.change->kind();
+      const bool may_have_former = had_ties_ && one.change->kind() == Reshaping::added;
+      if ((Reshaping::partners_of(earlier_kinds) & kind) != 0 || may_have_former)
+        places.emplace_back(Recogniser::place_of(*one.change), one.change.get());
+    }
+    std::vector<std::pair<Key, size_t>> order;
+    order.reserve(places.size());
+    for (const auto& [place, change] : places) order.emplace_back(place, order.size());
+    co_await sort_in_slices(meter_, order);
+    std::set<FeatureId> ids;
+    for (size_t first = 0; first < order.size(); first += kAreasAtOnce) {
+      EditsRequest request{.space = draft_.id(), .at = draft_.at(), .only = std::set{collection_}};
+      std::vector<GridBox> extent;
+      for (size_t i = first; i < std::min(first + kAreasAtOnce, order.size()); ++i) {
+        if (meter_.spent()) co_await meter_.refill();
+        const GridBox box = places[order[i].second].second->box();
+        request.near.push_back(box);
+        for (const GridBox& own : draft_.record.extent) {
+          if (own.touches(box)) extend(extent, own.clipped(box));
+        }
+      }
+      const auto replies = CO_TRY(co_await sweep(reader_.context(), extent, request, reader_.deadline()));
+      for (const EditsRequest::Reply& reply : replies) {
+        for (const EditMark& mark : reply.marks) {
+          if (meter_.spent()) co_await meter_.refill();
+          charge(200ns);
+          if (!moved_.contains(mark.position.id)) ids.insert(mark.position.id);
+        }
+      }
+    }
+    std::vector<FeatureKey> keys;
+    keys.reserve(ids.size());
+    for (const FeatureId id : ids) keys.push_back({collection_, id});
+    const auto take = [&](size_t first, size_t count) -> Task<Result<bool>> {
+      const Reader::Lookups lookups =
+          CO_TRY(co_await reader_.look_up(std::span(keys).subspan(first, count), draft_.view()));
+      for (const Lookup& found : lookups.found) {
+        charge(300ns);
+        const FeatureId id = keys[first++].id;
+        const auto one =
+            std::make_shared<const Reshaping>(id, bytes_of(found.base), bytes_of(found.visible()));
+        if (!moves(one->before, one->after)) continue;
+        known_[id] = {Cuts::Moved{one}.client_id(), found.base.has_value()};
+        neighbours_.push_back(one);
+      }
+      co_return true;
+    };
+    co_return co_await reader_.in_batches(keys.size(), take);
+  }
+
+  Task<Status> fetch_ties() {
+    std::vector<FetchRequest::Wanted> wanted;
+    for (auto& [id, one] : known_) {
+      if (meter_.spent()) co_await meter_.refill();
+      charge(50ns);
+      if (!std::exchange(one.is_fetched, true) && had_ties_)
+        wanted.push_back({{ties_layer(draft_.id(), collection_), id}});
+    }
+    const auto take = [&](size_t first, size_t count) -> Task<Result<bool>> {
+      const auto batch = std::span(wanted).subspan(first, count);
+      FetchRequest::Reply reply =
+          CO_TRY(co_await reader_.fetch({batch.begin(), batch.end()}, draft_.view().time));
+      for (size_t i = 0; i < count; ++i) {
+        charge(200ns);
+        Known& one = known_.at(batch[i].row.id);
+        one.row = std::move(reply.found[i].row);
+        if (one.row) one.ties = decode_trusted<Ties>(one.row->feature().payload());
+        one.sources_before = one.ties.sources;
+      }
+      co_return true;
+    };
+    co_return co_await reader_.in_batches(wanted.size(), take);
+  }
+
+  Task<std::vector<SharedReshaping>> net_changes() {
+    std::vector<SharedReshaping> changes = neighbours_;
+    for (const auto& [id, one] : moved_) {
+      if (meter_.spent()) co_await meter_.refill();
+      charge(200ns);
+      if (one.is_from_base) {
+        changes.push_back(one.change);
+      } else if (moves(one.base, one.change->after)) {
+        changes.push_back(std::make_shared<const Reshaping>(id, one.base, one.change->after));
+      }
+    }
+    co_return changes;
+  }
+
+  // A GIS sends the shortened feature first, and its pieces later. It may have left its base's course before.
+  Task<std::set<Transfer>> recognise_on_former_shapes() {
+    std::vector<SharedReshaping> changes;
+    for (const SharedReshaping& one : neighbours_) {
+      if (meter_.spent()) co_await meter_.refill();
+      charge(200ns);
+      if (const std::optional<Bytes>& former = known_.at(one->id).ties.former; former && one->after)
+        changes.push_back(std::make_shared<const Reshaping>(one->id, former, one->after));
+    }
+    if (changes.empty()) co_return std::set<Transfer>();
+    for (const auto& [id, one] : moved_) {
+      if (!one.change->before && !cuts_.is_stated({collection_, id})) changes.push_back(one.change);
+    }
+    co_return co_await recognise(reader_.env(), std::move(changes));
+  }
+
+  // The source of a `recent` link had its own sources' ground too.
+  Task<> link(const std::set<Transfer>& recent, const std::set<Transfer>& from_base) {
+    for (const std::set<Transfer>* links : {&recent, &from_base}) {
+      for (const auto& [source, heir] : *links) {
+        if (meter_.spent()) co_await meter_.refill();
+        const Known& from = known_.at(source);
+        Ties& ties = known_.at(heir).ties;
+        charge(Duration(300ns) * (1 + from.sources_before.size()));
+        const bool is_stated_now = cuts_.is_stated({collection_, heir});
+        if (links == &from_base && (is_stated_now || ties.is_stated)) continue;
+        if (*from.is_in_base) ties.sources[source] = from.client_id;
+        if (links == &recent) ties.sources.insert(from.sources_before.begin(), from.sources_before.end());
+        ties.sources.erase(heir);
+      }
+    }
+  }
+
+  Task<> note_own_changes() {
+    for (const auto& [id, one] : moved_) {
+      if (meter_.spent()) co_await meter_.refill();
+      charge(200ns);
+      Ties& ties = known_.at(id).ties;
+      const auto& [own_id, before, after] = *one.change;
+      ties.former.reset();
+      if (!after || !moves(one.in_base(), after)) {
+        ties.sources.clear();
+        ties.is_stated = false;
+        continue;
+      }
+      ties.is_stated |= cuts_.is_stated({collection_, id});
+      if (before && moves(one.in_base(), before) && (one.in_base() || !ties.sources.empty()) &&
+          before->size() <= kLargestFormer)
+        ties.former = before;
+    }
+  }
+
+  // Brings the sources' heirs up to date.
+  Task<Status> mirror() {
+    std::vector<std::pair<Transfer, bool>> changed;
+    for (const auto& [id, one] : known_) {
+      if (meter_.spent()) co_await meter_.refill();
+      charge(Duration(100ns) * (1 + one.ties.sources.size() + one.sources_before.size()));
+      for (const FeatureId source : std::views::keys(one.ties.sources)) {
+        if (!one.sources_before.contains(source)) changed.push_back({{source, id}, true});
+      }
+      for (const FeatureId source : std::views::keys(one.sources_before)) {
+        if (!one.ties.sources.contains(source)) changed.push_back({{source, id}, false});
+      }
+    }
+    for (const auto& [link, holds] : changed) known_.try_emplace(link.source);
+    CO_TRY(co_await fetch_ties());
+    for (const auto& [link, holds] : changed) {
+      if (meter_.spent()) co_await meter_.refill();
+      charge(300ns);
+      Relations& heirs = known_.at(link.source).ties.heirs;
+      heirs.erase(link.heir);
+      if (holds) heirs[link.heir] = known_.at(link.heir).client_id;
+    }
+    co_return Done{};
+  }
+
+  Reader& reader_;
+  Draft& draft_;
+  const Cuts& cuts_;
+  CollectionId collection_;
+  const Cuts::MovedById& moved_;
+  bool had_ties_;
+  Meter meter_;
+  std::vector<SharedReshaping> neighbours_;  // From the base.
+  std::map<FeatureId, Known> known_;
+};
+
+}  // namespace
+
+Task<Status> tie_writes(Reader& reader, Draft& draft, const Cuts& cuts,
+                        const std::map<CollectionId, uint8_t>& earlier) {
+  auto all = CO_TRY(co_await cuts.links(reader.env()));
+  for (auto& [collection, links] : all) {
+    const auto kinds = earlier.find(collection);
+    Tier tier(reader, draft, cuts, collection);
+    CO_TRY(co_await tier.run(std::move(links), kinds == earlier.end() ? 0 : kinds->second));
+  }
+  co_return Done{};
+}
+
+}  // namespace varde

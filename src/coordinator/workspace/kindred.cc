@@ -1,0 +1,216 @@
+#include "coordinator/workspace/kindred.h"
+
+#include <ranges>
+
+#include "base/rules.h"
+#include "coordinator/pieces/descent.h"
+#include "coordinator/rights.h"
+#include "coordinator/workspace/landing.h"
+#include "coordinator/workspace/merging.h"
+
+namespace varde {
+namespace {
+
+Edit edit_in(const Lookup& own) { return decode_trusted<Edit>(own.edit->feature().payload()); }
+
+Ties ties_in(const std::optional<Row>& row) {
+  return row ? decode_trusted<Ties>(row->feature().payload()) : Ties{};
+}
+
+bool is_same(const std::optional<Bytes>& a, const std::optional<Bytes>& b) {
+  return a && b ? is_unchanged(Feature(*a), Feature(*b)) : !a && !b;
+}
+
+Relative relative_of(FeatureId id, const Descent& descent, const Lookup& own, const Lookup& live,
+                     Timestamp base) {
+  Relative one{id, bytes_of(own.base), bytes_of(own.visible()), bytes_of(live.base)};
+  std::ranges::copy(std::views::keys(ties_in(descent.own_ties).sources),
+                    std::inserter(one.my_sources, one.my_sources.end()));
+  one.their_sources = descent.sources;
+  one.is_in_doubt = descent.is_in_doubt;
+  // A revert's edits were made before the base, which has this one as it has been since.
+  const bool is_too_new = descent.first != kNever && descent.first <= base;
+  if (own.edit || !(is_too_new || own.unknown)) return one;
+  one.base = one.mine = std::nullopt;
+  if (!descent.is_new) one.become_unseen();
+  return one;
+}
+
+// Any member leads to the same family, unless some rest on what is older than the base.
+std::optional<size_t> head_of(const Kin& kin) {
+  std::optional<size_t> head;
+  for (size_t i = 0; i < kin.rows.size(); ++i) {
+    const Relative& one = (*kin.family)[i];
+    if (!kin.rows[i].own.edit) continue;
+    if (edit_in(kin.rows[i].own).older) return i;
+    if (!head && !is_same(one.base, one.theirs)) head = i;
+  }
+  return head;
+}
+
+// After a rebase they lead from the features of the new base.
+void retie(Draft& draft, const Kin& kin, bool give_up) {
+  const Family& family = *kin.family;
+  std::vector<Ties> all(family.size());
+  for (size_t i = 0; i < family.size() && !give_up && kin.merge.keeps_my_shapes; ++i) {
+    const Ties old = ties_in(kin.rows[i].ties);
+    std::tie(all[i].is_stated, all[i].former, all[i].is_new) =
+        std::tuple(old.is_stated, old.former, !family[i].theirs);
+    for (const FeatureId id : kin.merge.sources[i]) {
+      const size_t source = std::ranges::lower_bound(family, id, {}, &Relative::id) - family.begin();
+      if (is_same(family[source].theirs, kin.merge.members[source].feature)) continue;
+      all[i].sources[id] = kin.rows[source].client_id;
+      all[source].heirs[family[i].id] = kin.rows[i].client_id;
+    }
+  }
+  for (size_t i = 0; i < family.size(); ++i) draft.tie(kin.key_of(i), kin.rows[i].ties, all[i]);
+}
+
+}  // namespace
+
+bool Kin::was_written_after(Timestamp at) const {
+  return std::ranges::any_of(rows, [&](const Rows& one) {
+    return (one.own.edit && one.own.edit->version > at) || (one.ties && one.ties->version > at);
+  });
+}
+
+Conflict Kin::conflict() const {
+  const auto piece_of = [&](size_t i) {
+    const Relative& one = (*family)[i];
+    const auto& [merged, contested] = merge.members[i];
+    const auto seen = [&](const std::optional<Bytes>& side) { return one.is_unseen ? std::nullopt : side; };
+    Conflict::Piece piece{one.id, rows[i].client_id, seen(one.base), seen(one.mine), one.theirs,
+                          merged, contested};
+    if (!rows[i].own.edit) return piece;
+    for (Edit::Writer& writer : edit_in(rows[i].own).writers)
+      piece.authors.push_back(std::move(writer.account));
+    return piece;
+  };
+  const Conflict::Piece own = piece_of(head);
+  using enum Conflict::Change;
+  Conflict conflict{
+      collection, own.id,   own.client_id, !own.theirs ? deleted : own.base ? updated : inserted,
+      own.base,   own.mine, own.theirs};
+  conflict.pieces.push_back({.merged = own.merged});
+  std::ranges::copy(merge.contested(), std::back_inserter(conflict.pieces.back().contested));
+  for (size_t i = 0; i < rows.size(); ++i) {
+    if (i != head) conflict.pieces.push_back(piece_of(i));
+  }
+  return conflict;
+}
+
+void Kindred::add(Kin kin) {
+  for (size_t i = 0; i < kin.rows.size(); ++i) members_.insert(kin.key_of(i));
+  const FeatureKey head = kin.key_of(kin.head);
+  by_head_.emplace(head, std::move(kin));
+}
+
+const Kin* Kindred::headed_by(const Finding& finding) const {
+  const auto found = by_head_.find(key_of(finding));
+  return found == by_head_.end() ? nullptr : &found->second;
+}
+
+void Kindred::fold(Findings& findings) const {
+  if (by_head_.empty()) return;
+  std::erase_if(findings, [&](const Finding& finding) { return members_.contains(key_of(finding)); });
+  const auto others = std::ssize(findings);
+  for (const FeatureKey& head : std::views::keys(by_head_))
+    findings.push_back({head.collection, head.id, true});
+  std::ranges::inplace_merge(findings, findings.begin() + others);
+}
+
+Status carry_over(Draft& draft, const Kin& kin, bool give_up) {
+  // Whoever made the edit has made what it does to the others' pieces.
+  const std::vector<Edit::Writer> writers = edit_in(kin.rows[kin.head].own).writers;
+  for (size_t i = 0; i < kin.rows.size(); ++i) {
+    const FeatureKey key = kin.key_of(i);
+    const auto& [own, live, ties, client_id] = kin.rows[i];
+    const std::optional<Bytes>& image = kin.merge.members[i].feature;
+    charge(2us + per_kilobyte(2us, image ? image->size() : 0));
+    if (live.base) draft.keep_history_of(key.id, live.base);
+    if (give_up || (is_same(image, bytes_of(live.base)) && !(own.edit && image))) {
+      draft.unwrite(key, own);
+      continue;
+    }
+    TRY(check_merged_size(image));
+    FieldSet fields{.all = true};
+    if (image && live.base) {
+      fields = changed_fields(live.base->feature(), Feature(*image));
+      if (own.edit) fields.add(edit_in(own).fields);
+    }
+    if (image && !live.base && own.base) draft.revive(key.collection, box_of(key.id.home));
+    draft.write(key, own, live.base, image, fields, false, own.edit ? edit_in(own).writers : writers);
+  }
+  retie(draft, kin, give_up);
+  return Done{};
+}
+
+Task<Result<Kindred>> Lander::kindred_of(const Draft& draft, Timestamp up_to,
+                                         std::span<const Finding> findings) {
+  Kindred kindred;
+  const WorkspaceRecord& record = draft.record;
+  if (findings.empty() || record.content() == 0 || context_.catalog.format() < kPiecesFormat ||
+      !enforced("families-in-workspaces"))
+    co_return kindred;
+  Tracing tracing{
+      .until = up_to, .base = record.about.base, .overlay = {id_, draft.at(), record.has_ties, true}};
+  if (record.older_edits) tracing.overlay.undone = record.undone;
+  Meter meter(context_.env);
+  const Findings seeds = CO_TRY(co_await needing_work(draft, {findings.begin(), findings.end()}));
+  for (const Finding& finding : seeds) {
+    if (meter.spent()) co_await meter.refill();
+    charge(100ns);
+    tracing.seeds.emplace_hint(tracing.seeds.end(), key_of(finding), Sight{record.about.base});
+  }
+  Reader reader(context_, leeway());
+  const Descents descents = CO_TRY(co_await trace_descents(reader, std::move(tracing)));
+
+  Findings tied;
+  for (const FeatureKey& key : std::views::keys(descents)) tied.push_back({key.collection, key.id});
+  std::map<CollectionId, std::vector<Relative>> relatives;
+  std::map<FeatureKey, Kin::Rows> rows;
+  const auto add = [&](const Finding& member, const Own& own, const Lookup& live) -> Result<bool> {
+    if (live.unknown) return listing_too_old();
+    const Descent& descent = descents.at(key_of(member));
+    const Relative& one = relatives[member.collection].emplace_back(
+        relative_of(member.id, descent, own, live, record.about.base));
+    Kin::Rows& kept = rows[key_of(member)] = {own, live, descent.own_ties, descent.client_id};
+    for (const std::optional<Bytes>* side : {&one.mine, &one.base, &one.theirs}) {
+      if (*side && !Feature(**side).client_id().empty()) kept.client_id = Feature(**side).client_id();
+    }
+    return true;
+  };
+  CO_TRY(co_await compare(draft, up_to, tied, add));
+  for (auto& [collection, all] : relatives) {
+    for (Family& family : co_await families_without_stalling(context_.env, std::move(all))) {
+      co_await meter.pace();
+      Kin kin{collection, std::make_shared<const Family>(std::move(family))};
+      for (const Relative& one : *kin.family) kin.rows.push_back(std::move(rows.at({collection, one.id})));
+      charge(Duration(1us) * kin.rows.size());
+      const std::optional<size_t> head = head_of(kin);
+      if (!head) continue;
+      kin.head = *head;
+      kin.merge = co_await merge_without_stalling(context_.env, kin.family);
+      kindred.add(std::move(kin));
+    }
+  }
+  co_return kindred;
+}
+
+// The answer may reach pieces that lie outside the session's area.
+Task<Status> Lander::check_may_answer(const Kin& kin, bool give_up) {
+  const auto check = [&](const std::optional<Bytes>& before,
+                         const std::optional<Bytes>& after) -> Task<Status> {
+    if (before == after) co_return Done{};
+    co_return co_await check_write(context_.env, context_.catalog, session_, kin.collection,
+                                   std::optional<Feature>(before), std::optional<Feature>(after));
+  };
+  for (size_t i = 0; i < kin.rows.size(); ++i) {
+    const Relative& one = (*kin.family)[i];
+    CO_TRY(co_await check(one.base, one.mine));
+    if (!give_up) CO_TRY(co_await check(one.theirs, kin.merge.members[i].feature));
+  }
+  co_return Done{};
+}
+
+}  // namespace varde

@@ -1,0 +1,211 @@
+"""A split, a join or a fix meets a colleague's, by every way in."""
+
+import pytest
+
+from pieces.test_ways import (
+    Direct,
+    InAtomicImport,
+    InCheckout,
+    InExport,
+    InWorkspace,
+    RequestByRequest,
+    Track,
+)
+
+ANSWERING = [InWorkspace, RequestByRequest, InCheckout]  # An import deletes nothing, and has no "theirs".
+every_way = pytest.mark.parametrize("way", [*ANSWERING, InExport, InAtomicImport])
+answering_ways = pytest.mark.parametrize("way", ANSWERING)
+
+
+@pytest.fixture(params=[("LineString", "server"), ("Polygon", "client")], ids="-".join)
+def track(cluster, request):
+    return Track(cluster, *request.param)
+
+
+@pytest.fixture
+def me(way, track, tmp_path):
+    return way(track, tmp_path)
+
+
+@pytest.fixture
+def them(track):
+    return Direct(track)
+
+
+@every_way
+def test_my_split_gets_their_fix(track, me, them):
+    me.split(3)
+    me.split(6, start=3)
+    them.fix(speed=30)
+    assert not me.land()
+    assert track.state() == [(0, 3, 30), (3, 6, 30), (6, 8, 30)]
+
+
+@every_way
+def test_my_fix_reaches_their_pieces(track, me, them):
+    me.fix(speed=30)
+    them.split(3, second={"name": "Side"})
+    them.split(6, start=3)
+    assert not me.land()
+    assert track.state() == [(0, 3, 30), (3, 6, 30), (6, 8, 30)]
+    assert [name for *_, name in track.state("name")] == ["Main", "Side", "Side"]
+
+
+@every_way
+def test_my_fix_reaches_a_piece_whose_road_has_gone(track, me, them):
+    me.fix(speed=30)
+    them.split(3)
+    them.remove(0)
+    assert not me.land()
+    assert track.state() == [(3, 8, 30)]
+
+
+@every_way
+@pytest.mark.parametrize("splitter", ["me", "them"])
+def test_the_same_value_on_one_half_still_reaches_the_other(track, me, them, splitter):
+    one, other = (me, them) if splitter == "me" else (them, me)
+    one.split(3, first={"speed": 30})
+    other.fix(speed=30)
+    assert not me.land()
+    assert track.state() == [(0, 3, 30), (3, 8, 30)]
+
+
+@every_way
+@pytest.mark.parametrize(("half", "speeds"), [("first", [30, 60]), ("second", [60, 30])])
+def test_another_value_on_either_half_is_contested(track, me, them, half, speeds):
+    me.split(3, **{half: {"speed": 30}})
+    them.fix(speed=60)
+    assert me.land() == ["/properties/speed"]
+    assert track.state() == [(0, 8, 60)]
+    assert not me.land("mine")
+    assert [speed for *_, speed in track.state()] == speeds
+
+
+@every_way
+def test_my_fix_contests_a_value_of_their_piece(track, me, them):
+    me.fix(speed=30)
+    them.split(3, second={"speed": 60})
+    assert me.land() == ["/properties/speed"]
+    assert track.state() == [(0, 3, 50), (3, 8, 60)]
+    assert not me.land("mine")
+    assert track.state() == [(0, 3, 30), (3, 8, 30)]
+
+
+@every_way
+def test_rival_splits_are_one_clash(track, me, them):
+    me.split(3)
+    them.fix(speed=30)
+    them.split(5)
+    them.split(7, start=5)
+    assert me.land() == ["/geometry"]
+    assert track.state() == [(0, 5, 30), (5, 7, 30), (7, 8, 30)]
+    assert not me.land("mine")
+    assert track.state() == [(0, 3, 30), (3, 8, 30)]
+
+
+@answering_ways
+def test_theirs_takes_back_all_of_my_split(track, me, them):
+    me.split(3)
+    them.split(5)
+    assert not me.land("theirs")
+    assert track.state() == [(0, 5, 50), (5, 8, 50)]
+
+
+@every_way
+def test_the_same_split_twice_is_made_once(track, me, them):
+    me.split(3, second={"speed": 30})
+    them.split(3, second={"name": "Side"})
+    assert not me.land()
+    assert (track.state(), track.state("name")[1]) == ([(0, 3, 50), (3, 8, 30)], (3, 8, "Side"))
+
+
+@every_way
+def test_a_fix_of_a_road_that_they_have_joined_is_contested(track, them, way, tmp_path):
+    them.split(3)
+    me = way(track, tmp_path)
+    me.fix(3, speed=30)
+    them.join(0, 3)
+    assert me.land() == ["/properties/speed"]
+    assert track.state() == [(0, 8, 50)]
+    assert not me.land("mine")
+    assert track.state() == [(0, 8, 30)]
+
+
+@answering_ways
+@pytest.mark.parametrize("fixed", [[0], [3], [0, 3]])
+def test_my_join_takes_only_a_fix_that_all_of_it_has(track, them, way, tmp_path, fixed):
+    them.split(3)
+    me = way(track, tmp_path)
+    me.join(0, 3)
+    for start in fixed:
+        them.fix(start, speed=30)
+    if len(fixed) == 2:
+        assert not me.land() and track.state() == [(0, 8, 30)]
+        return
+    assert me.land() == ["/properties/speed"]
+    assert not me.land("theirs")
+    assert track.state() == [(0, 3, 30 if 0 in fixed else 50), (3, 8, 30 if 3 in fixed else 50)]
+
+
+@answering_ways
+def test_my_split_of_what_they_have_joined_brings_its_neighbour_back(track, them, way, tmp_path):
+    them.split(3)
+    me = way(track, tmp_path)
+    me.split(5, start=3)
+    them.join(0, 3)
+    assert me.land() == ["/geometry"]
+    assert not me.land("mine")
+    assert track.state() == [(0, 3, 50), (3, 5, 50), (5, 8, 50)]
+
+
+@every_way
+def test_my_own_earlier_split_is_not_theirs(track, me, them):
+    me.split(3)
+    assert not me.land()
+    if isinstance(me, InWorkspace):
+        me = type(me)(track)
+    me.fix(speed=30)
+    them.split(1)
+    assert not me.land()
+    assert track.state() == [(0, 1, 30), (1, 3, 30), (3, 8, 50)]
+
+
+@every_way
+def test_a_split_that_has_landed_is_known_to_a_later_merge(track, me):
+    colleague = InWorkspace(track)
+    colleague.fix(speed=30)
+    me.split(3)
+    assert not me.land() and not colleague.land()
+    assert track.state() == [(0, 3, 30), (3, 8, 30)]
+
+
+def undoing(track, commit):
+    edit = InWorkspace(track)
+    opened = track.live.post(f"/commits/{commit['commit']}/revert", status=201)
+    edit.place = type(track.live)(f"{track.live.url}/workspaces/{opened['id']}")
+    return edit
+
+
+def test_the_revert_of_a_fix_reaches_later_pieces(track, them):
+    commit = them.fix(speed=30)
+    them.split(3)
+    assert not undoing(track, commit).land()
+    assert track.state() == [(0, 3, 50), (3, 8, 50)]
+
+
+@pytest.mark.parametrize("start", [0, 3])
+def test_the_revert_of_a_split_loses_no_later_fix(track, them, start):
+    commit = them.split(3)
+    them.fix(start, speed=30)
+    before, edit = track.state(), undoing(track, commit)
+    assert edit.land() == ["/properties/speed"]
+    assert not edit.land("theirs")
+    assert track.state() == before
+
+
+def test_the_revert_of_a_join_gives_a_later_fix_to_both(track, them):
+    them.split(3)
+    commit = them.join(0, 3)
+    them.fix(speed=30)
+    assert not undoing(track, commit).land()
+    assert track.state() == [(0, 3, 30), (3, 8, 30)]

@@ -1,0 +1,117 @@
+#include "bulk/piece_edits.h"
+
+#include <fmt/ranges.h>
+
+#include <ranges>
+
+#include "bulk/loader.h"
+#include "map/feature/geojson.h"
+#include "map/feature/json.h"
+
+namespace varde {
+
+void SplitFinder::survey(uint64_t number, std::optional<Feature> exported, Feature in_file) {
+  if (!moves_ground(exported, in_file)) return;
+  reshapings_.push_back(std::make_shared<const Reshaping>(
+      FeatureId{0, number}, exported ? std::optional(Bytes(exported->bytes())) : std::nullopt,
+      Bytes(in_file.bytes())));
+}
+
+void SplitFinder::end_survey() {
+  std::vector<SharedReshaping> all = std::exchange(reshapings_, {});
+  std::ranges::sort(all, {}, [](const SharedReshaping& one) { return Recogniser::place_of(*one); });
+  Recogniser recogniser;
+  for (const SharedReshaping& one : all) recogniser.add(one);
+  const auto head_of = [&](uint64_t number) {
+    while (splits_.try_emplace(number, number).first->second != number)
+      number = splits_[number] = splits_[splits_[number]];
+    return number;
+  };
+  for (const SharedReshaping& one : all) {
+    const Suspicion suspicion = recogniser.around(one);
+    if (suspicion.parts.empty()) continue;
+    for (const auto& [source, heir] : suspicion.links()) {
+      const uint64_t head = head_of(source.tag);
+      splits_[head_of(heir.tag)] = head;
+    }
+  }
+  for (auto& [number, head] : splits_) head = head_of(number);
+}
+
+std::optional<uint64_t> SplitFinder::split_of(uint64_t number) const {
+  const auto found = splits_.find(number);
+  return found == splits_.end() ? std::nullopt : std::optional(found->second);
+}
+
+SyncedEdits::SyncedEdits(std::string collection, std::span<const LoadRecord> records)
+    : collection_(std::move(collection)) {
+  for (const LoadRecord& record : records) {
+    const Feature mine(record.feature);
+    const std::string id =
+        !mine.client_id().empty()
+            ? std::string(mine.client_id())
+            : json::quote(format_id(record.new_id != FeatureId{} ? record.new_id : mine.id()));
+    const bool has_base = record.origin && record.origin->feature && record.origin->version;
+    const Bytes& own = own_[name_of_client_id(id)] = to_geojson(mine);
+    set(id, has_base ? fmt::format(R"("\"{:016x}\"")", raw(*record.origin->version)) : "",
+        has_base ? to_geojson(Feature(*record.origin->feature)) : "", own);
+  }
+}
+
+// Each is JSON, or empty for none.
+void SyncedEdits::set(const std::string& id, BytesView etag, BytesView was, BytesView mine) {
+  edits_.erase(name_of_client_id(id));
+  if (was.empty() && mine.empty()) return;
+  json::ObjectWriter edit;
+  const Bytes collection = json::quote(collection_);
+  for (const json::Member& member : {json::Member{R"("collection")", collection},
+                                     {R"("id")", id},
+                                     {R"("etag")", etag},
+                                     {R"("was")", was},
+                                     {R"("mine")", mine}}) {
+    if (!member.value.empty()) edit.add(member);
+  }
+  edits_[name_of_client_id(id)] = edit.finish();
+}
+
+Bytes SyncedEdits::body() const {
+  return fmt::format(R"({{"edits":[{}]}})", fmt::join(std::views::values(edits_), ","));
+}
+
+Result<SyncedEdits::Clashes> SyncedEdits::overrule(BytesView refusal) {
+  simdjson::dom::parser parser;
+  simdjson::dom::array listed;
+  if (parser.parse(refusal.data(), refusal.size())["conflicts"].get(listed) != simdjson::SUCCESS)
+    return Error{Errc::invalid, "the cluster's 409 lists no conflicts"};
+  Clashes clashes;
+  std::set<std::string> places, pieces;
+  const auto answer = [&](simdjson::dom::element member) {
+    const auto text_of = [&](std::string_view key) {
+      return member[key].is_object() || member[key].is_string() ? simdjson::minify(member[key]) : "";
+    };
+    const std::string id = simdjson::minify(member["id"]);
+    const auto own = own_.find(name_of_client_id(id));
+    const bool is_merged = member["merged"].error() == simdjson::SUCCESS;
+    clashes.is_answered &= is_merged || own != own_.end();
+    set(id, text_of("etag"), text_of("theirs"),
+        is_merged || own == own_.end() ? text_of("merged") : own->second);
+  };
+  for (const simdjson::dom::element clash : listed) {
+    answer(clash);
+    for (const std::string_view place : clash["contested"])
+      places.emplace(place.empty() ? "the feature" : place);
+    if (!clash["pieces"].is_array()) continue;
+    clashes.has_pieces = true;
+    for (const simdjson::dom::element piece : clash["pieces"]) {
+      answer(piece);
+      if (piece["theirs"].is_object()) pieces.insert(simdjson::minify(piece["id"]));
+    }
+  }
+  clashes.description =
+      fmt::format("both the file and the map have changed {} since the export", fmt::join(places, ", "));
+  if (!pieces.empty())
+    clashes.description += fmt::format(", in it or in its pieces {}", fmt::join(pieces, ", "));
+  return clashes;
+}
+
+}  // namespace varde
