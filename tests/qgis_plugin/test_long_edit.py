@@ -255,6 +255,32 @@ def test_a_junction_that_has_moved_stops_the_landing(cluster):
     assert len(roads.stored()) == 3
 
 
+def test_splits_and_merges_are_sent_as_such(cluster):
+    roads = junction(Service(cluster.url))
+    layer = roads.layer()
+    press("New…", "Pieces")
+    edit(layer)
+    split(layer, 100)
+    [piece] = layer.editBuffer().addedFeatures()
+    layer.changeGeometry(piece, shape((100, 50), (400, 50)))  # The server would not recognise it there.
+    save(layer)
+    roads.change("a", limit=30)
+    [clash] = until(lambda: panel().clashes.findings)
+    assert clash.text.endswith("in 2 pieces") and not clash.choices
+    press("Rebase")
+    press("Land…")
+    assert [row[:2] for row in roads.stored("limit")] == [("a", 30), ("a", 30), ("b", 50)]
+
+    roads = junction(roads.live)
+    layer = roads.layer()
+    numbers = edit(layer)
+    layer.changeGeometry(numbers["a"], shape(*A, (400, 160)))
+    layer.deleteFeature(numbers["b"])
+    save(layer)
+    latest = roads.live.get(f"/collections/{roads.name}/items/{roads.ids['a']}/history")["versions"][0]
+    assert latest["joinedFrom"] == [roads.ids["b"]]
+
+
 def test_edits_outlast_a_workspace_that_a_colleague_discards(cluster):
     roads = junction(Service(cluster.url))
     layer = roads.layer()

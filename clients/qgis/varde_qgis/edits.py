@@ -103,6 +103,14 @@ class Edit:
 
     def write(self) -> Json | None:
         """For a transaction. None if it changes nothing."""
+        if (write := self._plain_write()) is None or self.mine is None:
+            return write
+        if self.split_from and self.split_from.base and self.split_from.is_moved:
+            return write | {"splitFrom": self.split_from.id}
+        joined = [other.id for other in self.joined_from if other.base and not other.mine]
+        return write | {"joinedFrom": joined} if joined else write
+
+    def _plain_write(self) -> Json | None:
         base, mine = self.base, self.mine
         about: Json = {"collection": self.collection}
         if base is None:

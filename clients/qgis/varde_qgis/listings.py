@@ -43,6 +43,7 @@ def of_clash(clash: Clash) -> Finding:
     else:
         what = _what(base, theirs)
         text = f"A colleague has {what[0].lower()}{what[1:]}{' it' * (' ' not in what)}. A rebase keeps that"
+    text += f", in {len(clash.pieces) + 1} pieces" if clash.pieces else ""
     return Finding(
         clash.collection,
         clash.id,
@@ -51,6 +52,11 @@ def of_clash(clash: Clash) -> Finding:
         contested=clash.contested,
         choices=(KEEP_MINE, KEEP_THEIRS) if clash.contested else (),
         question=repr(clash),
+        pieces={
+            BASE: [side_of(piece.base) for piece in clash.pieces],
+            MINE: [side_of(piece.mine) for piece in clash.pieces],
+            THEIRS: [side_of(piece.theirs) for piece in clash.pieces],
+        },
     )
 
 
