@@ -15,6 +15,7 @@ In a profile of the saturated mix after 70 s with 600 long edits, finding and co
 | | What it needs | Verdict |
 | --- | --- | --- |
 | Pass searches to the owner as messages | Nothing | [Lost](threads.md#lending-connections-lost): two wake-ups cost more than the search |
+| Move the connection to the owner | Little code | [Lost](real-clients.md#moving-plain-searches-lost): it makes threads more uneven |
 | A lock on a host's stores, which guests try | Little code | The owner holds pointers into the cache for whole turns. So the lock is taken just when the owner is busy, which is when guests are needed |
 | A view of the whole store | A memtable that can be read while it grows, dead bitmaps copied on write, child pointers and eviction that tolerate readers, misses fetched for another thread | Every structure of the read side becomes concurrent, and an aged map stays as slow |
 | Cells patched in place, as in the prototype | Atomics in the inner loop, and epochs to free rows | The simulator cannot interleave within a turn, so it would test none of it |
@@ -57,7 +58,7 @@ The store's model test compares each search of cells with the same search of the
 
 1. Cells for the owner alone, behind `Store::scan_in_batches`. It must show an aged map within 3% of a fresh one in the same memory, or the design is wrong.
 2. The follower's check as a pure function, and a leader's grants to itself.
-3. Views and guests, in the simulator first. Then clients stop naming threads for searches, and [moving plain requests](real-clients.md) and the cutter's fine cuts for threads can go.
+3. Views and guests, in the simulator first. Then clients stop naming threads for searches, and the cutter's fine cuts for threads can go.
 
 ## What I do not know
 

@@ -16,7 +16,6 @@
 #include "api/old/damage.h"
 #include "api/profile.h"
 #include "api/read/dates.h"
-#include "api/read/lane_choice.h"
 #include "api/request_kind.h"
 #include "api/routes.h"
 #include "api/time_limit.h"
@@ -240,7 +239,6 @@ Reply dispatch(Call& call, TimeLimit& limit) {
     }
     if (!captures->id.empty()) call.id = CO_TRY(percent_decode(captures->id, false));
     CO_TRY(read_parameters(call, route, query));
-    if (const auto lane = better_lane(call, route)) co_return HttpResponse{.better_lane = lane};
     CO_TRY(check_nothing_unread(call, route));
     CO_TRY(check_size_of_body(call, route));
     CO_TRY(check_preconditions(call, route));
@@ -315,7 +313,6 @@ Task<HttpResponse> Api::handle(const HttpRequest& request, Instant began) {
   call.session.memory = services_.database.open_account();
   TimeLimit limit(call, began);
   Result<HttpResponse> result = co_await limit.enforce(dispatch(call, limit));
-  if (result && result->better_lane) co_return *std::move(result);
   if (!call.profile->is_plain()) result = co_await limit.enforce(concluded(call, std::move(result)));
   call.session.memory->close();  // Work that goes on may have a copy of the session.
   if (!result) result = problem(result.error());

@@ -102,8 +102,6 @@ class Admin {
   [[nodiscard]] virtual Timestamp latest_date() const = 0;
   // Nothing if it is not known who leads the key's shard. Nor if this host does, unless `even_here`.
   [[nodiscard]] virtual std::optional<Lead> route_of(Key key, bool even_here) const = 0;
-  // The lane of this node that is believed to have a replica with both keys.
-  [[nodiscard]] virtual std::optional<uint8_t> lane_with(Key first, Key last) const = 0;
   [[nodiscard]] virtual double load() const = 0;  // Of this host's processor.
   [[nodiscard]] virtual const LeadChanges& lead_changes() const = 0;
 

@@ -154,16 +154,6 @@ std::optional<Lead> ClusterAdmin::route_of(Key key, bool even_here) const {
   return lead;
 }
 
-std::optional<uint8_t> ClusterAdmin::lane_with(Key first, Key last) const {
-  const auto& [keys, shard] = router_.map().at(first);
-  if (!keys.contains(last)) return std::nullopt;
-  if (router_.is_on_this_node(shard.leader)) return lane_of(shard.leader);
-  for (const HostId host : shard.replicas) {
-    if (router_.is_on_this_node(host)) return lane_of(host);
-  }
-  return std::nullopt;
-}
-
 Task<Result<Admission>> ClusterAdmin::admit_node(Instant deadline) {
   replicas_.meet_newcomer();
   Admission admission{static_cast<NodeId>(CO_TRY(co_await catalog_.submit(command::AdmitNode{}, deadline)))};

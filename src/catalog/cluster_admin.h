@@ -18,7 +18,6 @@ class ClusterAdmin final : public Admin {
   }
   [[nodiscard]] std::vector<ShardInfo> known_shards() const override { return router_.map().shards(); }
   [[nodiscard]] std::optional<Lead> route_of(Key key, bool even_here) const override;
-  [[nodiscard]] std::optional<uint8_t> lane_with(Key first, Key last) const override;
   [[nodiscard]] double load() const override { return router_.local_load(); }
   [[nodiscard]] const LeadChanges& lead_changes() const override { return router_.lead_changes(); }
   Task<Result<Admission>> admit_node(Instant deadline) override;

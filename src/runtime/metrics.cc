@@ -112,7 +112,7 @@ std::string format_metrics(std::span<const Metrics* const> lanes, std::span<cons
   out.histogram("varde_log_write_seconds", &Metrics::log_jobs, "Time to write and sync a batch of the log.");
   out.value("varde_http_connections", out.sum(&Metrics::connections), "Open client connections.");
   out.value("varde_http_connection_moves_total", out.sum(&Metrics::moved_connections),
-            "Times that a connection moved to the thread that a request named, or that has its shard.");
+            "Times that a connection moved to the thread that a request named.");
   out.value("varde_http_requests", out.sum(&Metrics::requests), "Requests in progress.");
   out.value("varde_http_buffered_bytes", out.sum(&Metrics::buffered_bytes), "Bodies on their way in or out.");
   out.value("varde_http_reply_bytes_total", out.sum(&Metrics::reply_bytes), "Bodies of replies.");

@@ -173,20 +173,14 @@ void SimNode::serve(HttpRequest request, Future<Result<HttpResponse>> reply) {
   const auto named = parse_number<size_t>(find_header(request.headers, "varde-thread"));
   const size_t drawn = world_.random().below(lanes_.size());
   Lane& lane = lanes_[named && *named < lanes_.size() ? *named : drawn];
-  if (request.method == "GET" && !named)
-    request.may_move_to = ((uint64_t{1} << lanes_.size()) - 1) & ~(uint64_t{1} << drawn);
   unanswered_.emplace(++requests_, std::move(reply));
-  give(lane, std::move(request), requests_);
-}
-
-void SimNode::give(Lane& lane, HttpRequest request, uint64_t number) {
-  lane.env.post([this, &lane, request = std::move(request), number]() mutable {
+  lane.env.post([this, &lane, request = std::move(request), number = requests_]() mutable {
     lane.tasks->spawn(answer(lane, std::move(request), number));
   });
 }
 
 // As the real HTTP server does.
-Task<HttpResponse> SimNode::admit_and_handle(Lane& lane, const HttpRequest& request) {
+Task<HttpResponse> SimNode::admit_and_handle(Lane& lane, HttpRequest request) {
   lane.env.charge(&CpuCosts::packet);
   lane.env.charge(&CpuCosts::network_byte, request.body.size());
   auto& door = lane.intake->door(entrance_of(request));
@@ -220,12 +214,7 @@ Task<> SimNode::answer(Lane& lane, HttpRequest request, uint64_t number) {
   };
   overdue.start(limit, check);
   if (request.target == "/cluster/splits") overdue.cancel();  // Bulk work: each key has its own ten seconds.
-  HttpResponse response = co_await admit_and_handle(lane, request);
-  if (response.better_lane) {
-    request.may_move_to = 0;
-    if (!lanes_retiring_) co_return give(lanes_[*response.better_lane], std::move(request), number);
-    response = co_await admit_and_handle(lane, request);
-  }
+  HttpResponse response = co_await admit_and_handle(lane, std::move(request));
   response.body += std::exchange(response.tail, {});
   for (auto more = std::exchange(response.more, {}); more;) {
     Bytes part;

@@ -75,9 +75,8 @@ class SimNode {
     std::unique_ptr<Scope> tasks;
   };
 
-  void give(Lane& lane, HttpRequest request, uint64_t number);
   Task<> answer(Lane& lane, HttpRequest request, uint64_t number);
-  Task<HttpResponse> admit_and_handle(Lane& lane, const HttpRequest& request);
+  Task<HttpResponse> admit_and_handle(Lane& lane, HttpRequest request);
   Task<> retire(Lane& lane);
   void complain(std::string promise, const std::string& detail);
 

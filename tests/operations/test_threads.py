@@ -99,22 +99,3 @@ def test_a_load_spreads_its_towns_over_the_threads_of_one_node(make_cluster):
     shards = requests.get(f"{cluster.url}/cluster/routes", timeout=15).json()["shards"]
     assert len(shards) > 20
     assert {shard["thread"] for shard in shards} == set(range(16))
-
-
-@pytest.mark.parametrize("tls", [False, True])
-def test_a_plain_search_moves_to_the_thread_that_has_its_shard(make_cluster, tls):
-    caller = Caller(make_cluster(nodes=1, threads=THREADS, tls=tls), tls)
-    caller.call("POST", "/collections", None, {"id": "places"})
-    feature = {"type": "Feature", "geometry": {"type": "Point", "coordinates": [1, 2]}, "properties": {}}
-    caller.call("POST", "/collections/places/items", None, feature)
-
-    def moves_from(thread, method="GET", named=None):
-        caller.call("GET", "/", thread)
-        before = caller.moves()
-        text = caller.call(method, "/collections/places/items?bbox=0.9,1.9,1.1,2.1", named)[1]
-        assert text == "" if method == "HEAD" else len(json.loads(text)["features"]) == 1
-        return caller.moves() - before
-
-    wait_until(lambda: sorted(moves_from(thread) for thread in range(THREADS)) == [0, 1, 1])
-    assert [moves_from(thread, named=thread) for thread in range(THREADS)] == [0] * THREADS
-    assert [moves_from(thread, "HEAD") for thread in range(THREADS)] == [0] * THREADS

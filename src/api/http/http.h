@@ -3,7 +3,6 @@
 
 #include <functional>
 #include <memory>
-#include <optional>
 #include <utility>
 #include <vector>
 
@@ -31,7 +30,6 @@ struct HttpRequest {
   Bytes body;
   bool secure = false;            // It came over TLS, to this node or to a proxy that it knows.
   bool near_and_busy = false;     // The client is near, and this thread has no time to compress for it.
-  uint64_t may_move_to = 0;       // A bit for each lane that HttpResponse::better_lane may name.
   std::function<bool()> gone;     // If set: whether the client has closed its connection.
   std::function<Duration()> age;  // If set: how long ago the last of it reached this machine.
 };
@@ -46,8 +44,6 @@ struct HttpResponse {
   size_t kept_for_more = 0;               // About how many bytes that holds meanwhile.
   std::shared_ptr<Reservation> reserved;  // Memory, which is given back when the reply has left.
   RequestTrace trace;
-  // If set, nothing was done and this is no reply: that lane of this node should be given the request.
-  std::optional<uint8_t> better_lane;
 };
 
 // For a reply that no route made. This token is older than every other, and counts as none.

@@ -46,10 +46,6 @@ bool lists_the_cluster(std::string_view target) {
   return path == "/cluster" || path == "/cluster/routes" || (path == "/metrics" && path != target);
 }
 
-bool is_free_to_move(const HttpRequest& request) {
-  return std::string_view(request.method) == "GET" && find_header(request.headers, "varde-thread").empty();
-}
-
 Task<> idle_time(Loop& loop) {
   co_await CalledBack([&loop](Loop::Callback resume) { loop.when_idle(std::move(resume)); });
 }
@@ -102,16 +98,13 @@ Task<> HttpServer::converse(Stream& stream, Backlog backlog) {
         co_await reply(stream, refusal->response(), with_body, false);
         break;
       }
-      HttpRequest& request = parser.request();
-      loads_.update(loop_.turn_began());
-      request.may_move_to = is_free_to_move(request) ? loads_.lanes_with_room() : 0;
+      const HttpRequest& request = parser.request();
       backlog.near = !find_header(request.headers, "accept-encoding").empty() && stream.is_near();
       if (HttpServer* lane = lane_for(request); lane && hand_over(*lane, stream, backlog)) co_return;
     }
     const Charge pipelined(metrics_.buffered_bytes, backlog.unread.size());
-    const std::optional<bool> goes_on = co_await exchange(stream, backlog);
-    if (!goes_on) co_return;
-    open = *goes_on;
+    backlog.request->request().near_and_busy = busy_.holds(loop_.turn_began()) && backlog.near;
+    open = co_await exchange(stream, *std::move(backlog.request));
   }
   std::exchange(backlog, {});  // An assignment would keep the room of its input.
   co_await stream.linger(Loop::now() + kLinger);
@@ -152,11 +145,8 @@ void HttpServer::give_back(HttpParser parser) {
   if (spare_parsers_.size() < kMostSpare) spare_parsers_.emplace_back(std::move(parser)).reset();
 }
 
-Task<std::optional<bool>> HttpServer::exchange(Stream& stream, Backlog& backlog) {
-  HttpParser& parser = *backlog.request;
+Task<bool> HttpServer::exchange(Stream& stream, HttpParser parser) {
   HttpRequest& request = parser.request();
-  loads_.update(loop_.turn_began());
-  request.near_and_busy = backlog.near && loads_.is_busy();
   request.secure = stream.secure();
   request.gone = [&stream] { return stream.hung_up(); };
   request.age = [&stream] { return stream.silence(); };
@@ -165,11 +155,6 @@ Task<std::optional<bool>> HttpServer::exchange(Stream& stream, Backlog& backlog)
   const bool read = std::string_view(request.method) == "GET";
   const Charge counted(metrics_.requests, 1);
   HttpResponse response = co_await answer(request, held_by(parser, {}));
-  if (response.better_lane) {
-    request.may_move_to = 0;
-    if (hand_over(*lanes_->servers[*response.better_lane], stream, backlog)) co_return std::nullopt;
-    response = co_await answer(request, held_by(parser, {}));
-  }
   const bool keep_alive = parser.keep_alive() && !winding_down_, chunked = parser.reads_chunks();
   give_back(std::move(parser));
   if (!response.more) co_return co_await reply(stream, response, with_body, keep_alive, read);
@@ -245,7 +230,7 @@ Task<HttpResponse> HttpServer::answer(HttpRequest& request, size_t held) {
     spdlog::error("a request failed with an exception: {}", error.what());
     response = HttpRefusal{500, "internal", "the request failed inside the node; see its log"}.response();
   }
-  if (!response.better_lane) record(request, response, began, admitted);
+  record(request, response, began, admitted);
   if (response.status >= 500 && failures_.allow())
     spdlog::warn("answered {}: {}", response.status, response.body);
   if (read && !can_buffer(std::min<uint64_t>(unreserved_bytes(response), kMaxBodyBytes))) {

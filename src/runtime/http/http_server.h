@@ -1,9 +1,9 @@
 #pragma once
 
 #include "base/env/intake.h"
+#include "runtime/http/busy_spell.h"
 #include "runtime/http/handshakes.h"
 #include "runtime/http/http_parser.h"
-#include "runtime/http/lane_loads.h"
 #include "runtime/http/slow_log.h"
 #include "runtime/metrics.h"
 #include "runtime/net/stream.h"
@@ -25,7 +25,7 @@ struct HttpLimits {
 class HttpServer;
 
 // What the servers of one node's lanes share, so that a connection can move to the lane that a request names
-// in Varde-Thread, or that its handler asks for.
+// in Varde-Thread.
 struct HttpLanes {
   std::vector<HttpServer*> servers;     // Complete before the first connection.
   std::vector<const Metrics*> metrics;  // Likewise. These outlive the servers.
@@ -73,8 +73,7 @@ class HttpServer {
   [[nodiscard]] int64_t of_node(Counter Metrics::* counter) const;
   HttpParser take_parser();
   void give_back(HttpParser parser);
-  // False ends the connection. Nothing if it has moved to another lane.
-  Task<std::optional<bool>> exchange(Stream& stream, Backlog& backlog);
+  Task<bool> exchange(Stream& stream, HttpParser parser);  // False ends the connection.
   // `input` holds the request's first bytes. Leaves any that follow it in `unread`.
   Task<std::optional<HttpRefusal>> receive(Stream& stream, HttpParser& parser, BytesView input,
                                            Bytes& unread);
@@ -92,7 +91,7 @@ class HttpServer {
   Handler handler_;
   Sorter sorter_;
   HttpLanes* lanes_;
-  LaneLoads loads_{lanes_ ? std::span(lanes_->metrics) : std::span<const Metrics*>(), metrics_, Loop::now()};
+  BusySpell busy_{metrics_, Loop::now()};
   bool winding_down_ = false;
   static constexpr int64_t kMostListings = 4;
   Counter listing_;  // Requests in progress that list the cluster.
