@@ -68,3 +68,8 @@ We did not build the toll that the tester proposed, which a host raises for as l
 A share that is proportional to the difference has no memory, and needs one reply. Its price is that a hot leader stays some points above its followers.
 
 Grants had three ways to be renewed: by a follower's request for each shard, by a leader's message for each popular shard, and beside pings for borders. The first two are now one round for each host.
+
+## The second question for 450 machines
+
+**With stated loads, fair shares, the catalogue's quicker openings and no starved generator, is three times the day inside the gates? If not, at what load is it, and what breaks first?**
+Whether loads that are heard late make searches swing between replicas shows only with hundreds of callers and machines that really run short of time.
