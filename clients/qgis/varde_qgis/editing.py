@@ -3,12 +3,16 @@
 from __future__ import annotations
 
 from dataclasses import replace
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, Any
 
+from qgis.core import Qgis
 from qgis.PyQt.QtCore import QObject
 
+from .boxes import Box, open_boxes
 from .edits import Buffer, Edit
 from .saving import save_through
+from .site import say
+from .table import is_null
 
 if TYPE_CHECKING:
     from .provider import Provider
@@ -24,6 +28,10 @@ class Editing(QObject):
         self._typed: dict[int, set[int]] = {}
         self._cut: set[int] = set()
         self._has_reshaped = False  # In the command that is under way.
+        self._boxes: list[Box] = []  # As that command found them,
+        self._spoilt: list[tuple[int, int, Any]] = []  # and the values that they have spoilt in it.
+        self._buffered: set[tuple[int, int]] = set()  # The values that were unsaved before it.
+        self._shown: dict[int, dict[int, Any]] = {}
         self._saved: tuple[Buffer, dict[int, int]] | None = None
         # By number: those of a save that arrived after QGIS had been told that it failed.
         self.arrived: dict[int, Edit] = {}
@@ -39,8 +47,9 @@ class Editing(QObject):
             (layer.attributeValueChanged, self._note_typed),
             (layer.featureDeleted, self._view.hold),
             (layer.featureAdded, self._note_added),
-            (layer.editCommandStarted, self._note_command),
-            (layer.editCommandEnded, self._note_command),
+            (layer.editCommandStarted, self._begin_command),
+            (layer.editCommandEnded, self._end_command),
+            (layer.editCommandDestroyed, self._end_command),
             (layer.beforeCommitChanges, self._before_save),
             (layer.afterCommitChanges, self._after_save),
             (layer.afterRollBack, self._forget),
@@ -50,7 +59,8 @@ class Editing(QObject):
             signal.connect(slot)
 
     def buffer(self) -> Buffer:
-        return replace(Buffer.of(self.provider.layer), typed=self._typed, cut=frozenset(self._cut))
+        buffer = Buffer.of(self.provider.layer)
+        return replace(buffer, typed=self._typed, shown=self._shown, cut=frozenset(self._cut))
 
     def note_saved(self, buffer: Buffer, numbers: dict[int, int]) -> None:
         self._saved = buffer, numbers
@@ -63,17 +73,47 @@ class Editing(QObject):
         self._view.hold(number)
         self._has_reshaped = True
 
-    def _note_typed(self, number: int, index: int) -> None:
+    def _note_typed(self, number: int, index: int, value: Any) -> None:
         self._view.hold(number)
-        if number < 0 and index < self._view.table.fields.count():
-            self._typed.setdefault(number, set()).add(index)
+        if index >= self._view.table.fields.count():
+            return
+        layer = self.provider.layer
+        box = next((one for one in self._boxes if one.has_written(layer, number, index, value)), None)
+        if box and box.is_untouched:
+            self._note_spoilt(number, index, box.old)
+        elif box and box.is_cut and not is_null(value):
+            self._note_spoilt(number, index, box.old)
+            name = self._view.table.fields[index].name()
+            text = f"{name} was not changed, since its text is too long for one line."
+            say(f"{text} Give the field a multiline box, or clear it first.", Qgis.MessageLevel.Warning)
+        else:
+            if number < 0:
+                self._typed.setdefault(number, set()).add(index)
+            elif box and (number, index) not in self._buffered:
+                self._shown.setdefault(number, {})[index] = box.old
+
+    def _note_spoilt(self, number: int, index: int, old: Any) -> None:
+        """It is put back as the command ends. One more level keeps that in the same step of Undo."""
+        if not self._spoilt:
+            self.provider.layer.undoStack().beginMacro("")
+        self._spoilt.append((number, index, old))
 
     def _note_added(self, number: int) -> None:
         if self._has_reshaped:
             self._cut.add(number)
 
-    def _note_command(self) -> None:
-        self._has_reshaped = False
+    def _begin_command(self) -> None:
+        self._has_reshaped, self._boxes = False, list(open_boxes(self.provider.layer))
+        values = self.provider.layer.editBuffer().changedAttributeValues() if self._boxes else {}
+        self._buffered = {(number, index) for number, own in values.items() for index in own}
+
+    def _end_command(self) -> None:
+        layer, spoilt = self.provider.layer, self._spoilt
+        self._has_reshaped, self._boxes, self._spoilt = False, [], []
+        for number, index, old in spoilt:
+            layer.editBuffer().changeAttributeValue(number, index, old)
+        if spoilt:
+            layer.undoStack().endMacro()
 
     def _before_save(self) -> None:
         """QGIS calls no provider for edits that cancel out, but the other layers' must still be saved."""
@@ -82,6 +122,7 @@ class Editing(QObject):
 
     def _after_save(self) -> None:
         self._saved, self._typed, self._cut, self._has_reshaped = None, {}, set(), False
+        self._shown = {}
 
     def _note_stop(self) -> None:
         """A discard that goes on editing comes here too."""
@@ -101,4 +142,5 @@ class Editing(QObject):
         if view.site.doubt:
             view.site.doubt.forget(view)
         self.arrived, view.hidden = {}, set()
+        self._shown = {}
         self.provider.refresh(begins_round=True)

@@ -29,6 +29,7 @@ class Buffer:
     deleted: frozenset[int] = frozenset()
     added: Mapping[int, QgsFeature] = field(default_factory=dict)
     typed: Mapping[int, set[int]] = field(default_factory=dict)  # The fields that were set in a new feature.
+    shown: Mapping[int, Mapping[int, Any]] = field(default_factory=dict)  # What was typed over in a form.
     cut: frozenset[int] = frozenset()  # The new features that came in one command with a reshaping.
 
     @staticmethod
@@ -148,6 +149,7 @@ def edits_of(view: View, buffer: Buffer, arrived: Mapping[int, Edit], answers: A
                 ]
             elif edit.number not in buffer.deleted:
                 _update(edit, buffer.values.get(edit.number, {}), shape, question in answers)
+                _rest_on(edit, buffer.shown.get(edit.number, {}))
         except Unstorable as error:
             can_simplify = isinstance(error, NeedsSimplifying)
             shown = (
@@ -206,6 +208,18 @@ def _update(edit: Edit, values: Mapping[int, Any], shape: QgsGeometry | None, si
         edit.touched.append(["geometry"])
         geometry = as_geojson(shape, geometry, simplify)
     edit.mine = {"geometry": geometry, "properties": properties}
+
+
+def _rest_on(edit: Edit, shown: Mapping[int, Any]) -> None:
+    """A form keeps the values that it opened with, also when the layer has moved on to a later version."""
+    assert edit.base is not None
+    properties = dict(edit.base["properties"])
+    for index, value in shown.items():
+        column = edit.view.table.columns[index - 1]
+        if index > 0 and ["properties", column.name] in edit.touched:
+            properties[column.name] = column.stored(value, properties.get(column.name))
+    if changed_keys(edit.base, base := edit.base | {"properties": properties}):
+        edit.base, edit.is_outdated = base, True
 
 
 def _insert(edit: Edit, added: QgsFeature, is_cut: bool, simplify: bool) -> None:

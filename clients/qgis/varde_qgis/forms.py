@@ -2,12 +2,17 @@
 
 from __future__ import annotations
 
+import uuid
+
 from qgis.core import Qgis, QgsEditorWidgetSetup, QgsExpression, QgsField, QgsFieldConstraints
 from qgis.core import QgsValueMapFieldFormatter as ValueMap
 
 from .client.columns import as_text
 from .client.values import Json
 
+MARK = int(
+    Qgis.FieldMetadataProperty.CustomProperty
+)  # On the id field: it tells one layer's from all others.
 _LIMITS = {
     "minimum": "{} >= {}",
     "maximum": "{} <= {}",
@@ -67,6 +72,7 @@ def furnish(field: QgsField, definition: Json, is_required: bool, is_key: bool) 
 
 def furnish_id(field: QgsField, is_chosen: bool) -> QgsField:
     """The piece of a split keeps the id until it is saved, which tells what it was cut from."""
+    field.setMetadata(MARK, uuid.uuid4().hex)
     field.setReadOnly(not is_chosen)
     field.setDuplicatePolicy(Qgis.FieldDuplicatePolicy.UnsetField)
     field.setComment("Leave it empty for a random one" if is_chosen else "Varde gives a new feature its id")
