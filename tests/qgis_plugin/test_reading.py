@@ -1,6 +1,7 @@
 """A layer answers as one of QGIS's own would, and leaves to the server what it can."""
 
 import itertools
+import math
 import threading
 
 from qgis.core import (
@@ -301,3 +302,17 @@ def test_a_large_layer_uses_tiles_and_indexes(large):
     assert len(lines.dataProvider().view.seen) < 30_000
     press("New…", "Far out")
     assert workspace() in tiles.source() and tiles.isValid() and len(tiles.renderer().styles()) == len(kinds)
+
+
+def test_nearly_equal_numbers_are_filtered_as_qgis_does(cluster):
+    widths = [0, 1e-17, 0.3, 0.1 + 0.2, 0.4, 7.5, math.nextafter(7.5, 8), 20.5, math.nextafter(20.5, 21)]
+    features = [road((at, 0), (at, 9), name=str(at), width=one) for at, one in enumerate(widths)]
+    layer = Roads(Service(cluster.url), *features).layer()
+    own = layer.materialize(QgsFeatureRequest())
+    for op in ("=", "<>", "<=", ">", "IN"):
+        for value in (0, 0.3, 7.5, 20.5):
+            test = f"width {op} ({value})"
+            expected = sorted(names(own, QgsFeatureRequest().setFilterExpression(test)))
+            layer.dataProvider().refresh(True)
+            assert layer.setSubsetString(test)
+            assert (sorted(names(layer)), layer.featureCount()) == (expected, len(expected)), test

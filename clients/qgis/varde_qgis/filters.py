@@ -20,6 +20,7 @@ from .table import Column, Table, is_null
 _Op = QgsExpressionNodeBinaryOperator.BinaryOperator
 _SIGNS = {_Op.boEQ: "=", _Op.boNE: "<>", _Op.boLT: "<", _Op.boLE: "<=", _Op.boGT: ">", _Op.boGE: ">="}
 _MOST_TESTS, _MOST_LETTERS, _PATTERN_LETTERS = 30, 25_000, 40  # Two of them stay within the server's limits.
+_NEAR = 1e-15  # QGIS takes numbers for equal that differ by a little less.
 _NOT_ONLY_TEXT = re.compile(r"\s*([-+.\d\[{\"]|true|false|inf|nan)", re.IGNORECASE)
 
 
@@ -85,6 +86,19 @@ def _operand(column: Column, value: Any) -> Cql:
     return Cql()
 
 
+def _is_fuzzy(column: Column, operand: Cql) -> bool:
+    """Whether QGIS takes other numbers for equal to it. From 16 on they lie too far apart."""
+    if not re.fullmatch(r"-?[0-9][-+.e0-9]*", operand.text):
+        return False
+    number = float(operand.text)
+    return abs(number) < 16 and (column.kind == "number" or not number.is_integer())
+
+
+def _near(column: Column, operands: list[Cql]) -> Cql:
+    numbers, name = [float(one.text) for one in operands], quoted_name(column.name)
+    return Cql(f"({name} >= {min(numbers) - _NEAR!r} AND {name} <= {max(numbers) + _NEAR!r})", tests=2)
+
+
 def _like(column: Column, pattern: Any, ignores_case: bool) -> Cql:
     """By its first run of plain letters, since the two fold case and escape differently."""
     run = re.match(r"([%_]*)([^%_\\]+)", pattern) if isinstance(pattern, str) else None
@@ -102,7 +116,9 @@ def _compiled(node: QgsExpressionNode, table: Table) -> Cql:
         operands = [_operand(column, _literal(one)) for one in node.list().list()] if column else []
         if column and operands and all(one.text for one in operands):
             text = f"{quoted_name(column.name)} IN ({','.join(one.text for one in operands)})"
-            return Cql(text, all(one.is_exact for one in operands), 1)
+            test = Cql(text, all(one.is_exact for one in operands), 1)
+            fuzzy = [one for one in operands if _is_fuzzy(column, one)]
+            return test.either(_near(column, fuzzy)) if fuzzy else test
     if not isinstance(node, QgsExpressionNodeBinaryOperator):
         return Cql()
     op, left, right = node.op(), node.opLeft(), node.opRight()
@@ -117,7 +133,9 @@ def _compiled(node: QgsExpressionNode, table: Table) -> Cql:
         return _like(column, value, op == _Op.boILike)
     operand = _operand(column, value)
     if operand.text and (op == _Op.boEQ or op in _SIGNS and column.kind in ("integer", "number")):
-        return Cql(f"{name} {_SIGNS[op]} {operand.text}", operand.is_exact, 1)
+        is_fuzzy = op in (_Op.boEQ, _Op.boNE) and _is_fuzzy(column, operand)
+        test = Cql(f"{name} {_SIGNS[op]} {operand.text}", operand.is_exact and not is_fuzzy, 1)
+        return test.either(_near(column, [operand])) if is_fuzzy and op == _Op.boEQ else test
     return Cql()
 
 
