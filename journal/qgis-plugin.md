@@ -70,6 +70,26 @@ Handing QGIS an iterator of its own over a kept answer would mend the second par
 - conda-forge's QGIS 3.44.7 crashes in QCA as it exits, also without the plugin.
 - QGIS straightens a drawn or pasted curve before the buffer sees it, unless the layer's type is curved. Declaring that would have made curves of every export, so the plugin watches the tool and the clipboard.
 
+## What a form did not mean
+
+An independent tester (a model) found that a form stored 3 for an untouched 2.5 in a field of integers, cleared the text `NULL`, and cut long text. QGIS writes each box whose content differs from the feature's value.
+A form that stayed open across a save also overwrote a colleague, since the layer had moved on and the form had not.
+
+| Option | Verdict |
+| --- | --- |
+| At the save, drop a value that is what a box makes of the old one | It would drop a 3 that was really typed, and a split would have copied the wrong value by then. Not built |
+| A widget of our own | Projects would need it, and users choose other widgets. Not built |
+| Look at the open boxes as each edit command begins | Chosen. An untouched box's value is put back within the same step of Undo, and what a typed box showed becomes the edit's base |
+
+The first version asked each box for its layer, and crashed on a form that had outlasted its own. Each layer's fields now carry a mark.
+
+## A colleague's pieces
+
+They were known only by lying on the old shape, so one that had been moved 2 m missed the user's fix. The server's history now names them, and a workspace's changes do.
+Places still count, because a history may reach back only five minutes. A feature is deleted to make room for the user's shape only if it is known to have no other ground.
+
+Where a rival piece has a value of its own, the user's piece takes it only if its middle lies there. Giving it to every piece that overlaps would have spread a limit for 100 m over 300 m. Otherwise the question names it.
+
 ## The seeded test
 
 `tests/qgis_plugin/test_model.py` passed 30 seeds of 40 saves. Seeds 1 to 3 caught each of these when it was taken out: the ETags (3 of 3), remembering an unanswered save (3), passing a colleague's value to pieces (3), and keeping the first version seen (2).

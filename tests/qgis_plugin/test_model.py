@@ -167,8 +167,9 @@ class Run:
         return {
             name
             for name, key in self.theirs
-            if name in self.intent
-            and (self.intent[name] is GONE or key in self.intent[name] or key == "shape")
+            for own, wish in self.intent.items()
+            if (own == name and (wish is GONE or key in wish or key == "shape"))
+            or (wish is not GONE and wish.get("of") == name and key in wish)
         }
 
     @contextmanager

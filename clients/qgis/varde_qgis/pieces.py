@@ -1,18 +1,11 @@
-"""Tells which edits of one layer are QGIS's splits and merges, and finds a colleague's pieces."""
+"""Tells which edits of one layer are QGIS's splits and merges."""
 
 from __future__ import annotations
 
-from functools import partial
-
 from qgis.core import Qgis, QgsGeometry, QgsSpatialIndex
 
-from .client import Feature
-from .client.values import Json
 from .edits import Edit, random_id, shape_of_side
-from .findings import side_of
-from .rows import box_of
 from .table import Table
-from .waiting import wait
 
 
 def tolerance(table: Table) -> float:
@@ -20,12 +13,12 @@ def tolerance(table: Table) -> float:
     return 1e-6 if table.crs else 1e-11
 
 
-def _inner_point(shape: QgsGeometry) -> QgsGeometry:
+def inner_point(shape: QgsGeometry) -> QgsGeometry:
     is_line = shape.type() == Qgis.GeometryType.Line
     return shape.interpolate(shape.length() / 2) if is_line else shape.pointOnSurface()
 
 
-def _meet(one: QgsGeometry, other: QgsGeometry, edit: Edit) -> bool:
+def meet(one: QgsGeometry, other: QgsGeometry, edit: Edit) -> bool:
     return bool(0 <= one.distance(other) <= tolerance(edit.view.table))
 
 
@@ -54,27 +47,11 @@ def _find_joins(edits: list[Edit]) -> None:
         shape = shape_of_side(gone.base)
         if shape.type() not in (Qgis.GeometryType.Line, Qgis.GeometryType.Polygon):
             continue
-        point = _inner_point(shape)
+        point = inner_point(shape)
         for place in sorted(index.intersects(point.boundingBox().buffered(tolerance(gone.view.table)))):
-            if _meet(point, shapes[place], gone) and not _meet(point, shape_of_side(grown[place].base), gone):
+            if meet(point, shapes[place], gone) and not meet(point, shape_of_side(grown[place].base), gone):
                 grown[place].joined_from.append(gone)
                 break
-
-
-def their_pieces(edit: Edit, theirs: Json) -> list[Feature]:
-    """The features, newer than the edit's base, whose middles lie on what a colleague has taken from it."""
-    old, new, view = shape_of_side(edit.base), shape_of_side(theirs), edit.view
-    if old.type() not in (Qgis.GeometryType.Line, Qgis.GeometryType.Polygon) or old.isEmpty():
-        return []
-    search = partial(view.map.search, edit.collection, box_of(old.boundingBox()), track=False)
-    pieces = []
-    for feature in wait(f"Checking {edit.collection}", search):
-        if str(feature.etag) > str(edit.etag) and str(feature.id) != str(edit.id):
-            shape = shape_of_side(side_of(feature))
-            point = _inner_point(shape)
-            if shape.type() == old.type() and _meet(point, old, edit) and not _meet(point, new, edit):
-                pieces.append(feature)
-    return pieces
 
 
 def related_to(edit: Edit, edits: list[Edit]) -> list[Edit]:
