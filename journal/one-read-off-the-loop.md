@@ -29,3 +29,45 @@ two or three times. Hence the queue of fresh blocks, in which uses do not count.
 **Large replies are sized at once.** Reserving 4 MB for every page would let a dozen searches that wait for the disk use up the room for replies. Instead a shard on the coordinator's own host,
 which is the usual case for routed clients, finds its hits and then asks for exactly their room. Replies from other hosts still grow by doubling.
 
+## Figures
+
+`scripts/bench/cold.py`, one loop, in a control group: 3.2 million heavy features (8.1 GB) in 1 GB, and 25 million lean ones (3.7 GB) in 384 MB with expiring retry records. That is a fifth
+and a half of a node's share, at the same ratio of data to memory. Node and generator shared three cores with compilers, at a load average of 60 to 130 on 32, so latencies are mostly noise.
+Ten direct reads of 32 KB took fio 0.20 to 0.32 ms at the median. Answers had equal digests. Each cell lists its runs. The last heavy run was cut off, and in the last lean round fio had a p99 of 3 to 5 ms, against about 1.
+
+| | Heavy: 0.5.0 | Now | Lean: 0.5.0 | Now |
+| --- | --- | --- | --- | --- |
+| A search alone: µs of the loop | 920, 821, 1,051 | 385, 553 | 635, 729, 865 | 346, 270, 638 |
+| ... p50, ms | 1.5, 1.3, 1.5 | 1.3, 1.5 | 0.9, 1.0, 1.2 | 1.0, 0.8, 2.1 |
+| The mix at 567: µs of the loop for an operation | 1,301, 1,209, 1,014 | 762, 708 | 613, 633, 652 | 426, 460, 524 |
+| ... of all threads | 1,590, 1,550, 1,244 | 1,418, 1,399 | 776, 811, 814 | 761, 838, 958 |
+| ... search p99, ms | 672, 2,654, 127 | 103, 217 | 10.1, 12.3, 20.0 | 9.1, 9.7, 38 |
+| ... fix p99, ms | 680, 2,621, 145 | 199, 260 | 22, 33, 44 | 19, 20, 85 |
+
+So work left the loop, but there is hardly less of it, and a single search is no quicker: it is three times what fio needs for two rounds. A lean node's peak memory rose from 280 to 315 MB;
+we have not found out how much of that is directories, and how much the allocator's arenas of 16 reading threads.
+
+Sizing large replies at once was not timed apart from the rest of the shard's changes. Before those, the heavy mix took 819 µs of the loop.
+
+On a map that fits in memory, three nodes did 3,169, 2,957 and 3,403 operations for a second of CPU, against 3,069, 2,587 and 3,606, with many landings and on saturated cores. That shows no large cost, and could hide a small one.
+
+## Direct reads or the page cache
+
+The branch `direct-reads` submits a fetch's reads together, past the page cache. One run each, before the changes in the shard:
+
+| | Heavy: page cache | Direct | Lean: page cache | Direct |
+| --- | --: | --: | --: | --: |
+| A search alone: p50, ms; µs of all threads | 1.8; 1,467 | 1.6; 1,000 | 0.8; 660 | 0.7; 547 |
+| The mix: µs of all threads; KB read | 1,556; 266 | 1,276; 301 | 780; 57 | 629; 52 |
+| ... search p99; fix p99, ms | 27; 45 | 30; 55 | 9.2; 20 | 12; 22 |
+
+Direct reads save a fifth of the CPU, and did not improve the tails. The page cache stays the default. `--memory` is by default a quarter of the machine and the block cache half of that, so direct reads would leave
+three quarters of the memory unused, and every restart cold. They are worth another look together with a larger block cache.
+
+## What went wrong
+
+- We expected the rehearsals to be the hard part. The simulator found only one blocking read that reading the code had missed, in backups, and the catalogue's loading of its files, which remains.
+- Loading a leaf used to count as the loop's effort, and that kept a count's stretches short. Without it a stretch of heavy rows grew until it never fitted a request's time. Charging for bytes alone made it worse:
+  each request fetched 2 MB, passed an empty stretch before the rows, and ended because it had waited. Now a request that has waited ends at its next miss, once it has passed some rows.
+- Thirty-two counts that shared one read all resumed in one step. All but the first now resume from timers.
+- A vote that compared a change took an image that it had missed for an absent one, which would have been a needless conflict.
