@@ -1,6 +1,6 @@
 """The boxes of text in QGIS's forms and table cells, as an edit command finds them.
 
-QGIS stores every box whose content differs from its feature's value, also if nobody has typed in it. But a box
+QGIS stores every box whose content differs from its feature's value, even if nobody has typed in it. A box
 rounds a fraction in a field of integers, takes "NULL" for no value, and cuts long text. It may also have been
 filled long before the layer's present version was read.
 """
@@ -64,7 +64,7 @@ def _mark_of(fields: QgsFields) -> object:
 
 
 def open_boxes(layer: QgsVectorLayer) -> Iterator[Box]:
-    """A form may outlast its layer, and QGIS then crashes if it is asked for that. So its fields must tell."""
+    """A form may outlast its layer, and QGIS then crashes if it is asked for that. So its fields tell."""
     windows = QApplication.topLevelWidgets() if isinstance(QCoreApplication.instance(), QApplication) else []
     for window in (one for one in windows if one.parent() is None):
         for wrapper in window.findChildren(QgsEditorWidgetWrapper):

@@ -1,6 +1,6 @@
 """Finds the features to which a colleague has passed an edited one's ground, by splitting or joining it.
 
-The server's records name them wherever they now lie. Those that it has no record of are known by their places:
+The server's records name them wherever they now lie. Those without a record are known by their places:
 a history may reach back only minutes, and other programs send a split as several transactions.
 """
 
