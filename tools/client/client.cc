@@ -350,7 +350,7 @@ Async<Status> Client::refresh() {
           if (Routes::Peer* holder = peers[node]) holders.push_back(holder);
         }
         if (Routes::Peer* leader = peers[shard.leader])
-          routes_.learn(shard.keys, *leader, shard.thread, std::move(holders));
+          routes_.learn(shard.keys, *leader, shard.thread, holders);
       }
       co_return Done{};
     }
