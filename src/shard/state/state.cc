@@ -9,6 +9,13 @@
 namespace varde {
 namespace {
 
+// What add_to_pedigree() reads, if the row is one.
+void rehearse_pedigree(const Store& store, const RowKey& row) {
+  if (row.layer != pedigree_layer(row.layer.collection)) return;
+  store.rehearse(row.layer, row.id);
+  store.rehearse(live_layer(row.layer.collection), row.id);
+}
+
 // As lower_bound, but from the end, so that it touches few of the old votes.
 Votes::iterator place_of_recent(Votes& votes, const VoteKey& key) {
   auto low = votes.end(), high = low;
@@ -186,6 +193,7 @@ void ShardState::rehearse_commit(const Part& part, Timestamp at, const command::
   for (size_t i = 0; i < part.writes.size(); ++i) {
     const RowWrite& write = part.writes[i];
     rehearse_fold(write.row);
+    rehearse_pedigree(*store_, write.row);
     if (i < replaced.size() && replaced[i]) {
       store_->rehearse_end(write.row.layer, replaced[i]->version());
     } else if (may_have(write, retries_horizon)) {
@@ -200,6 +208,7 @@ void ShardState::rehearse_prepared() const {
   for (const auto& [txn, part] : ledger_.prepared) {
     for (const RowWrite& write : part->writes) {
       rehearse_fold(write.row);
+      rehearse_pedigree(*store_, write.row);
       if (write.expect != RowWrite::Expect::new_id) store_->rehearse(write.row.layer, write.row.id);
     }
   }
