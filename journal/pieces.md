@@ -44,3 +44,11 @@ A join spreads or drops a fix of one source, whichever way it is merged, so that
 - That an ETag dates every edit. A checkout has none after an answered clash, and an export's second round has the first round's. The first would have missed pieces, and the second took the file's own split for a colleague's.
   Hence `since`, and the hash of the shape that each event left.
 - That a sync's usual base would do. It has only the fields that were changed, so a piece's 50 could be the base's or the surveyor's. Hence `was`. Without it, such a piece is contested.
+- That two lines share a stretch only if an edge of one lies on the other. Lines of two vertices that overlap in part have no such edge. The simulator found a fix that missed a joined road for that reason, within 100 seeds.
+  An independent tester (a model) then found the same in the rule itself, and a road of two vertices whose cut was snapped aside. Hence the cutting of edges, and "fills the gap".
+- That a revert may leave out what is as before. A piece that has been joined to its neighbour is absent, as before the split, yet restoring the road doubled its ground. The simulator found that too.
+- That two equal joins agree. Each may have kept another source's value.
+
+## What is open
+
+Ground that passes between two features which both stay is not recognised. Tying them would make every bulk reshaping compare neighbours, and would contest a fix that merges today whenever a border moves. That belongs with a rule for joints.

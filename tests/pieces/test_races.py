@@ -147,7 +147,7 @@ def test_my_join_takes_only_a_fix_that_all_of_it_has(track, them, way, tmp_path,
     assert track.state() == [(0, 3, 30 if 0 in fixed else 50), (3, 8, 30 if 3 in fixed else 50)]
 
 
-@answering_ways
+@every_way
 def test_my_split_of_what_they_have_joined_brings_its_neighbour_back(track, them, way, tmp_path):
     them.split(3)
     me = way(track, tmp_path)
@@ -156,6 +156,16 @@ def test_my_split_of_what_they_have_joined_brings_its_neighbour_back(track, them
     assert me.land() == ["/geometry"]
     assert not me.land("mine")
     assert track.state() == [(0, 3, 50), (3, 5, 50), (5, 8, 50)]
+
+
+def test_a_join_that_is_split_elsewhere_in_the_same_change_is_tied(track, them, tmp_path):
+    them.split(3)
+    me, colleague = InWorkspace(track), InCheckout(track, tmp_path)
+    me.split(2)
+    colleague.join(3, 0)
+    colleague.split(1)
+    assert not colleague.land() and me.land() and not me.land("mine")
+    assert track.state() == [(0, 2, 50), (2, 3, 50), (3, 8, 50)]
 
 
 @every_way

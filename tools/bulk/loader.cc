@@ -285,7 +285,8 @@ Async<Result<bool>> Loader::merge_with_pieces(std::span<const LoadRecord> record
     if (reply->status == 200) co_return true;
     Error reason = error_of(*reply);
     if (reply->status == 409) {
-      const SyncedEdits::Clashes clashes = CO_TRY(edits.overrule(reply->body));
+      const SyncedEdits::Clashes clashes =
+          CO_TRY(edits.overrule(reply->body, mode_.edits != nullptr ? mode_.edits->base() : nullptr));
       if (!clashes.has_pieces && records.size() == 1 && merges == 0) co_return false;
       if (mode_.on_clash == OnClash::overwrite && clashes.is_answered && merges < kMostMerges) continue;
       const auto named = std::ranges::find_if(

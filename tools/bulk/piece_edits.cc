@@ -78,7 +78,7 @@ Bytes SyncedEdits::body() const {
   return fmt::format(R"({{"edits":[{}]}})", fmt::join(std::views::values(edits_), ","));
 }
 
-Result<SyncedEdits::Clashes> SyncedEdits::overrule(BytesView refusal) {
+Result<SyncedEdits::Clashes> SyncedEdits::overrule(BytesView refusal, const ExportBase* base) {
   simdjson::dom::parser parser;
   simdjson::dom::array listed;
   if (parser.parse(refusal.data(), refusal.size())["conflicts"].get(listed) != simdjson::SUCCESS)
@@ -90,7 +90,13 @@ Result<SyncedEdits::Clashes> SyncedEdits::overrule(BytesView refusal) {
       return member[key].is_object() || member[key].is_string() ? simdjson::minify(member[key]) : "";
     };
     const std::string id = simdjson::minify(member["id"]);
-    const auto own = own_.find(name_of_client_id(id));
+    const std::string name = name_of_client_id(id);
+    for (const FeatureId key : {id_for_name(name), parse_id(name).value_or(FeatureId{})}) {
+      const ExportBase::Entry* entry = base != nullptr ? base->find(key) : nullptr;
+      if (entry != nullptr && !entry->stored.empty())
+        own_.try_emplace(name, to_geojson(Feature(entry->stored)));
+    }
+    const auto own = own_.find(name);
     const bool is_merged = member["merged"].error() == simdjson::SUCCESS;
     clashes.is_answered &= is_merged || own != own_.end();
     set(id, text_of("etag"), text_of("theirs"),
@@ -111,6 +117,9 @@ Result<SyncedEdits::Clashes> SyncedEdits::overrule(BytesView refusal) {
       fmt::format("both the file and the map have changed {} since the export", fmt::join(places, ", "));
   if (!pieces.empty())
     clashes.description += fmt::format(", in it or in its pieces {}", fmt::join(pieces, ", "));
+  if (!clashes.is_answered)
+    clashes.description +=
+        ". It has been joined with a feature that the export lacks, so --overwrite cannot help: export again";
   return clashes;
 }
 

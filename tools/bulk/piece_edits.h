@@ -9,6 +9,7 @@
 
 namespace varde {
 
+class ExportBase;
 struct LoadRecord;
 
 // Finds the records of a file that are stored together or not at all: a feature and the pieces cut from it.
@@ -36,14 +37,14 @@ class SyncedEdits {
     std::string description;
   };
   // Reads a 409, and answers all its clashes with "mine".
-  Result<Clashes> overrule(BytesView refusal);
+  Result<Clashes> overrule(BytesView refusal, const ExportBase* base);
 
  private:
   void set(const std::string& id, BytesView etag, BytesView was, BytesView mine);
 
   std::string collection_;
   std::map<std::string, Bytes> edits_;  // By name.
-  std::map<std::string, Bytes> own_;    // The records, as GeoJSON.
+  std::map<std::string, Bytes> own_;    // As the file has them, in GeoJSON.
 };
 
 }  // namespace varde

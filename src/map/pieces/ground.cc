@@ -1,6 +1,7 @@
 #include "map/pieces/ground.h"
 
 #include <cmath>
+#include <set>
 
 #include "map/feature/geometry_traits.h"
 #include "map/feature/json.h"
@@ -62,10 +63,18 @@ class Ground {
       return (shared - kept) / size_of(area());
     }
     double length = 0, shared = 0;
-    for (const Edge& edge : edges_) {
-      const double own = std::hypot(edge.second.x - edge.first.x, edge.second.y - edge.first.y);
+    for (const auto& [from, to] : edges_) {
+      const double own = std::hypot(to.x - from.x, to.y - from.y);
       length += own;
-      if (whole.has_edge(edge) && (except.is_area() || !except.has_edge(edge))) shared += own;
+      std::vector<double> cuts{0, 1};
+      whole.add_cuts({from, to}, cuts);
+      except.add_cuts({from, to}, cuts);
+      std::ranges::sort(cuts);
+      for (size_t i = 1; i < cuts.size(); ++i) {
+        const Edge stretch{point_on({from, to}, cuts[i - 1]), point_on({from, to}, cuts[i])};
+        if (whole.has_edge(stretch) && (except.is_area() || !except.has_edge(stretch)))
+          shared += own * (cuts[i] - cuts[i - 1]);
+      }
     }
     return shared == 0 ? 0 : shared / length;
   }
@@ -83,6 +92,16 @@ class Ground {
     });
   }
 
+  // Whether it runs from an end that only `whole` has to one that only `except` has, by whatever course.
+  [[nodiscard]] bool fills_gap(const Ground& whole, const Ground& except) const {
+    const Ends own = ends(), outer = whole.ends(), inner = except.ends();
+    if (own.size() != 2 || is_above(whole) || whole.is_above(*this)) return false;
+    const auto spans = [&](const auto& far, const auto& near) {
+      return outer.count(far) > inner.count(far) && inner.count(near) > outer.count(near);
+    };
+    return spans(*own.begin(), *own.rbegin()) || spans(*own.rbegin(), *own.begin());
+  }
+
   bool reaches_outline_of(Ground& other) const {
     return std::ranges::any_of(edges_, [&](const Edge& edge) { return other.is_near(edge.first); });
   }
@@ -90,6 +109,16 @@ class Ground {
  private:
   using Edge = std::pair<Vertex, Vertex>;
 
+  using Ends = std::multiset<std::pair<double, double>>;
+
+  [[nodiscard]] Ends ends() const {
+    Ends all;
+    for (const Geometry& line : is_area() ? std::span<const Geometry>() : shape_.parts) {
+      spend(4 * kEdge);
+      for (const Vertex& end : {line.paths[0].front(), line.paths[0].back()}) all.emplace(end.x, end.y);
+    }
+    return all;
+  }
   [[nodiscard]] bool has_heights() const { return lowest_ <= highest_; }
   [[nodiscard]] bool is_above(const Ground& other) const {
     return has_heights() && other.has_heights() && lowest_ > other.highest_ + kLevel;
@@ -127,22 +156,45 @@ class Ground {
     return is_near(edge.first) && is_near(edge.second) && is_near(midpoint(edge.first, edge.second));
   }
 
-  bool is_near(const Vertex& point) {
-    for (; indexed_ < edges_.size(); ++indexed_) {
-      const auto& [a, b] = edges_[indexed_];
-      index_.add(to_grid(Box{a.x, a.y, a.x, a.y}.merged({b.x, b.y, b.x, b.y})));
-    }
-    bool found = false;
-    index_.search(to_grid(Box{point.x, point.y, point.x, point.y}.grown(reach_)), [&](size_t place) {
-      spend(kEdge);
-      const auto& [a, b] = edges_[place];
-      const double dx = b.x - a.x, dy = b.y - a.y, px = point.x - a.x, py = point.y - a.y;
-      const double squared = dx * dx + dy * dy;
-      const double along = squared == 0 ? 0 : std::clamp((px * dx + py * dy) / squared, 0.0, 1.0);
-      found = found || std::hypot(px - along * dx, py - along * dy) <= reach_;
-    });
+  static Vertex point_on(const Edge& edge, double share) {
+    const auto& [a, b] = edge;
+    return {a.x + share * (b.x - a.x), a.y + share * (b.y - a.y)};
+  }
+
+  // How far along the edge a point is, if it is within reach.
+  [[nodiscard]] std::optional<double> place_on(const Edge& edge, const Vertex& point) const {
+    spend(kEdge);
+    const auto& [a, b] = edge;
+    const double dx = b.x - a.x, dy = b.y - a.y, px = point.x - a.x, py = point.y - a.y;
+    const double squared = dx * dx + dy * dy;
+    const double along = squared == 0 ? 0 : std::clamp((px * dx + py * dy) / squared, 0.0, 1.0);
+    return std::hypot(px - along * dx, py - along * dy) <= reach_ ? std::optional(along) : std::nullopt;
+  }
+
+  void for_each_edge_near(const Edge& edge, FunctionRef<void(const Edge&)> visit) {
+    const auto box_around = [](const Edge& one) {
+      const auto& [a, b] = one;
+      return Box{a.x, a.y, a.x, a.y}.merged({b.x, b.y, b.x, b.y});
+    };
+    for (; indexed_ < edges_.size(); ++indexed_) index_.add(to_grid(box_around(edges_[indexed_])));
+    index_.search(to_grid(box_around(edge).grown(reach_)), [&](size_t place) { visit(edges_[place]); });
     spend(4 * kEdge);
+  }
+
+  bool is_near(const Vertex& point) {
+    bool found = false;
+    for_each_edge_near({point, point}, [&](const Edge& own) { found = found || place_on(own, point); });
     return found;
+  }
+
+  // Where its vertices lie within another's edge.
+  void add_cuts(const Edge& edge, std::vector<double>& cuts) {
+    for_each_edge_near(edge, [&](const Edge& own) {
+      for (const Vertex& vertex : {own.first, own.second}) {
+        const std::optional<double> place = place_on(edge, vertex);
+        if (place && *place > 0 && *place < 1) cuts.push_back(*place);
+      }
+    });
   }
 
   Geometry shape_;
@@ -226,7 +278,10 @@ std::vector<Transfer> Suspicion::links() const {
     const std::optional<Bytes>& own = is_added ? part->after : part->before;
     const Feature other(is_added ? *whole->before : *whole->after);
     Ground &under = is_added ? before : after, ground(own);
-    if (ground.share_on(under, is_added ? after : before) <= 0.5) continue;
+    Ground& except = is_added ? after : before;
+    if (ground.share_on(under, except) <= 0.5 &&
+        !(ground.fills_gap(under, except) && share_a_value(Feature(*own), other)))
+      continue;
     // A house is no piece of the wood that was cleared for it.
     if (ground.is_area() && !share_a_value(Feature(*own), other) && !ground.reaches_outline_of(under))
       continue;
