@@ -109,6 +109,7 @@ export class Clashes {
     }
     if (refusal?.status === 409 && this.#cards.length > 0)
       throw new Error("Not rebased: the clashes have changed since you were shown them. Look them over again.");
+    if (refusal?.status === 403) refusal.message = `Not rebased: ${refusal.message}`;
     if (refusal) throw refusal;
   }
 }

@@ -57,7 +57,7 @@ def test_an_answer_that_needs_a_part_beyond_ones_area_is_refused_whole(office, p
     page.click("#commit", then="Clashes: 1")
     page.click("#all-mine")
     if east < FURTHER[0]:
-        page.click("#rebase", then="area")
+        page.click("#rebase", then="Not rebased")
         page.click("#commit", then="Clashes: 1")
     else:
         page.click("#rebase", then="No clashes")
