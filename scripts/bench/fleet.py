@@ -220,6 +220,8 @@ class Generator:
     def offer(self, step: str) -> None:
         kinds, (seconds, times) = kinds_of(step), (*step.split(":"), "1")[1:3]
         warm_up = 0 if kinds in ({"hot"}, {"audition"}) else self.given.warm_up
+        if kinds == {"floor"}:
+            warm_up = min(warm_up, 15)  # It has no long edits to open.
         earlier = set(self.records.glob("*.run"))
         with ExitStack() as beside:
             for companion in self.companions(kinds) if self.first else ():
