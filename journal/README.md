@@ -37,6 +37,8 @@ One file for each key decision: the problem, the options with their figures, and
 - [A backup is versions, not files](backup.md)
 - [A restored cluster leaps ahead](lost-future.md)
 - [Changing formats](formats.md)
+- [Rolling only from the release before](one-old-release.md)
+- [One read, off the loop](one-read-off-the-loop.md)
 
 ## Replication
 
@@ -56,6 +58,7 @@ One file for each key decision: the problem, the options with their figures, and
 - [Changing voters without weakening a shard](joint-consensus.md)
 - [Founding a cluster once](founding.md)
 - [Revoking a node](revocation.md)
+- [Machines that return from an image with their memory](images-with-memory.md)
 
 ## Shards and scale
 
@@ -70,6 +73,8 @@ One file for each key decision: the problem, the options with their figures, and
 - [Finding out that a node cannot serve, without a user's request](readiness.md)
 - [Repair that costs less than the loss](repair.md)
 - [What each step up in size broke](scale.md)
+- [Where the time goes](where-the-time-goes.md)
+- [Spreading a busy town over the whole cluster](spreading.md)
 
 ## Speed
 
@@ -81,6 +86,8 @@ One file for each key decision: the problem, the options with their figures, and
 - [Plain clients, threads and TLS](plain-clients.md)
 - [Bulk load](bulk-load.md)
 - [The runtime: event loop, HTTP, overload and TLS](runtime.md)
+- [Real clients](real-clients.md)
+- [Any thread searches any replica: the design](any-thread-searches.md)
 
 ## The tail and overload
 
@@ -94,6 +101,7 @@ One file for each key decision: the problem, the options with their figures, and
 - [Backlogs that feed themselves](backlogs.md)
 - [A flood of writes beside the day](floods.md)
 - [Overload under a seed](cpu-model.md)
+- [An overloaded place, and its neighbours on the same host](fair-shares.md)
 
 ## Features and clients
 
@@ -120,6 +128,8 @@ One file for each key decision: the problem, the options with their figures, and
 - [The map page: what it may assume when a request fails](map-page.md). `map-library.md` replaced its canvas.
 - [The map page's library](map-library.md)
 - [Listening on the machine's own name](listening-on-a-name.md)
+- [Pieces: a split never loses a colleague's fix](pieces.md)
+- [The QGIS plugin](qgis-plugin.md)
 
 ## Paying by the host, and by the operation
 
@@ -167,6 +177,7 @@ One file for each key decision: the problem, the options with their figures, and
 - [Open bugs from the testing of 0.5.0](open-bugs.md)
 - [Past runs of the tests](past-test-runs.md)
 - [Figures of earlier versions](past-figures.md)
+- [A quick, steady CI](quick-ci.md)
 
 ## Words that have changed
 
