@@ -3,12 +3,13 @@
 from qgis.core import QgsApplication
 from qgis.gui import QgsEditorWidgetWrapper
 from qgis.PyQt.QtCore import Qt
-from qgis.PyQt.QtWidgets import QLineEdit, QTableView
+from qgis.PyQt.QtWidgets import QAction, QLineEdit, QTableView
 from service import Service
 
 from qgis_plugin.desk import (
     Roads,
     answer,
+    answering,
     edit,
     iface,
     messages,
@@ -115,3 +116,17 @@ def test_a_form_that_outlasts_a_save_overwrites_nothing_unseen(cluster):
         type_in(form, limit=limit)
     save(layer)
     assert roads.stored("limit")[0] == ("a", 80, A)
+
+
+def test_a_merge_keeps_a_fraction_in_a_field_of_integers(cluster):
+    roads = Roads(Service(cluster.url), road(*A, name="a", width=1), road(*B, name="b", width=1))
+    layer = roads.layer()
+    roads.change("a", width=2.5)
+    roads.change("b", width=2.5)
+    layer.reload()
+    edit(layer)
+    layer.selectAll()
+    with answering():
+        iface.mainWindow().findChild(QAction, "mActionMergeFeatures").trigger()
+    save(layer)
+    assert [row[1] for row in roads.stored("width")] == [2.5]

@@ -6,7 +6,7 @@ from dataclasses import replace
 from typing import TYPE_CHECKING, Any
 
 from qgis.core import Qgis
-from qgis.PyQt.QtCore import QObject
+from qgis.PyQt.QtCore import QCoreApplication, QObject
 
 from .boxes import Box, open_boxes
 from .edits import Buffer, Edit
@@ -16,6 +16,8 @@ from .table import is_null
 
 if TYPE_CHECKING:
     from .provider import Provider
+
+_MERGES = ("Merged features", "Merged feature attributes")  # As QGIS names its commands.
 
 
 class Editing(QObject):
@@ -28,6 +30,7 @@ class Editing(QObject):
         self._typed: dict[int, set[int]] = {}
         self._cut: set[int] = set()
         self._has_reshaped = False  # In the command that is under way.
+        self._merged: list[int] = []  # The features that it merges.
         self._boxes: list[Box] = []  # As that command found them,
         self._spoilt: list[tuple[int, int, Any]] = []  # and the values that they have spoilt in it.
         self._buffered: set[tuple[int, int]] = set()  # The values that were unsaved before it.
@@ -79,7 +82,9 @@ class Editing(QObject):
             return
         layer = self.provider.layer
         box = next((one for one in self._boxes if one.has_written(layer, number, index, value)), None)
-        if box and box.is_untouched:
+        if (fraction := self._rounded_by_merge(number, index, value)) is not None:
+            self._note_spoilt(number, index, fraction)
+        elif box and box.is_untouched:
             self._note_spoilt(number, index, box.old)
         elif box and box.is_cut and not is_null(value):
             self._note_spoilt(number, index, box.old)
@@ -92,6 +97,16 @@ class Editing(QObject):
             elif box and (number, index) not in self._buffered:
                 self._shown.setdefault(number, {})[index] = box.old
 
+    def _rounded_by_merge(self, number: int, index: int, value: Any) -> float | None:
+        """The fraction of which QGIS has made that integer, where none of the merged features has it."""
+        if not (self._merged and index and type(value) is int):
+            return None
+        name = self._view.table.columns[index - 1].name
+        sources = (self._view.seen.get(one) for one in (number, *self._merged))
+        olds = [seen.row.feature.properties.get(name) for seen in sources if seen and seen.row]
+        near = (old for old in olds if isinstance(old, float) and abs(old - value) <= 0.5)
+        return None if value in olds else next(near, None)
+
     def _note_spoilt(self, number: int, index: int, old: Any) -> None:
         """It is put back as the command ends. One more level keeps that in the same step of Undo."""
         if not self._spoilt:
@@ -101,15 +116,22 @@ class Editing(QObject):
     def _note_added(self, number: int) -> None:
         if self._has_reshaped:
             self._cut.add(number)
+        if self._merged:
+            values = self.provider.layer.editBuffer().addedFeatures()[number].attributes()
+            for index, value in enumerate(values[: self._view.table.fields.count()]):
+                if (fraction := self._rounded_by_merge(number, index, value)) is not None:
+                    self._note_spoilt(number, index, fraction)
 
-    def _begin_command(self) -> None:
+    def _begin_command(self, title: str) -> None:
+        is_merge = any(title == QCoreApplication.translate("QgisApp", one) for one in _MERGES)
+        self._merged = self.provider.layer.selectedFeatureIds() if is_merge else []
         self._has_reshaped, self._boxes = False, list(open_boxes(self.provider.layer))
         values = self.provider.layer.editBuffer().changedAttributeValues() if self._boxes else {}
         self._buffered = {(number, index) for number, own in values.items() for index in own}
 
     def _end_command(self) -> None:
         layer, spoilt = self.provider.layer, self._spoilt
-        self._has_reshaped, self._boxes, self._spoilt = False, [], []
+        self._has_reshaped, self._merged, self._boxes, self._spoilt = False, [], [], []
         for number, index, old in spoilt:
             layer.editBuffer().changeAttributeValue(number, index, old)
         if spoilt:
