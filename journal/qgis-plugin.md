@@ -62,6 +62,8 @@ Handing QGIS an iterator of its own over a kept answer would mend the second par
 ## Surprises
 
 - A field whose type is named `json` is saved as null by QGIS's form, although nobody touched it. Such fields are now named `string`.
+- A layer's first reads went with the connection's session token, and so could lag. One new collection in 40 then opened as a table without shapes. A layer now catches up as it opens.
+- QGIS's merge also rounds a fraction in a field of integers, and may store the result as a new feature. The fraction is put back as a form's is.
 - `rollBack(False)` sends `editingStopped` although editing goes on. The plugin then let newer versions replace what had been seen, and overwrote a colleague. The seeded test found it in its first run.
 - That test also found that a piece was no longer known as one after it had been moved. Pieces are now noted when they are made.
 - The bindings never delete the iterator that a Python source returns, which leaked one for each request.

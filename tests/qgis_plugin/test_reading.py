@@ -22,7 +22,7 @@ from qgis.core import (
 from qgis.PyQt.QtCore import QDate, QPoint, Qt
 from qgis.PyQt.QtTest import QTest
 from qgis.PyQt.QtWidgets import QAction
-from service import Service
+from service import Service, line
 
 from qgis_plugin.desk import (
     Roads,
@@ -316,3 +316,25 @@ def test_nearly_equal_numbers_are_filtered_as_qgis_does(cluster):
             layer.dataProvider().refresh(True)
             assert layer.setSubsetString(test)
             assert (sorted(names(layer)), layer.featureCount()) == (expected, len(expected)), test
+
+
+def test_a_new_layer_has_all_that_was_committed_before(cluster):
+    """A read with a session token may lag. Here each does, until one has gone without."""
+    roads = Roads(Service(cluster.url))
+    empty = roads.layer()
+    link = empty.dataProvider().view.site.link
+    lag, send = {"snapshot": link.now(roads.name)}, link._transport.send
+
+    def lagging(method, path, *more, **options):
+        if (options.get("headers") or {}).get("Varde-Session") == "":
+            lag.clear()
+        if path.endswith("/items"):
+            options["query"] = {**options["query"], **lag}
+        return send(method, path, *more, **options)
+
+    roads.add(line((X, Y, 5), (X + 9, Y, 6), name="a"))
+    link._transport.send = lagging
+    layer = QgsVectorLayer(empty.source(), "again", "varde")
+    found = layer.wkbType(), names(layer)
+    link._transport.send = send
+    assert found == (Qgis.WkbType.LineStringZ, ["a"])

@@ -62,6 +62,7 @@ _NEW_FIELDS = [
 
 def _describe(site: Site, address: Address) -> Table:
     link, name = site.link, address.collection
+    link.catch_up(name)
     description = start(lambda: link.describe(name))
     place = site.workspace
     try:
@@ -226,7 +227,6 @@ class Provider(QgsVectorDataProvider):
             return
         view, layer = self.view, self.layer
         try:
-            wait(f"Reloading {view.table.name}", lambda: view.site.link.catch_up(view.table.name))
             table = wait(f"Reloading {view.table.name}", lambda: _describe(view.site, self.address))
         except (VardeError, ValueError) as error:
             self._fail(f"{view.table.name} was not reloaded. {error}")
