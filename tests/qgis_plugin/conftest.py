@@ -147,7 +147,8 @@ def _stand_in(module: str, test: ast.FunctionDef) -> Any:
     def run(qgis: Qgis, request: pytest.FixtureRequest) -> None:
         qgis.run(module, test.name, {name: request.getfixturevalue(name) for name in names})
 
-    return run
+    is_open = module.startswith("test_open_")
+    return pytest.mark.xfail(is_open, reason="docs/reference/known-issues.md", strict=True)(run)
 
 
 def pytest_pycollect_makemodule(module_path: Path, parent: pytest.Collector) -> pytest.Module | None:
