@@ -41,7 +41,10 @@ bool Searcher::turn_is_full() {
 template <class Work, class... More>
 Task<Status> Searcher::in_steps(const SearchRequest& request, const Predicate& read, SearchReply& reply,
                                 FunctionRef<Status()> check, More... more) {
-  if (turn_is_full()) co_await give_way(env_);
+  if (turn_is_full()) {
+    co_await give_way(env_);
+    CO_TRY(check());
+  }
   Evaluator evaluator(env_, 2 * request.limit, std::max(request.widest(), PatientRead::kUsualBytes));
   const Sought sought = Indexes(state_.store()).sought_by(request.query.collection, read.filter());
   for (Work work(request, read, reply, sought, more...);;) {
