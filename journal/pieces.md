@@ -47,6 +47,8 @@ A join spreads or drops a fix of one source, whichever way it is merged, so that
 - That two lines share a stretch only if an edge of one lies on the other. Lines of two vertices that overlap in part have no such edge. The simulator found a fix that missed a joined road for that reason, within 100 seeds.
   An independent tester (a model) then found the same in the rule itself, and a road of two vertices whose cut was snapped aside. Hence the cutting of edges, and "fills the gap".
 - That a revert may leave out what is as before. A piece that has been joined to its neighbour is absent, as before the split, yet restoring the road doubled its ground. The simulator found that too.
+- That a neighbour which "mine" brings back from a join is just as the client holds it. That dropped their fix of the joined road, so a checkout or an import now shows the server that feature and asks again.
+  An import also sent its own fix of the neighbour first, which spread over the join. With `--overwrite`, a file's other edits now wait for its splits. An independent tester (a model) found both.
 - That two equal joins agree. Each may have kept another source's value.
 
 ## What is open

@@ -325,3 +325,14 @@ def test_undoing_a_shape_does_not_double_a_road_that_was_split_since(own_map, pa
     page.click("#commit", then="Clashes: 1")
     land(page, "mine")
     assert [span[:2] for span in roads(own_map)] == [(9.515, 9.525)]
+
+
+def test_a_moved_part_goes_with_its_line_in_another_browser(own_map, road, workspace, page):
+    split(page)
+    page.browser.execute_script("localStorage.removeItem('splits')")
+    (part,) = set(workspace.ids("roads", track="false")) - {road}
+    workspace.commit(reshape(part, ABOVE, THERE))
+    own_map.commit(delete("roads", road))
+    page.click("#commit", then="Clashes: 1")
+    land(page, "theirs")
+    assert own_map.ids("roads") == []

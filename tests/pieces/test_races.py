@@ -158,6 +158,24 @@ def test_my_split_of_what_they_have_joined_brings_its_neighbour_back(track, them
     assert track.state() == [(0, 3, 50), (3, 5, 50), (5, 8, 50)]
 
 
+@every_way
+@pytest.mark.parametrize("joined", [(0, 3), (3, 0)])
+@pytest.mark.parametrize("fixer", ["me", "them", "both"])
+def test_a_neighbour_that_comes_back_has_both_sides_fixes(track, them, way, tmp_path, joined, fixer):
+    them.split(3)
+    me = way(track, tmp_path)
+    me.split(5, start=3)
+    them.join(*joined)
+    (them if fixer == "them" else me).fix(speed=30)
+    if fixer == "both":
+        them.fix(name="Side")
+    assert "/geometry" in me.land()
+    assert not me.land("mine")
+    others = 30 if fixer == "them" else 50
+    assert track.state() == [(0, 3, 30), (3, 5, others), (5, 8, others)]
+    assert {name for *_, name in track.state("name")} == {"Side" if fixer == "both" else "Main"}
+
+
 def test_a_join_that_is_split_elsewhere_in_the_same_change_is_tied(track, them, tmp_path):
     them.split(3)
     me, colleague = InWorkspace(track), InCheckout(track, tmp_path)

@@ -219,12 +219,16 @@ class Import {
   }
 
   Status survey_edits(boost::asio::io_context& io, Client& client) {
+    uint64_t last = 0;
     const auto survey = [&](uint64_t number, Feature feature, BytesView text) {
+      last = number;
       edits_->survey(number, feature, text);
     };
     visit_features(*first_chunk_, survey);
     TRY(visit_later_features(survey));
     TRY(edits_->end_survey(logbook_->opened()));
+    for (uint64_t number = 0; number <= last && !has_splits_; ++number)
+      has_splits_ = edits_->splits().split_of(number).has_value();
     return block_on(io, follow_absences(*edits_, client, options_.collection));
   }
 
@@ -368,11 +372,16 @@ class Import {
       }
       if (!broken_splits_.contains(split)) whole.push_back(std::move(records));
     }
-    if (whole.empty()) return Done{};
-    return Loader(
-               cluster_, options_.collection, on_refusal, [&](uint64_t count) { progress_.add(count, 1); },
-               load_mode())
-        .store_splits(whole);
+    if (whole.empty() && after_splits_.empty()) return Done{};
+    Loader loader(
+        cluster_, options_.collection, on_refusal, [&](uint64_t count) { progress_.add(count, 1); },
+        load_mode());
+    TRY(loader.store_splits(whole));
+    if (after_splits_.empty()) return Done{};
+    std::ranges::sort(after_splits_, {}, &LoadRecord::number);
+    uint64_t content = 0;
+    for (const LoadRecord& record : after_splits_) content = hash64(record.feature, content);
+    return loader.store(fmt::format("{}-after-{:x}", logbook_->name(), content), std::move(after_splits_));
   }
 
   Status load_chunks() {
@@ -457,6 +466,12 @@ class Import {
       const Status added = add_record(record.number, chunk.text_of(record), records);
       if (!added) TRY(refuse(record.number, added.error()));
       const std::optional<uint64_t> split = edits_ ? edits_->splits().split_of(record.number) : std::nullopt;
+      if (!split && has_splits_ && options_.overwrite && records.size() > earlier) {
+        if (!records.back().origin || !records.back().origin->version) continue;
+        const std::scoped_lock lock(mutex_);
+        after_splits_.push_back(std::move(records.back()));
+        records.pop_back();
+      }
       if (!split) continue;
       const std::scoped_lock lock(mutex_);
       if (!added) broken_splits_.insert(*split);
@@ -535,7 +550,7 @@ class Import {
   CollectionShape collection_;
   std::string workspace_ = options_.workspace;
   ClientOptions cluster_;
-  bool is_one_batch_ = false;
+  bool is_one_batch_ = false, has_splits_ = false;
   std::optional<Logbook> logbook_;
   Procession admission_, procession_;  // To the logbook, and to the cluster.
   LateUpserts late_;
@@ -554,6 +569,8 @@ class Import {
   uint64_t chunks_read_ = 0;
   std::map<uint64_t, std::vector<LoadRecord>> splits_;  // They wait until all their records have been read.
   std::set<uint64_t> broken_splits_;
+  // A split that wins undoes a colleague's join. An edit that went before it would spread over that join.
+  std::vector<LoadRecord> after_splits_;
 
   // The first chunks are parsed meanwhile. It needs no guard, and comes last so that it ends first.
   std::shared_future<void> shards_ready_;

@@ -9,6 +9,11 @@
 #include "map/feature/json.h"
 
 namespace varde {
+namespace {
+
+std::string etag_json(Timestamp version) { return fmt::format(R"("\"{:016x}\"")", raw(version)); }
+
+}  // namespace
 
 void SplitFinder::survey(uint64_t number, std::optional<Feature> exported, Feature in_file) {
   if (!moves_ground(exported, in_file)) return;
@@ -53,7 +58,7 @@ SyncedEdits::SyncedEdits(std::string collection, std::span<const LoadRecord> rec
             : json::quote(format_id(record.new_id != FeatureId{} ? record.new_id : mine.id()));
     const bool has_base = record.origin && record.origin->feature && record.origin->version;
     const Bytes& own = own_[name_of_client_id(id)] = to_geojson(mine);
-    set(id, has_base ? fmt::format(R"("\"{:016x}\"")", raw(*record.origin->version)) : "",
+    set(id, has_base ? etag_json(*record.origin->version) : "",
         has_base ? to_geojson(Feature(*record.origin->feature)) : "", own);
   }
 }
@@ -85,34 +90,46 @@ Result<SyncedEdits::Clashes> SyncedEdits::overrule(BytesView refusal, const Expo
     return Error{Errc::invalid, "the cluster's 409 lists no conflicts"};
   Clashes clashes;
   std::set<std::string> places, pieces;
-  const auto answer = [&](simdjson::dom::element member) {
-    const auto text_of = [&](std::string_view key) {
-      return member[key].is_object() || member[key].is_string() ? simdjson::minify(member[key]) : "";
-    };
-    const std::string id = simdjson::minify(member["id"]);
-    const std::string name = name_of_client_id(id);
-    for (const FeatureId key : {id_for_name(name), parse_id(name).value_or(FeatureId{})}) {
-      const ExportBase::Entry* entry = base != nullptr ? base->find(key) : nullptr;
-      if (entry != nullptr && !entry->stored.empty())
-        own_.try_emplace(name, to_geojson(Feature(entry->stored)));
-    }
-    const auto own = own_.find(name);
-    const bool is_merged = member["merged"].error() == simdjson::SUCCESS;
-    clashes.is_answered &= is_merged || own != own_.end();
-    set(id, text_of("etag"), text_of("theirs"),
-        is_merged || own == own_.end() ? text_of("merged") : own->second);
-  };
+  std::vector<simdjson::dom::element> members;
   for (const simdjson::dom::element clash : listed) {
-    answer(clash);
+    members.push_back(clash);
     for (const std::string_view place : clash["contested"])
       places.emplace(place.empty() ? "the feature" : place);
     if (!clash["pieces"].is_array()) continue;
     clashes.has_pieces = true;
     for (const simdjson::dom::element piece : clash["pieces"]) {
-      answer(piece);
+      members.push_back(piece);
       if (piece["theirs"].is_object()) pieces.insert(simdjson::minify(piece["id"]));
     }
   }
+  const auto is_merged = [](simdjson::dom::element member) {
+    return member["merged"].error() == simdjson::SUCCESS;
+  };
+  // The cluster can give their fixes to a feature that comes back only once it has been shown that feature.
+  bool shows_more = false;
+  for (const simdjson::dom::element member : members) {
+    if (is_merged(member)) continue;
+    const std::string id = simdjson::minify(member["id"]);
+    const std::string name = name_of_client_id(id);
+    for (const FeatureId key : {id_for_name(name), parse_id(name).value_or(FeatureId{})}) {
+      const ExportBase::Entry* entry = base != nullptr ? base->find(key) : nullptr;
+      if (entry == nullptr || entry->stored.empty() || own_.contains(name)) continue;
+      const Bytes& own = own_[name] = to_geojson(Feature(entry->stored));
+      set(id, etag_json(entry->version), own, own);
+      shows_more = true;
+    }
+    clashes.is_answered &= own_.contains(name);
+  }
+  const auto answer = [&](simdjson::dom::element member) {
+    const auto text_of = [&](std::string_view key) {
+      return member[key].is_object() || member[key].is_string() ? simdjson::minify(member[key]) : "";
+    };
+    const std::string id = simdjson::minify(member["id"]);
+    const auto own = own_.find(name_of_client_id(id));
+    set(id, text_of("etag"), text_of("theirs"),
+        is_merged(member) || own == own_.end() ? text_of("merged") : own->second);
+  };
+  if (!shows_more) std::ranges::for_each(members, answer);
   clashes.description =
       fmt::format("both the file and the map have changed {} since the export", fmt::join(places, ", "));
   if (!pieces.empty())

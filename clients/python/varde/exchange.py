@@ -119,8 +119,8 @@ def _spell(edit: Edit, is_whole: bool) -> Json:
     return spelt
 
 
-def body_of(edits: Sequence[Edit]) -> str:
-    whole = _perhaps_cut(edits)
+def body_of(edits: Sequence[Edit], are_whole: bool = False) -> str:
+    whole = range(len(edits)) if are_whole else _perhaps_cut(edits)
     return to_json({"edits": [_spell(edit, place in whole) for place, edit in enumerate(edits)]})
 
 

@@ -317,11 +317,15 @@ class _Sync:
         return earlier if self._reviewers is None else earlier | {"reviewers": self._reviewers}
 
     def _other_clashes(self, edits: Sequence[Edit], unseen: list[Json]) -> list[Json]:
-        """So that all are listed at once. Edits that are withdrawn at their first try never land."""
+        """So that all are listed at once."""
         known = {(one["collection"], str(one["id"])) for one in unseen}
         others = [edit for edit in edits if edit[:2] not in known]
         if not 0 < len(others) <= _MOST_EDITS or _is_too_large(body := body_of(others)):
             return []
+        return self._clashes_of(body)
+
+    def _clashes_of(self, body: str) -> list[Json]:
+        """Edits that are withdrawn at their first try never land."""
         query = self._download.query() | {"withdraw": "true"}
         reply = self._send(body, "/sync", query, Tries(uuid.uuid4().hex), _tells_fate)
         return list(reply.json.get("conflicts", ()))
@@ -392,13 +396,24 @@ class _Sync:
             layers = self._ledger.layers()
             return {name: layers[name[0]].unchanged(name[1]) for name in names}
 
+    def _merged_in_full(self, clash: Json, edits: Mapping[tuple[str, str], Edit]) -> Json:
+        """The cluster gives their fixes to a feature that comes back only once it has been shown that one."""
+        members = (clash, *clash.get("pieces", ()))
+        if len(members) == 1 or all("merged" in one for one in members):
+            return clash
+        known = [edits.get((clash["collection"], str(one["id"]))) for one in members]
+        body = body_of([edit for edit in known if edit and (edit.base or edit.mine)], are_whole=True)
+        again = (one for one in self._clashes_of(body) if one["id"] == clash["id"] and "pieces" in one)
+        return next(again, clash)
+
     def _answer_clashes(self, batch: Sequence[Edit], problem: Json, after: str = "") -> None:
         edits = {(edit.collection, edit.name): edit for edit in batch}
         answered: list[tuple[Edit, Json, Json | None, bool]] = []  # As Layer.answer() takes them.
         edits |= (unedited := self._unedited_pieces(problem["conflicts"], edits))
+        clashes = [self._merged_in_full(one, edits) for one in problem["conflicts"]]
         left, listed, dropped = [], {}, set()
         meant, causes = self._ledger.copies.answers(), set()
-        for one in problem["conflicts"]:
+        for one in clashes:
             key = one["collection"], str(one["id"])
             if key not in edits:  # It has been answered as a piece of another.
                 continue
@@ -419,6 +434,10 @@ class _Sync:
                 keep = "merge"
             if keep not in ("merge", "mine", "theirs"):
                 raise ValueError(f'an answer is "merge", "mine" or "theirs", not {keep!r}')
+            is_blind = any("merged" not in members[name] and edits[name].base for name in sides)
+            if keep == "mine" and "pieces" in one and is_blind:
+                keep = "merge"
+                causes.add('"mine" could lose their changes to the pieces: sync again, or answer "theirs"')
             if keep == "merge":
                 left.append(clash)
                 listed[label] = shown
