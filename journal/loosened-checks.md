@@ -156,7 +156,10 @@ Three more set-ups raced on a crowded machine, and no tester has checked their c
 
 ## Changes for 0.6.0
 
-No tester has checked these.
+An independent tester (a model) read the changes of tests up to the first records under faults, and found the first item as strict as before.
 
 - `test_writes_to_a_shard_that_has_just_been_paused_*` is now `OpenStrandedWrites.LeaveMemoryToOtherShards`, in the simulator. It has the same nodes, memory, writers, sizes and demands, and one try instead of eight.
 - `Page.choose` looks its option up again if the map page has replaced it before the click. No assertion has changed.
+- **Weaker:** `OneNewNodeAmongManyTakesItsShare` allows 420 copies in place of 300, since [keeping teams apart](spreading.md#the-layout) takes 409.
+- **No longer tested:** a real program of a release before 0.5.0 being refused, which the simulator now plays, and the map page's delayed first rebase, which went with the page's own merging of splits.
+- The strict expected failure of a part that was split off in another browser now passes, and is an ordinary test. No tester has checked that.

@@ -73,3 +73,22 @@ Grants had three ways to be renewed: by a follower's request for each shard, by 
 
 **With stated loads, fair shares, the catalogue's quicker openings and no starved generator, is three times the day inside the gates? If not, at what load is it, and what breaks first?**
 Whether loads that are heard late make searches swing between replicas shows only with hundreds of callers and machines that really run short of time.
+
+**The visit could not say** ([the table](where-the-time-goes.md#with-stated-loads-fair-shares-and-the-new-block-cache)). The machines' hosts took two to five times as much as before, and even the floor collapsed.
+
+So we ran one seed with routing by load, and without it (`kHarmlessLoad` at 100). With it, the mean search at the median node took 24 ms against 32, and 17% fewer requests were sent again. An operation cost 1.5% more, and twice as many failed.
+That is one pair, in which the first had an older map and a dead node, so it shows no more than that the rule does not swing or collapse. **Its gain is not established.** With the median machine 82% busy, there was little room to send searches to.
+We kept it, since it acts only on a leader that is over 60% busy and busier than its followers.
+
+What went wrong:
+
+- **The audition did not help.** A host that takes nothing from a generator in one minute takes half in the next, and 26 generators had less to spare than 50. Generators should instead take over each other's load, or each should be judged by itself.
+- **Our first attempt at the pair was void.** We tried to patch a header's name in the program, and the compiler had left no such string.
+- **We raised the load from rest each time,** so every run measures its own start too.
+
+## What stands in the way
+
+1. **Packets.** A host exchanges about 1,200 to 1,800 a second with peers, at least as many as the floor does with its clients, and the finer layout adds to them. Readers that hold a run of adjoining shards would spread a town *and* answer across its borders, which finer cuts cannot. Try them with 32 shards to a place before cutting finer still.
+2. **Villages,** which have 42 hosts. They need those readers too.
+3. **Relief by copies,** which falls on machines that are already short of time.
+4. The Python client learns no loads and sends nothing to followers. Searches without a token still ask for grants shard by shard.

@@ -118,3 +118,37 @@ The map loaded in 63 s. Half of the machines were done after 61 s, 90% after 62.
 | Over 90% | 1 | 26 to 29 | 540 to 590 | 3,560 to 4,100 | 9 to 20 | 23 |
 
 So **the last were slower machines more often than busier ones,** and they were also sending copies, which the planner had ordered to relieve them. Followers answered only 2% of searches.
+
+## With stated loads, fair shares and the new block cache
+
+`c36ec69d`, on another 450 machines with the same map. Their hosts took far more of their time, and took more as the visit went on, so **these columns cannot be compared with the last table,** and the first three hardly with each other.
+The floor at three days had generators that were 8 s late, so **no run here passes or misses the gates.** At one day its search p99 was 47 ms, where the last visit's was 25.
+One run of each, in this order, after a warm-up of 40 s. No answer was wrong among the 145,818 that were checked in the first two runs of Varde and the last; we did not keep the third's count. The visit cost 265 core-hours.
+
+| | Floor, 3 days | 3 days | 2 days | 3 days, again | The same seed on a new map, without routing by load |
+| --- | --: | --: | --: | --: | --: |
+| Seconds; generators | 15; 26 | 125; 26 | 65; 26 | 60; 46 | 60; 46 |
+| Generators were late at p99 by, s | 8.2 | 10.1 | 0.04 | 2.9 | 6.2 |
+| Operations failed | | 256,525, all but one never started | 11,391 | 2,312 | 1,212 |
+| Requests sent again, % of operations | | 3.9 | **6.9** | 5.8 | 7.0 |
+| Search p50; p99, ms | 4; 10,355 | 9; 11,010 | 7; **14,680** | 15; 8,520 | 21; 10,879 |
+| Fix p50; p99, ms | 8; 11,010 | 38; 11,272 | 31; 18,350 | 63; 7,209 | 72; 8,913 |
+| Computing, % of the median machine | 1 | 17 | 15 | 18 | 18 |
+| Sending | 22 | 43 | 41 | 47 | 47 |
+| Disk | 0 | 1 | 1 | 1 | 1 |
+| Taken by its host: the median; 90% | 7; 37 | 8; 26 | 8; 27 | 16; 30 | 15; 38 |
+| Idle, waiting for requests | 68 | 29 | 32 | 17 | 18 |
+| Machine time for an operation, µs | 509, **the limit** | 1,355 | | 1,456 | 1,434 |
+| Mean search at its node, ms: the median machine; 90%; the last | | 5.8; 28; 211 | 49; 346; 1,970 | 24; 120; 579 | 32; 139; 891 |
+| Mean write, likewise | | 26; 76; 644 | 59; 438; 6,891 | 48; 159; 1,039 | 48; 192; 2,210 |
+| Searches a second at the median follower | | 74 | 65 | 107 | 75 |
+| The most asked machine over the mean | | 2.3 to 3.4 | | 2.1 to 2.9 | 2.2 to 3.2 |
+| Machines saturated, in every fifth second | | 0 to 85 | | 38 to 117 | 47 to 103 |
+
+The map loaded in 69 s. Half of the machines were done after 66 s, and 90% after 68.
+
+- **The median machine is now what is short.** At three days it has under a third to spare, and a host that takes a quarter of a machine saturates it. That is 2.7 to 2.9 times the limit, and over two thirds of it is sending. Spreading cannot mend that: it needs fewer packets.
+- **The last were again slower machines.** In the first run the hosts of the slowest tenth took 19% against 8, and those machines had fewer requests than the median.
+- **Two days did worse than three, from generators that were on time.** There were 94,000 conflicts, shards without leaders, and a median machine that mostly waited for others. We did not find the cause. It may be a village among the busiest towns, or the 9,000 long edits that the run before had left.
+- **One node crashed** near the end of that run, from [a bug of 0.5.0](bugs/search-of-a-replica-that-had-gone.md). It stayed down in the next.
+- **Every run begins behind,** after 9,000 long edits have opened in its warm-up.

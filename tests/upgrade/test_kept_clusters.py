@@ -236,8 +236,9 @@ def test_a_kept_cluster_survives_the_loss_of_each_node_and_another_crash(reopene
 
 @pytest.mark.parametrize("release", ["0.1.0.tar.xz"])
 def test_a_commit_that_recorded_no_authors_is_not_reverted_in_part(reopened, expected):
-    commit = expected["retries"][-2]["result"]["commit"]
-    Service(reopened.url).post(f"/commits/{commit}/revert", status=410)
+    landing = next(retry for retry in expected["retries"] if retry["path"].endswith("/commit"))
+    for retry in (expected["retries"][-2], landing):
+        Service(reopened.url).post(f"/commits/{retry['result']['commit']}/revert", status=410)
 
 
 @every_release

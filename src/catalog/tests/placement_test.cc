@@ -258,7 +258,7 @@ TEST_F(PlacementTest, OneNewNodeAmongManyTakesItsShare) {
   settle();
   add_nodes(1);
   // Its neighbours give, and are refilled by theirs. Keeping teams apart takes some more.
-  EXPECT_LE(settle(), 450);
+  EXPECT_LE(settle(), 420);
   EXPECT_GE(replicas().first, 85);
 }
 
