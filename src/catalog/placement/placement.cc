@@ -510,10 +510,9 @@ class Planner {
   // As the pieces of a town are when it has just been cut, or when the cluster was smaller. They are of no
   // use until they have spread.
   [[nodiscard]] bool is_huddled(const Shard& shard) const {
-    const std::span near = around(shard, std::min(span_ / 3, kFurthestHuddle));
-    if (!apart_) return std::ranges::count(near, shard.leader, &Shard::leader) > 3;
+    if (!apart_) return std::ranges::count(around(shard, span_ / 3), shard.leader, &Shard::leader) > 3;
     ptrdiff_t shared = -std::ssize(shard.team);
-    for (const Shard& other : near)
+    for (const Shard& other : around(shard, kFurthestHuddle))
       shared += std::ranges::count_if(other.team, [&](const Seat* seat) { return has(shard.team, seat); });
     return shared >= std::ssize(shard.team);
   }

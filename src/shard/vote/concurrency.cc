@@ -17,7 +17,7 @@ constexpr Duration kFarthestBack = 1s;  // How far into the past a commit may go
 Concurrency::Concurrency(ShardState& state, ClusterClock& clock, WaitQueue& waiters, Instant now)
     : state_(state), clock_(clock), waiters_(waiters) {
   // No earlier lock was above the logged ceiling, the newest commit, or the clock as replication has set it.
-  if (enforced("floor-above-commits")) clock.observe(ledger().newest);
+  clock.observe(ledger().newest);
   if (enforced("new-leader-floor")) lock_all(std::max(ledger().ceiling, clock.now()));
   take_over_holds(now);
   for (const auto& [txn, part] : ledger().prepared) {
