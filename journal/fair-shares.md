@@ -67,3 +67,18 @@ So the limit softens a collapse and does not end it, and the first row may be a 
 
 `Saturated.EverywhereNoNodeIsTakenForDead` puts 15,000 clients on five slow nodes, and no node falls silent. Nothing was changed for that, since no run reproduced a lost leader.
 Two ways remain by reading: a turn has no bound on the input that it takes from hundreds of links, and only replication's messages count as signs of life.
+
+## On a quiet machine
+
+0.5.0 and `4aa245b3` in turn, three times each, on 32 cores. Many other changes lie between them, and both used the new generator.
+
+| | 0.5.0 | Now |
+| --- | --- | --- |
+| The mix on three nodes, operations a CPU-second | 11,298; 11,826; 11,384 | 11,773; 11,885; 9,992, when the machine's host took most |
+| Syncs completed at three times the peak, % of the peak | 29; 96; 49 | 106; 80; 139 |
+| ... with 256 syncs at once in place of four, on the new build, in six runs | | 21 to 85 |
+| The disaster: search p99 in its area, s | 24.6; 22.3; 19.1 | 11.8; 7.7; 20.4 |
+| ... fix p99, s | 14.9; 11.1; 9.2 | 7.8; 4.4; 14.0 |
+| ... bad seconds elsewhere, of 30 | 28; 30; 30 | 11; 8; 18 |
+
+So four at a time is no regression. The disaster still misses all three targets, and the rig slowed the new build less, by 4.9 to 5.8 times against 6.0 to 6.6, which favours it.

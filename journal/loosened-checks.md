@@ -161,6 +161,11 @@ An independent tester (a model) read the changes of tests up to the first record
 - `test_writes_to_a_shard_that_has_just_been_paused_*` is now `OpenStrandedWrites.LeaveMemoryToOtherShards`, in the simulator. It has the same nodes, memory, writers, sizes and demands, and one try instead of eight.
 - `Page.choose` looks its option up again if the map page has replaced it before the click. No assertion has changed.
 - **Weaker:** `OneNewNodeAmongManyTakesItsShare` allows 420 copies in place of 300, since [keeping teams apart](spreading.md#the-layout) takes 409.
+- Five older tests met splits and joins or the new cache, and no tester has checked their changes.
+  - The model of checkouts and exports now lays a fix over pieces, and expects a clash where one meets a join. It has been run only with its usual seed.
+  - `test_a_feature_that_a_rebase_brings_back_needs_room` deletes and adds in two commits, since in one the new parcel is a piece. A new test has that case.
+  - **Weaker:** Keep theirs used to leave a part whose last height differed by 5. By the documented rule that is now a piece, so the test raises the part by 14.
+  - `test_a_withdrawn_key_ends_while_a_lone_nodes_reads_hang` searches 16 places, since searches of one now share a read.
 - `floor-above-commits` can no longer be switched off. Only format 3 needed it, which no node now serves in, and 400 seeds did not notice its absence. A new leader still starts above the newest commit. No tester has checked that.
 - **No longer tested:** a real program of a release before 0.5.0 being refused, which the simulator now plays, and the map page's delayed first rebase, which went with the page's own merging of splits.
 - The strict expected failure of a part that was split off in another browser now passes, and is an ordinary test. No tester has checked that.

@@ -53,7 +53,7 @@ On a map that fits in memory, three nodes did 3,169, 2,957 and 3,403 operations 
 
 ## Direct reads or the page cache
 
-The branch `direct-reads` submits a fetch's reads together, past the page cache. One run each, before the changes in the shard:
+The commit `e23ada5f` submits a fetch's reads together, past the page cache. One run each, before the changes in the shard:
 
 | | Heavy: page cache | Direct | Lean: page cache | Direct |
 | --- | --: | --: | --: | --: |

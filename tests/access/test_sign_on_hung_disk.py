@@ -2,6 +2,7 @@
 
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
+from itertools import cycle, islice
 from secrets import token_hex
 
 from cluster import ROOT, wait_until
@@ -38,10 +39,15 @@ def test_a_withdrawn_key_ends_while_a_lone_nodes_reads_hang(make_cluster, tmp_pa
             return staff.bearer(token).call("GET", path, None).status_code
 
         def all_threads_hang():
-            list(pool.map(status, [old] * READING_THREADS, [search] * READING_THREADS))
+            places = [f"{search}?bbox={x},59,{x},61" for x in islice(unread, READING_THREADS)]
+            list(pool.map(status, [old] * READING_THREADS, places))
             return node.log.read_text().count("a read hangs") >= READING_THREADS
 
         wait_until(lambda: status(old) == 200)
+        # Searches share the read of a block, so each asks for another leaf, beneath branches that are cached.
+        for x in range(30):
+            assert status(old, f"{search}?bbox={x}.05,59,{x}.05,61") == 200
+        unread = cycle(x + 0.5 for x in range(30))
         hang.touch()
         try:
             wait_until(all_threads_hang, 60)

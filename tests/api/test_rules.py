@@ -315,9 +315,20 @@ def test_a_feature_that_a_rebase_brings_back_needs_room(live: Service, parcels: 
     (parcel,) = live.add(parcels, square(0, 0))
     edit = live.workspace()
     edit.commit(update(parcels, parcel, owner="Kari"))
-    live.commit(delete(parcels, parcel), insert(parcels, square(0, 0)))
+    live.commit(delete(parcels, parcel))
+    live.add(parcels, square(0, 0))
     edit.post("/rebase", {"upTo": edit.get("/conflicts")["upTo"], "others": "mine"})
     assert broken(edit.post("/commit", status=422)) == [("noOverlap", "geometry")]
+
+
+def test_a_fix_of_a_parcel_that_was_replaced_leaves_one_parcel(live: Service, parcels: str) -> None:
+    (parcel,) = live.add(parcels, square(0, 0))
+    edit = live.workspace()
+    edit.commit(update(parcels, parcel, owner="Kari"))
+    live.commit(delete(parcels, parcel), insert(parcels, square(0, 0)))
+    edit.post("/rebase", {"upTo": edit.get("/conflicts")["upTo"], "others": "mine"})
+    edit.post("/commit")
+    assert [one["properties"]["owner"] for one in live.features(parcels)] == ["Kari"]
 
 
 def test_an_undo_needs_room_too(live: Service, parcels: str) -> None:

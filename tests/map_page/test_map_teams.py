@@ -234,16 +234,17 @@ def test_keep_theirs_leaves_a_piece_of_a_co_editors_line(client, sign_in, page, 
     assert paths_after_keeping_theirs(page, ola, road) == [[second, YONDER, THERE]]
 
 
-@pytest.mark.parametrize("last_height", [20, 25])
-def test_keep_theirs_leaves_a_part_with_heights_of_its_own(client, sign_in, page, shared_road, last_height):
+@pytest.mark.parametrize("rise", [0, 14])
+def test_keep_theirs_leaves_a_line_that_runs_well_above_the_road(client, sign_in, page, shared_road, rise):
     workspace, road = shared_road((*HERE, 10), (*YONDER, 20))
     kari, ola = client("kari", workspace), client("ola", workspace)
-    first, second, last = (9.518, HERE[1], 13), (9.522, HERE[1], 17), (*YONDER, last_height)
+    first, second, last = (9.518, HERE[1], 13), (9.522, HERE[1], 17), (*YONDER, 20 + rise)
+    start = (*second[:2], 17 + rise)
     kari.commit(reshaping(kari, road, (*HERE, 10), first))
-    ola.add("roads", line(first, second, name="Main"), line(second, last, name="Main"))
+    ola.add("roads", line(first, second, name="Main"), line(start, last, name="Main"))
     sign_in("kari", workspace)
     page.wait_for("#shown", "3 features")
-    assert paths_after_keeping_theirs(page, ola, road) == ([] if last_height == 20 else [[second, last]])
+    assert paths_after_keeping_theirs(page, ola, road) == ([[start, last]] if rise else [])
 
 
 def test_a_flat_copy_of_a_line_with_heights_goes(client, sign_in, page, shared_road):

@@ -41,7 +41,7 @@ class Checkout(World):
         for _ in range(self.random.randrange(3)):
             is_killed(tablet, self.random.randrange(9), answer)
         tablet.sync(answer)
-        assert asked == clashes, self.log
+        assert asked == clashes, str(self.log)
         self.check_map()
         self.take_map()
 

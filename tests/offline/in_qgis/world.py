@@ -1,7 +1,8 @@
 """A user of QGIS, a colleague on the map, and a model that knows only what each of them did.
 
 Every value that they enter is new, so a field that both have set must clash, and any other must end as its
-one author left it. A feature is its properties and its "shape".
+one author left it. That reaches the pieces of a split too, and a fix that meets a join must clash.
+A feature is its properties and its "shape".
 """
 
 import itertools
@@ -43,6 +44,8 @@ class World:
         self.log: list[Any] = []
         self.is_export = False
         self.drawn: set[float] = set()  # The x of each cut.
+        self.sources: dict[str, str] = {}  # Of each piece.
+        self.joined: dict[str, str] = {}  # What each feature has gone into.
         self.columns = list("abcd")
         self.frozen: set[str] = set()  # The user edits none of these.
         self.acts = ["edit"] * 3 + ["move", "delete", "copy", "split", "merge"]
@@ -105,10 +108,12 @@ class World:
             cut = kept[-1 if is_first else 0]
             parts = [[shape[0], cut], [cut, *shape[1:]]]
             self.drawn.add(cut[0])
+            self.sources[new] = name if name in self.given else self.sources.get(name, name)
             row["shape"], self.file[new] = parts[not is_first], self.copy_of(row) | {"shape": parts[is_first]}
         elif act == "merge":
             self.do(act, name, other)
             row["shape"] = shape + self.file.pop(other)["shape"]
+            self.joined[other] = name
         elif act == "drop_column" and len(self.columns) > 2:
             self.do(act, key)
             self.columns.remove(key)
@@ -137,10 +142,26 @@ class World:
                 is_clash, mine = any(theirs.get(key) != base.get(key) for key in changes), theirs | changes
             else:
                 is_clash = theirs not in (base, mine)
+            if mine and not base:
+                mine = mine | self.fixes_for(name)
             if is_clash:
                 clashes.add(name)
             result[name] = theirs if is_clash and not mine_wins else deepcopy(mine)
+        for gone, name in self.joined.items():
+            both = {gone, name}
+            if self.is_export or not both <= self.given.keys() & self.map.keys() or gone in self.file:
+                continue
+            if any(self.map[one] != self.given[one] for one in both):
+                clashes = clashes - both | {name}
+                result |= {one: deepcopy((self.file if mine_wins else self.map).get(one, {})) for one in both}
         return {name: feature for name, feature in result.items() if feature}, clashes
+
+    def fixes_for(self, piece: str) -> Json:
+        """What the colleague has changed in its source, where it still has the old value."""
+        source = self.sources.get(piece, piece)
+        base, theirs = self.given.get(source, {}), self.map.get(source, {})
+        changed = [key for key in "abcd" if key in theirs and theirs[key] != base.get(key)]
+        return {key: theirs[key] for key in changed if self.file[piece].get(key) == base.get(key)}
 
     def play(self) -> None:
         for act, most in ((self.colleague_acts, 4), (self.user_acts, 6)):
