@@ -1,12 +1,17 @@
 #include "runtime/disk/posix_disk.h"
 
 #include <fcntl.h>
+#include <linux/aio_abi.h>
 #include <sys/stat.h>
+#include <sys/syscall.h>
 #include <sys/statvfs.h>
 #include <sys/uio.h>
 
 #include <algorithm>
 #include <atomic>
+#include <cstring>
+#include <deque>
+#include <mutex>
 
 #include "runtime/disk/direct_writer.h"
 
@@ -14,6 +19,55 @@ namespace varde {
 namespace {
 
 namespace fs = std::filesystem;
+
+// An experiment, with VARDE_DIRECT_READS set: the tries of a reading thread only queue their reads, and its
+// first wait submits them together, past the page cache. It handles no errors.
+const bool kDirect = getenv("VARDE_DIRECT_READS") != nullptr;
+
+class Batch {
+ public:
+  static Batch* of_this_thread() {
+    thread_local const std::unique_ptr<Batch> batch = [] {
+      std::array<char, 16> name{};
+      pthread_getname_np(pthread_self(), name.data(), name.size());
+      return std::string_view(name.data()) == "read" ? std::make_unique<Batch>() : nullptr;
+    }();
+    return batch.get();
+  }
+  Batch() { VARDE_CHECK(syscall(SYS_io_setup, kMost, &context_) == 0); }
+
+  void add(int fd, uint64_t offset, size_t size) {
+    if (taken_ == count_) count_ = taken_ = sent_ = used_ = 0;
+    const uint64_t first = offset / 512 * 512, bytes = (offset + size - first + 511) / 512 * 512;
+    if (count_ == kMost || used_ + bytes > kBytes) return;
+    wanted_[count_] = {offset, false};
+    blocks_[count_] = {.aio_data = count_, .aio_lio_opcode = IOCB_CMD_PREAD, .aio_fildes = uint32_t(fd),
+                       .aio_buf = uint64_t(buffer_ + used_), .aio_nbytes = bytes, .aio_offset = int64_t(first)};
+    pointers_[count_] = &blocks_[count_];
+    ++count_;
+    used_ += bytes;
+  }
+  bool take(int fd, uint64_t offset, char* into, size_t size) {
+    if (taken_ == count_ || wanted_[taken_].first != offset || blocks_[taken_].aio_fildes != uint32_t(fd)) return false;
+    while (sent_ < count_) sent_ += syscall(SYS_io_submit, context_, count_ - sent_, &pointers_[sent_]);
+    std::array<io_event, kMost> events;
+    while (!wanted_[taken_].second) {
+      const long got = syscall(SYS_io_getevents, context_, 1, kMost, events.data(), nullptr);
+      for (long i = 0; i < got; ++i) wanted_[events[i].data].second = true;
+    }
+    std::memcpy(into, reinterpret_cast<char*>(blocks_[taken_++].aio_buf) + offset % 512, size);
+    return true;
+  }
+
+ private:
+  static constexpr size_t kMost = 128, kBytes = 2 << 20;
+  aio_context_t context_ = 0;
+  char* buffer_ = static_cast<char*>(aligned_alloc(4096, kBytes));
+  std::array<iocb, kMost> blocks_;
+  std::array<iocb*, kMost> pointers_;
+  std::array<std::pair<uint64_t, bool>, kMost> wanted_;
+  size_t count_ = 0, sent_ = 0, taken_ = 0, used_ = 0;
+};
 
 class PosixFile final : public File {
  public:
@@ -26,6 +80,8 @@ class PosixFile final : public File {
   [[nodiscard]] uint64_t size() const override { return size_; }
 
   Status read(uint64_t offset, char* into, size_t size) const override {
+    if (Batch* batch = kDirect ? Batch::of_this_thread() : nullptr; batch && batch->take(direct_fd_.get(), offset, into, size))
+      return Done{};
     if (last_read_end_.exchange(offset + size, std::memory_order_relaxed) == offset)
       advise(POSIX_FADV_NORMAL);
     for (size_t done = 0; done < size;) {
@@ -39,6 +95,11 @@ class PosixFile final : public File {
   }
 
   bool read_if_cached(uint64_t offset, char* into, size_t size) const override {
+    if (Batch* batch = kDirect ? Batch::of_this_thread() : nullptr) {
+      std::call_once(opened_, [&] { direct_fd_ = Fd(::open(path_.c_str(), O_RDONLY | O_DIRECT | O_CLOEXEC)); });
+      batch->add(direct_fd_.get(), offset, size);
+      return false;
+    }
     advise(POSIX_FADV_RANDOM);
     const iovec buffer{into, size};
     const ssize_t got = preadv2(fd_.get(), &buffer, 1, off_t(offset), RWF_NOWAIT);
@@ -102,6 +163,8 @@ class PosixFile final : public File {
   }
 
   Fd fd_;
+  mutable Fd direct_fd_;
+  mutable std::once_flag opened_;
   mutable std::atomic<int> advice_ = POSIX_FADV_NORMAL;
   mutable std::atomic<uint64_t> last_read_end_ = 0;
   std::string path_;
