@@ -1,5 +1,4 @@
 #include "base/codec.h"
-#include "base/rules.h"
 #include "replication/raft/core.h"
 
 namespace varde::raft {
@@ -406,7 +405,7 @@ void Core::tick(Leader& leader) {
 void Core::flush(Leader& leader) {
   // A lone voter is elected before its vote is durable. After a crash it could lead the same term again, and
   // a learner would take the first life's entries for the second's.
-  if (log_.members().voters.size() == 1 && durable_ < leader.term_start && enforced("durable-term")) return;
+  if (log_.members().voters.size() == 1 && durable_ < leader.term_start) return;
   if (leader.disks_changed && may_change_members()) record_disks();
   const size_t asked = leader.lavish_ticks > 0 ? leader.followers.size() : log_.members().majority() - 1;
   size_t needed = asked;

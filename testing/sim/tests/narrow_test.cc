@@ -348,7 +348,5 @@ TEST_F(NarrowAndUnreplicated, ALoneVoterForgetsThatItWasElected) {
   EXPECT_EQ(search(2, kValley).read.answer.size(), houses.size());
 }
 
-// From format 4 the last life waits a second for node 2's clock, and meanwhile gives up that learner.
-
 }  // namespace
 }  // namespace varde::sim

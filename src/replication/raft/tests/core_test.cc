@@ -262,6 +262,21 @@ TEST(Core, ALearnerDoesNotCountTowardsAMajority) {
   EXPECT_LT(s['a'].commit(), index);
 }
 
+// After a crash it could lead the same term again, with other entries.
+TEST(Core, ALoneVoterTellsItsLearnerNothingUntilItsTermIsDurable) {
+  Script s("a");
+  s.restart('a', {}, Log(kGenesis, {1, {host('a')}, {host('b')}}));
+  s['a'].trust();
+  s['a'].campaign();
+  ASSERT_TRUE(s['a'].leading());
+  const Effects first = s['a'].take_effects();
+  EXPECT_THAT(first.send, IsEmpty());
+  s['a'].tick();
+  EXPECT_THAT(s['a'].take_effects().send, IsEmpty());
+  s['a'].persisted(first.receipt.value());
+  EXPECT_THAT(s['a'].take_effects().send, testing::SizeIs(1));
+}
+
 TEST(Core, TwoVotersOnOneNodeCountOnceAndOnlyTogether) {
   Script s("abBc");
   s.elect('a', "ac");
