@@ -168,5 +168,6 @@ An independent tester (a model) read the changes of tests up to the first record
   - `test_a_withdrawn_key_ends_while_a_lone_nodes_reads_hang` searches 16 places, since searches of one now share a read.
 - `floor-above-commits` can no longer be switched off. Only format 3 needed it, which no node now serves in, and 400 seeds did not notice its absence. A new leader still starts above the newest commit. No tester has checked that.
 - `durable-term` likewise showed a wrong answer only in format 3. `Core.ALoneVoterTellsItsLearnerNothingUntilItsTermIsDurable` now tests the rule directly, and fails without it. No tester has checked that either.
+- The expected failure `test_a_deletion_comes_in_although_qgis_keeps_a_descriptor_for_writing` once passed, so it now holds such a descriptor itself. No tester has checked that.
 - **No longer tested:** a real program of a release before 0.5.0 being refused, which the simulator now plays, and the map page's delayed first rebase, which went with the page's own merging of splits.
 - The strict expected failure of a part that was split off in another browser now passes, and is an ordinary test. No tester has checked that.

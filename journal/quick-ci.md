@@ -47,3 +47,9 @@ could take longer than that on crowded cores. A batch now ends at a quarter of a
 Alone it took 29 s, against 26 before, in one run each.
 
 The tests of torn features still take another cluster if a bystander notices their old image, about once in 150 runs. They run `varde admin rescue` on a real folder, which the simulator cannot, and they have five tries.
+
+## A whole run
+
+With every build already made, a run on 32 idle cores took about 13 minutes: 262 s for clang-tidy beside the mutations, and then 441 s for the Python tests beside the simulator. A run from cold caches has not been timed.
+
+The first whole runs showed what samples had not. Two mutations could be caught only in format 3, and each then searched 20,000 seeds ([loosened-checks.md](loosened-checks.md#changes-for-060)). Rules that few ordinary seeds reach now get seeds with an archive or with pieces.

@@ -13,8 +13,12 @@ pytestmark = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a kno
 
 @needs_qgis
 def test_a_deletion_comes_in_although_qgis_keeps_a_descriptor_for_writing(live, roads, tmp_path):
-    script = "layer.commitChanges(); layer.reload(); wells.reload(); list(wells.getFeatures()); waiting()"
-    tablet = sync_beside_two_layers(live, roads, tmp_path / "d.gpkg", script)
+    path = tmp_path / "d.gpkg"
+    script = f"""
+layer.commitChanges(); layer.reload(); wells.reload(); list(wells.getFeatures())
+kept = open("{path}", "r+b")  # QGIS keeps one of its own only in most runs.
+waiting()"""
+    tablet = sync_beside_two_layers(live, roads, path, script)
     assert not tablet.sql("SELECT 1 FROM LAYER WHERE name = 'b'")
 
 
