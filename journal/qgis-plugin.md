@@ -44,8 +44,6 @@ In a workspace that is also all that the edit depends on, so drawing needs no tr
 
 An unanswered save is withdrawn by its key before the next one. If it had arrived, the next save sends only the difference from it, so the user can go on editing meanwhile.
 
-A clash with an unsaved edit is merged in the plugin, since a transaction does not merge. `/sync` does, and knows pieces, but takes no receipts. With those it could replace `merging.py`.
-
 ## What each change gained
 
 | Change | Before | After |
@@ -85,12 +83,25 @@ A form that stayed open across a save also overwrote a colleague, since the laye
 
 The first version asked each box for its layer, and crashed on a form that had outlasted its own. Each layer's fields now carry a mark.
 
-## A colleague's pieces
+## Who merges an unsaved edit
 
-They were known only by lying on the old shape, so one that had been moved 2 m missed the user's fix. The server's history now names them, and a workspace's changes do.
-Places still count, because a history may reach back only five minutes. A feature is deleted to make room for the user's shape only if it is known to have no other ground.
+At first the plugin did, since a transaction does not merge. It found a colleague's pieces by their places, and then also in the history. That was a second merge beside the server's, and a weaker one:
+*Keep mine* after a colleague's join left the joined road over the restored one, and a moved piece missed a value once its split had left the history.
 
-Where a rival piece has a value of its own, the user's piece takes it only if its middle lies there. Giving it to every piece that overlaps would have spread a limit for 100 m over 300 m. Otherwise the question names it.
+| Option | Verdict |
+| --- | --- |
+| Mend both cases in the plugin | It would need the pedigrees, and a copy of `family.cc` |
+| Save through `/sync`, with receipts added to it | The server would merge by itself, but the user must be asked about some merges that it does not contest. New features would need ids before they are saved, and a refusal by the rules could not name its write |
+| Let a transaction merge | A second path for retries and rounds in the busiest route |
+| `/sync?preview=true` merges and writes nothing. The plugin then commits the result with its ETags and receipts | Chosen. It is 20 lines in the server, and costs a request only when a save is stale |
+
+The plugin still says what the user meant (`intent.py`), since only it knows which versions were shown, and still decides when to ask. It asks about every new shape, although the server would merge a value into it,
+because QGIS without the plugin sends a split as two commits that nothing ties. The search by place gave such a piece the user's value. That guess is gone, and the guide lists the limit.
+
+The server's rule differs in one case. A piece of mine that lies over two of theirs used to take the value at its middle. Now it keeps its own, and the question names what is dropped.
+
+To take ground back from a join, the server needs the other feature's old shape, which only the client has. A layer may first have fetched that feature after the join, and sending that would double the ground again.
+So the reply says when the feature was tied, and only an older version is sent.
 
 ## The seeded test
 

@@ -53,7 +53,7 @@ const std::vector<Route>& routes() {
        {"collections", "have", "bbox", "filter", "cursor", "bbox-crs", "filter-crs"}, "", 200, "Synced"},
       {"POST", "/sync", both, sync_copy, its_own,
        "Commit a copy's edits, and get how the present differs from it",
-       {"collections", "have", "bbox", "filter", "bbox-crs", "filter-crs", "triedAfter", "withdraw"},
+       {"collections", "have", "bbox", "filter", "bbox-crs", "filter-crs", "triedAfter", "withdraw", "preview"},
        "OfflineEdits", 200, "Synced"},
       {"GET", "/commits/{commitId}", live, get_commit, reads,
        "Who made the commit with this timestamp or ETag"},

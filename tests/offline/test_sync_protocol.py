@@ -156,3 +156,25 @@ def test_a_bad_request_is_refused(live, roads):
         live.call("POST", "/sync", status, data=body, headers=headers)
     live.get("/sync", 400)
     assert live.item(roads, road)["properties"] == {}
+
+
+def test_a_preview_lists_every_merge_and_writes_nothing(cluster):
+    live = Service(cluster.url)
+    roads = live.collection()
+    ids = live.add(roads, *(line((at, 1), (at, 2), lanes=1, limit=50) for at in range(3)))
+    edits = [
+        change(roads, one["id"], "lanes", 1, 2) | {"etag": one["etag"]}
+        for one in sorted(live.features(roads, etags="true"), key=lambda one: ids.index(one["id"]))
+    ]
+    live.post("/transactions", {"writes": [update(roads, ids[0], limit=30), update(roads, ids[1], lanes=3)]})
+    before = live.features(roads)
+    merges = live.post("/sync", {"edits": edits}, params={"preview": "true"})["merges"]
+    assert [(one["id"], one["contested"], one["merged"]["properties"]) for one in merges] == [
+        (ids[0], [], {"lanes": 2, "limit": 30}),
+        (ids[1], ["/properties/lanes"], {"lanes": 2, "limit": 50}),
+    ]
+    push(live, edits[2], preview="true", key=(key := uuid.uuid4().hex))
+    push(live, edits[2], preview="true", withdraw="true", status=400)
+    assert live.features(roads) == before
+    push(live, edits[2], key=key)
+    assert live.item(roads, ids[2])["properties"]["lanes"] == 2

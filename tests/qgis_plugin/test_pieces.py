@@ -14,6 +14,7 @@ from qgis_plugin.desk import (
     set_value,
     shape,
     split,
+    until,
     workspace,
 )
 
@@ -40,7 +41,10 @@ def keep(layer, whose):
     """It gives the questions."""
     refused(layer)
     findings = panel().refused.findings
-    answer(panel().refused, *(f"Keep {whose}" if len(one.choices) > 1 else "Keep mine" for one in findings))
+    answer(
+        panel().refused,
+        *(f"Keep {whose}" if "Keep theirs" in one.choices else "Keep mine" for one in findings),
+    )
     press("Save again")
     assert not layer.isModified(), layer.commitErrors()
     return " ".join(one.text for one in findings)
@@ -71,11 +75,11 @@ def test_my_value_replaces_a_third_on_their_piece_on_my_word(cluster):
 
 
 def test_the_values_of_a_rival_split_are_taken_or_named(cluster):
-    for cut, limit in ((100, 50), (280, 30)):
+    for cut, limit in ((100, 50), (280, 50), (300.5, 30)):
         roads, layer, _ = begin(cluster)
         split(layer, cut)
         roads.commit(reshaping(roads.ids["a"], WEST), piece(EAST, 30))
-        assert ("drops limit = 30" in keep(layer, "mine")) == (limit != 30)
+        assert "drops limit = 30" in keep(layer, "mine")  # From some of its ground, at least.
         mine = [("a", 50, [(0, 0), (cut, 0)]), ("a", limit, [(cut, 0), (400, 0)]), ("b", 50, B)]
         assert roads.stored("limit") == sorted(mine, key=repr)
 
@@ -119,3 +123,92 @@ def test_their_value_does_not_spread_over_my_join_unasked(cluster):
         else:
             save(layer)
         assert roads.stored("limit") == result
+
+
+def test_keeping_my_shape_takes_its_ground_back_from_their_join(cluster):
+    detour = [(400, 0), (600, 9), (800, 0)]
+    for is_in_workspace, edits_both in ((False, False), (False, True), (True, False)):
+        roads, layer, numbers = begin(cluster)
+        if is_in_workspace:
+            press("New…", "Joined")
+            edit(layer)
+        layer.changeGeometry(numbers["b"], shape(*detour))
+        if edits_both:
+            set_value(layer, numbers["a"], limit=30)
+        joining = {"op": "delete", "id": roads.ids["b"]}, reshaping(roads.ids["a"], WHOLE)
+        roads.commit(*joining, workspace=workspace())
+        keep(layer, "mine")
+        assert roads.stored("limit", workspace=workspace()) == [
+            ("a", 30 if edits_both else 50, A),
+            ("b", 50, detour),
+        ]
+
+
+def test_their_join_with_a_road_that_i_never_saw_cannot_be_undone(cluster):
+    roads = Roads(Service(cluster.url), road(*A, name="a"), road(*B, name="b"))
+    layer = roads.layer()
+    layer.setSubsetString("name = 'b'")
+    view = layer.dataProvider().view
+    layer.changeGeometry(edit(layer)["b"], shape((400, 0), (600, 9), (800, 0)))
+    roads.commit({"op": "delete", "id": roads.ids["b"]}, reshaping(roads.ids["a"], WHOLE))
+    view.seen.pop(view.numbers.of(roads.ids["a"]), None)
+    list(view.get([roads.ids["a"]], None))  # Only as it is after the join.
+    assert "cannot be kept" in refused(layer)
+    assert panel().refused.findings[0].choices == ("Keep theirs",)
+    keep(layer, "theirs")
+    assert roads.stored() == [("a", WHOLE)]
+
+
+def test_my_value_reaches_a_moved_piece_without_any_history(cluster):
+    roads, layer, numbers = begin(cluster)
+    set_value(layer, numbers["a"], limit=30)
+    _, id = roads.commit(reshaping(roads.ids["a"], WEST), piece(EAST))
+    roads.commit(reshaping(id, BENT))
+    roads.change("a", lanes=2)
+    link = layer.dataProvider().view.site.link
+    link.history = lambda *names: []
+    keep(layer, "mine")
+    del link.history
+    assert [row[1] for row in roads.stored("limit")] == [30, 30, 50]
+
+
+def test_a_piece_keeps_the_old_value_that_was_typed_over_a_colleagues(cluster):
+    roads, layer, numbers = begin(cluster)
+    roads.change("a", limit=30)
+    until(lambda: layer.getFeature(numbers["a"])["limit"] == 30)
+    split(layer, 100)
+    split(layer, 50)
+    number = max(
+        layer.editBuffer().addedFeatures(), key=lambda one: layer.getFeature(one).geometry().length()
+    )
+    typed = layer.getFeature(number).geometry().length()
+    set_value(layer, number, limit=50)
+    save(layer)
+    lengths = [
+        (limit, line[-1][0] - line[0][0]) for name, limit, line in roads.stored("limit") if name == "a"
+    ]
+    assert [one for one in lengths if one[0] != 30] == [(50, typed)] and len(lengths) == 3
+
+
+def test_a_clash_lists_all_its_pieces(cluster):
+    for is_in_workspace in (False, True):
+        roads, layer, numbers = begin(cluster)
+        if is_in_workspace:
+            press("New…", "Listed")
+        set_value(layer, numbers["a"], limit=30)
+        if is_in_workspace:
+            save(layer)
+        pieces = piece([(300, 0), (350, 0)], 70), piece([(350, 0), (400, 0)], 80)
+        roads.commit(reshaping(roads.ids["a"], WEST), *pieces)
+        tab = panel().clashes if is_in_workspace else panel().refused
+        until(lambda tab=tab: tab.findings) if is_in_workspace else refused(layer)
+        model, limits = tab.list.model(), []
+        whole = model.index(0, 0)
+        assert model.rowCount() == 1 and tab.list.isExpanded(whole)
+        for index in (whole, *(model.index(row, 0, whole) for row in range(model.rowCount(whole)))):
+            tab.list.setCurrentIndex(index)
+            names = [tab.table.verticalHeaderItem(row).text() for row in range(tab.table.rowCount())]
+            limits.append(tab.table.item(names.index("limit"), 2).text())
+            assert tab.chosen() == tab.findings
+        assert sorted(limits) == ["50", "70", "80"]
+        layer.rollBack()

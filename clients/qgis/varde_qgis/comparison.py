@@ -15,7 +15,7 @@ from qgis.core import (
     QgsProject,
 )
 from qgis.gui import QgsMapCanvas, QgsRubberBand
-from qgis.PyQt.QtCore import QAbstractTableModel, QModelIndex, Qt, pyqtSignal
+from qgis.PyQt.QtCore import QAbstractItemModel, QModelIndex, Qt, pyqtSignal
 from qgis.PyQt.QtGui import QColor
 from qgis.PyQt.QtWidgets import (
     QHBoxLayout,
@@ -43,6 +43,7 @@ _PENS = {BASE: _GREY, BEFORE: _GREY, MINE: _BLUE, AFTER: _BLUE, THEIRS: _ORANGE}
 _MARK, _CONTESTED = QColor(255, 214, 0, 130), QColor(229, 57, 53, 70)
 _MOST_MARKS = 1000
 _CLOSEST_SCALE = 1000
+_ROOT = QModelIndex()
 
 
 def _on(canvas: QgsMapCanvas, shape: QgsGeometry, crs: QgsCoordinateReferenceSystem) -> QgsGeometry:
@@ -82,24 +83,50 @@ def _rows(finding: Finding) -> list[tuple[str, str, list[str], bool]]:
     return rows
 
 
-class _Model(QAbstractTableModel):
+class _Model(QAbstractItemModel):
+    """A finding's pieces are its children, whose internal id is one more than its row."""
+
     def __init__(self) -> None:
         super().__init__()
         self.findings: list[Finding] = []
         self.answers: dict[Hashable, str] = {}
 
-    def rowCount(self, parent: QModelIndex) -> int:
-        return 0 if parent.isValid() else len(self.findings)
+    def whole(self, index: QModelIndex) -> Finding:
+        finding: Finding = self.findings[index.internalId() - 1 if index.internalId() else index.row()]
+        return finding
 
-    def columnCount(self, parent: QModelIndex) -> int:
+    def own(self, index: QModelIndex) -> Finding:
+        finding: Finding = self.whole(index).pieces[index.row()] if index.internalId() else self.whole(index)
+        return finding
+
+    def index(self, row: int, column: int, parent: QModelIndex = _ROOT) -> QModelIndex:
+        is_there = 0 <= row < self.rowCount(parent)
+        return self.createIndex(row, column, parent.row() + 1) if is_there else QModelIndex()
+
+    def parent(self, index: QModelIndex) -> QModelIndex:
+        return self.createIndex(index.internalId() - 1, 0, 0) if index.internalId() else QModelIndex()
+
+    def rowCount(self, parent: QModelIndex = _ROOT) -> int:
+        if not parent.isValid():
+            return len(self.findings)
+        return 0 if parent.internalId() or parent.column() else len(self.whole(parent).pieces)
+
+    def columnCount(self, parent: QModelIndex = _ROOT) -> int:
         return 2
 
-    def data(self, index: QModelIndex, role: int) -> str | None:
+    def data(self, index: QModelIndex, role: int = Qt.ItemDataRole.DisplayRole) -> str | None:
         if role != Qt.ItemDataRole.DisplayRole:
             return None
-        finding: Finding = self.findings[index.row()]
+        finding = self.own(index)
+        if index.internalId():
+            return f"Piece {index.row() + 2}: {_fate(finding)}" if index.column() else ""
         answer = f"[{self.answers.get(finding.question, '?')}] " if finding.choices else ""
         return answer + finding.text if index.column() else finding.collection
+
+
+def _fate(piece: Finding) -> str:
+    whose = [label.lower() for label in (MINE, THEIRS) if piece.sides.get(label)]
+    return f"{' and '.join(whose) or 'gone'}{' (contested)' * bool(piece.contested)}"
 
 
 class Comparison(QWidget):
@@ -156,7 +183,10 @@ class Comparison(QWidget):
         self._model.answers = {}
 
     def chosen(self) -> list[Finding]:
-        return [self.findings[index.row()] for index in self.list.selectionModel().selectedRows()]
+        return [self._model.whole(index) for index in self.list.selectionModel().selectedRows()]
+
+    def _chosen_piece(self) -> Finding | None:
+        return next(map(self._model.own, self.list.selectionModel().selectedRows()), None)
 
     def set_findings(self, findings: list[Finding]) -> None:
         if findings == self.findings:
@@ -165,6 +195,8 @@ class Comparison(QWidget):
         self._model.beginResetModel()
         self._model.findings = findings
         self._model.endResetModel()
+        if any(one.pieces for one in findings):
+            self.list.expandAll()
         place = next((at for at, one in enumerate(findings) if (one.collection, one.id) in names[:1]), 0)
         self.list.setCurrentIndex(self._model.index(place, 0))
         self._show_chosen()
@@ -187,7 +219,8 @@ class Comparison(QWidget):
 
     def _zoom(self) -> None:
         for finding in self.chosen()[:1]:
-            shapes = [shape_of_side(side) for side in finding.sides.values() if side and side["geometry"]]
+            sides = (side for one in (finding, *finding.pieces) for side in one.sides.values())
+            shapes = [shape_of_side(side) for side in sides if side and side["geometry"]]
             boxes = QgsGeometry.collectGeometry(
                 [QgsGeometry.fromRect(shape.boundingBox()) for shape in shapes]
             )
@@ -197,7 +230,7 @@ class Comparison(QWidget):
         chosen = self.chosen()
         for text, button in self._choices.items():
             button.setVisible(any(text in finding.choices for finding in chosen))
-        finding = chosen[0] if chosen else Finding("", None, "")
+        finding = self._chosen_piece() or Finding("", None, "")
         self._about.setText(f"{finding.id or 'A new feature'}: {finding.text}" if chosen else "")
 
         def is_contested(pointer: str) -> bool:
@@ -243,8 +276,10 @@ class Comparison(QWidget):
         for band in marks.values():
             band.updatePosition()
         for finding in self.chosen()[:1]:
+            piece = self._chosen_piece()
+            shown = [piece] if piece and piece is not finding else [finding, *finding.pieces]
             for label in sorted(finding.sides, key=lambda label: -_PENS[label][1]):
-                for side in (finding.sides[label], *finding.pieces.get(label, ())):
+                for side in (one.sides.get(label) for one in shown):
                     if not (shape := self._shape(side, finding)).isEmpty():
                         self._band(shape.type(), QColor(_PENS[label][0]), _PENS[label][1]).addGeometry(
                             shape, None

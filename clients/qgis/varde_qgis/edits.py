@@ -106,10 +106,13 @@ class Edit:
         """For a transaction. None if it changes nothing."""
         if (write := self._plain_write()) is None or self.mine is None:
             return write
+        return write | self.sources()
+
+    def sources(self) -> Json:
         if self.split_from and self.split_from.base and self.split_from.is_moved:
-            return write | {"splitFrom": self.split_from.id}
+            return {"splitFrom": self.split_from.id}
         joined = [other.id for other in self.joined_from if other.base and not other.mine]
-        return write | {"joinedFrom": joined} if joined else write
+        return {"joinedFrom": joined} if joined else {}
 
     def _plain_write(self) -> Json | None:
         base, mine = self.base, self.mine

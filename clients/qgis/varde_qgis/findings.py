@@ -25,7 +25,7 @@ class Finding:
     contested: tuple[str, ...] = ()  # JSON Pointers.
     choices: tuple[str, ...] = ()
     question: Hashable = None  # It differs as soon as an answer would mean something else.
-    pieces: dict[str, list[Json | None]] = field(default_factory=dict)  # By side: what it has split off.
+    pieces: tuple[Finding, ...] = ()  # What splits and joins tie to it. They take its answer.
 
 
 class Refusal(Exception):

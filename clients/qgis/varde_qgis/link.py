@@ -95,6 +95,12 @@ class Link(Client):
             return Changes(changes, page["upTo"], page["resume"])
         return Changes(changes, "", self.now(collection))
 
+    def preview(self, workspace: str, edits: list[Json]) -> list[Json]:
+        """The merges of those that meet a colleague's change."""
+        path = f"{_root_of(workspace)}/sync"
+        reply = self._transport.send("POST", path, {"edits": edits}, query={"preview": "true"})
+        return list(reply.checked()["merges"])
+
     def write(self, workspace: str, body: str, crs: str, key: str, withdraw: bool = False) -> Commit:
         """A transaction whose ETags add no dependencies to a workspace."""
         reply = self._transport.send(

@@ -2,6 +2,8 @@
 
 from __future__ import annotations
 
+from dataclasses import replace
+
 from .client import Change, Clash, Difference, Versions
 from .client.differences import changed_paths, pointer_to
 from .client.values import FeatureId, Json
@@ -52,11 +54,7 @@ def of_clash(clash: Clash) -> Finding:
         contested=clash.contested,
         choices=(KEEP_MINE, KEEP_THEIRS) if clash.contested else (),
         question=repr(clash),
-        pieces={
-            BASE: [side_of(piece.base) for piece in clash.pieces],
-            MINE: [side_of(piece.mine) for piece in clash.pieces],
-            THEIRS: [side_of(piece.theirs) for piece in clash.pieces],
-        },
+        pieces=tuple(replace(of_clash(one), text="A piece", choices=()) for one in clash.pieces),
     )
 
 

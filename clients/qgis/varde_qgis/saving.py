@@ -18,12 +18,12 @@ from typing import TYPE_CHECKING
 from qgis.core import Qgis
 
 from . import neighbours
+from .clashes import merge
 from .client import Commit, Conflict, Feature, OutcomeUnknown, RuleBroken, Stale, VardeError
 from .client.transport import encoded
 from .edits import Buffer, Edit, edits_of
 from .findings import Answers, Finding, Refusal
 from .listings import field_of
-from .merging import merge
 from .pieces import relate
 from .site import Site, events, say
 from .view import View
@@ -180,22 +180,22 @@ def _commit(site: Site, edits: list[Edit], buffers: dict[Provider, Buffer], answ
         text = "Two features have this id, or two layers have changed it"
         raise Refusal(f"{text}: {twice[0].id}.", [edit.finding(text) for edit in twice])
     views = list(dict.fromkeys([*(edit.view for edit in edits), *(one.view for one in site.providers())]))
-    stale = [edit for edit in edits if edit.is_outdated]
-    clashes: list[Finding] = []
+    is_stale = any(edit.is_outdated for edit in edits)
     for _ in range(_ATTEMPTS):
-        clashes = merge(stale, edits, answers)
+        clashes = merge(site, edits, answers) if is_stale else []
         receipts, neighbours_ = neighbours.check(views, edits, answers)
         if clashes or neighbours_:
-            raise _clashing(clashes + _other_clashes(edits, stale, answers) + neighbours_)
+            # So that one refusal asks all its questions.
+            raise _clashing((clashes if is_stale else merge(site, edits, answers)) + neighbours_)
         writes = [(edit, write) for edit in edits if (write := edit.write())]
         if not writes:
             return
-        written, stale = [edit for edit, _ in writes], []
+        written, is_stale = [edit for edit, _ in writes], False
         body = encoded({"reads": receipts, "writes": [write for _, write in writes]})
         try:
             commit = _transact(site, body, written, buffers)
         except Stale as error:
-            if not (stale := [written[one["write"]] for one in error.writes]):
+            if not (is_stale := bool(error.writes)):
                 raise _refusal(error, written) from None
         except Conflict:
             continue
@@ -205,12 +205,6 @@ def _commit(site: Site, edits: list[Edit], buffers: dict[Provider, Buffer], answ
             _note_commit(written, commit)
             return
     raise Refusal("Colleagues keep changing these features. Save again.")
-
-
-def _other_clashes(edits: list[Edit], merged: list[Edit], answers: Answers) -> list[Finding]:
-    """So that one refusal asks all its questions, where that is cheap."""
-    others = [edit for edit in edits if edit.base and edit not in merged]
-    return merge(others, edits, answers) if len(others) <= 500 else []
 
 
 def _transact(site: Site, body: str, written: list[Edit], buffers: dict[Provider, Buffer]) -> Commit:

@@ -31,7 +31,8 @@ void append_step(const Env& env, SyncClash& clash, size_t index, Bytes& text) {
 
 }  // namespace
 
-Task<HttpResponse> with_clashes(Call& call, HttpResponse refusal, std::vector<SyncClash> clashes) {
+Task<HttpResponse> with_clashes(Call& call, HttpResponse reply, std::string_view name,
+                                std::vector<SyncClash> clashes) {
   LongTexts long_texts;
   size_t listed = 0;
   for (size_t bytes = 0; listed < clashes.size() && bytes < kMostLongTextBytes; ++listed) {
@@ -49,10 +50,10 @@ Task<HttpResponse> with_clashes(Call& call, HttpResponse refusal, std::vector<Sy
   auto step = [&env = call.env, clashes = std::move(clashes)](size_t index, Bytes& text) mutable {
     append_step(env, clashes[index / kSteps], index, text);
   };
-  HttpResponse response = respond_with_list(
-      find_header(refusal.headers, "Content-Type"), JsonText::raw(std::move(refusal.body)), "conflicts",
-      listed * kSteps, std::move(step), std::move(long_texts), std::move(after));
-  response.status = refusal.status;
+  HttpResponse response =
+      respond_with_list(find_header(reply.headers, "Content-Type"), JsonText::raw(std::move(reply.body)),
+                        name, listed * kSteps, std::move(step), std::move(long_texts), std::move(after));
+  response.status = reply.status;
   co_return response;
 }
 

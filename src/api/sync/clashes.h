@@ -1,4 +1,5 @@
-// The 409 of a sync. Its list is written while it is sent, since GeoJSON takes many times the stored bytes.
+// The 409 of a sync, and its preview. The list is written while it is sent, since GeoJSON takes many times
+// the stored bytes.
 #pragma once
 
 #include "api/http/call.h"
@@ -11,7 +12,9 @@ struct SyncClash {
   bool shows_merged = false;
 };
 
-// Adds "conflicts" to a problem. If huge features take too much, the list ends early, with "more": true.
-Task<HttpResponse> with_clashes(Call& call, HttpResponse refusal, std::vector<SyncClash> clashes);
+// Adds them to a reply under that name. If huge features take too much, the list ends early, with "more":
+// true.
+Task<HttpResponse> with_clashes(Call& call, HttpResponse reply, std::string_view name,
+                                std::vector<SyncClash> clashes);
 
 }  // namespace varde::api

@@ -181,6 +181,8 @@ class Families {
       step.become(std::move(merge.members[i]));
       step.is_in_family = true;
       step.is_as_held = (*family)[i].is_unseen && merge.keeps_my_shapes;
+      const auto descent = traced.descents.find(key_of(index));
+      if (step.is_as_held && descent != traced.descents.end()) step.tied_at = descent->second.first;
       steps_[*head].writes_pieces |= step.writes;
       if (index != *head) steps_[*head].relatives.push_back(index);
     }

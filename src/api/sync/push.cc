@@ -35,6 +35,10 @@ Stated write_of(const Step& step) {
   return write;
 }
 
+JsonText etag_of_tie(const Step& step) {
+  return step.tied_at == kNever ? JsonText() : JsonText(format_etag(step.tied_at));
+}
+
 Pushed refused(HttpResponse problem) {
   problem.body.insert(1, R"("final":true,)");  // Its end may not be written yet.
   return {.refusal = std::move(problem)};
@@ -45,7 +49,7 @@ class Push {
   explicit Push(Call& call) : call_(call), meter_(call.env), deadline_(call.deadline()), siblings_(call) {}
 
   Task<Result<Pushed>> run(std::optional<Error> obstacle) {
-    if (const Status was_read = co_await read(); !was_read) {
+    if (const Status was_read = co_await read(/*needs_key=*/true); !was_read) {
       if (!is_final(was_read.error())) co_return was_read.error();
       co_return refused(problem(was_read.error()));  // Every try has the same body.
     }
@@ -79,6 +83,16 @@ class Push {
     }
   }
 
+  Reply preview() {
+    CO_TRY(co_await read(/*needs_key=*/false));
+    CO_TRY(co_await name_features());
+    CO_TRY(co_await merge());
+    if (too_much_) co_return names_too_much();
+    std::vector<SyncClash> merges = co_await describe([](const Step& step) { return step.is_merged(); });
+    const HttpResponse reply = respond(200, JsonText::object({{"collections", JsonText::array({})}}));
+    co_return co_await with_clashes(call_, reply, "merges", std::move(merges));
+  }
+
  private:
   // By a change to a feature since it was merged.
   static bool was_overtaken(const Result<Outcome>& outcome) {
@@ -97,7 +111,7 @@ class Push {
     co_return Done{};
   }
 
-  Task<Status> read() {
+  Task<Status> read(bool needs_key) {
     const std::string key = CO_TRY(call_.retry_key());
     if (call_.header("content-crs"))
       co_return Error{Errc::invalid, "a sync takes no Content-Crs: its coordinates are the stored ones"};
@@ -120,7 +134,8 @@ class Push {
     batch_ = hasher.finish();
     std::vector<OfflineEdit> edits =
         CO_TRY(co_await parse_text(call_.env, meter_, body, 2 * kJsonKilobyte, parse_offline_edits));
-    if (key.empty()) co_return Error{Errc::invalid, "a sync with edits needs an Idempotency-Key"};
+    if (needs_key && key.empty())
+      co_return Error{Errc::invalid, "a sync with edits needs an Idempotency-Key"};
     Bytes().swap(unpacked);
     steps_.reserve(edits.size());
     names_.reserve(edits.size());
@@ -293,15 +308,16 @@ class Push {
     co_return JsonText::object({{"id", JsonText::raw(step.edit.id)},
                                 {"contested", step.merged.contested},
                                 {"etag", step.version ? format_etag(*step.version) : JsonText()},
+                                {"tiedAt", etag_of_tie(step)},
                                 {"theirs", theirs},
                                 {"merged", step.is_as_held ? JsonText() : result}});
   }
 
   // It takes the steps' features.
-  Task<HttpResponse> list_clashes() {
+  Task<std::vector<SyncClash>> describe(FunctionRef<bool(const Step&)> is_wanted) {
     std::vector<SyncClash> clashes;
     for (Step& step : steps_) {
-      if (!is_listed(step)) continue;
+      if (!is_wanted(step)) continue;
       charge(1us);
       co_await meter_.pace();
       const bool has_theirs = step.theirs.has_value();
@@ -318,6 +334,11 @@ class Push {
                          step.is_in_family ? step.merged.feature : std::move(step.merged.feature),
                          step.is_in_family ? !step.is_as_held : has_theirs});
     }
+    co_return clashes;
+  }
+
+  Task<HttpResponse> list_clashes() {
+    std::vector<SyncClash> clashes = co_await describe([this](const Step& step) { return is_listed(step); });
     std::string detail = "nothing was written, and this key is used up: send the edits with a new one";
     if (in_doubt_ && !clashes.empty()) {
       detail =
@@ -328,7 +349,7 @@ class Push {
     }
     HttpResponse refusal =
         problem(409, "conflict", detail, {{"inDoubt", in_doubt_ ? JsonText(true) : JsonText()}});
-    co_return co_await with_clashes(call_, std::move(refusal), std::move(clashes));
+    co_return co_await with_clashes(call_, std::move(refusal), "conflicts", std::move(clashes));
   }
 
   Call& call_;
@@ -356,6 +377,8 @@ Result<Dataset> find_synced_dataset(Call& call, std::string_view name) {
 bool is_gone(const Call& call, const Error& error) {
   return !call.is_barred && (error.code == Errc::not_found || error.code == Errc::deleted);
 }
+
+Reply preview_edits(Call& call) { co_return co_await Push(call).preview(); }
 
 Task<Result<Pushed>> push_edits(Call& call, std::optional<Error> obstacle) {
   co_return co_await Push(call).run(std::move(obstacle));

@@ -27,6 +27,9 @@ bool is_gone(const Call& call, const Error& error);
 // Such an `obstacle` is the result, unless an earlier try has had another.
 Task<Result<Pushed>> push_edits(Call& call, std::optional<Error> obstacle = {});
 
+// What those edits would become by a merge with the map. It writes and records nothing.
+Reply preview_edits(Call& call);
+
 // As find_dataset(), but a refusal for want of rights is marked as one.
 Result<Dataset> find_synced_dataset(Call& call, std::string_view name);
 

@@ -17,6 +17,7 @@ struct Step {
   bool is_unedited = false;       // The batch does not name it. Its `edit` has only its name.
   bool is_in_family = false;      // It was merged together with others.
   bool is_as_held = false;        // "mine" makes it what the client has, which is not known here.
+  Timestamp tied_at{};            // Of such a one: its first split or join that the batch has not seen.
   bool writes_pieces = false;     // It names a family of which some member is written.
   std::vector<size_t> relatives;  // The other steps of the family that it names.
 
@@ -24,6 +25,10 @@ struct Step {
   [[nodiscard]] bool may_have_landed() const { return writes && !(theirs && meets_its_base()); }
   [[nodiscard]] bool clashes() const {
     return !merged.contested.empty() && (!is_in_family || !relatives.empty());
+  }
+  // With a change of others. Of a family, only the step that names it.
+  [[nodiscard]] bool is_merged() const {
+    return is_in_family ? !relatives.empty() : !meets_its_base() || clashes();
   }
   [[nodiscard]] bool moves_ground() const {
     return varde::moves_ground(std::optional<Feature>(theirs), std::optional<Feature>(merged.feature));

@@ -92,6 +92,12 @@ HttpResponse refuse_foreign_copy(const Call& call, const OfflineCopy& copy) {
 }
 
 Reply exchange(Call& call) {
+  if (CO_TRY(call.flag("preview", false))) {
+    for (const std::string_view name : {"collections", "have", "bbox", "filter", "triedAfter", "withdraw"}) {
+      if (call.parameter(name)) co_return fail(Errc::invalid, "a preview takes no {}", name);
+    }
+    co_return co_await preview_edits(call);
+  }
   const Instant deadline = call.deadline();
   Result<OfflineCopy> parsed = co_await look_up(call, [&call] { return parse_copy(call); });
   if (parsed.is(Errc::deleted)) {  // The copy may be newer than this host's catalogue.
