@@ -15,7 +15,8 @@ struct ThreadStats {
   };
 
   uint64_t cache_lookups = 0, cache_misses = 0, disk_reads = 0, merges = 0;
-  uint64_t cache_bytes = 0, merge_backlog = 0;  // As of now.
+  uint64_t cache_bytes = 0, cell_bytes = 0, merge_backlog = 0;  // As of now.
+  uint64_t cell_searches = 0, cell_builds = 0, guest_searches = 0, guest_misses = 0;
   uint64_t commit_attempts = 0, commit_refusals = 0;
   SlowCall slow_call;
 };

@@ -73,6 +73,7 @@ void Coder::renew_if_crowded() {
 }
 
 Dictionary::Code Coder::learn(BytesView text, uint64_t hash) {
+  if (!learns_) return Dictionary::kNoCode;
   const Dictionary::Code code = dictionaries_.back().add(text, hash);
   if (code == Dictionary::kNoCode) ++refused_;
   return code;

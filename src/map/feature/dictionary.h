@@ -33,11 +33,14 @@ class Dictionary {
   }
   [[nodiscard]] Code find(BytesView text, uint64_t hash) const;
   Code add(BytesView text, uint64_t hash);  // kNoCode if it has no room near the hash.
+  [[nodiscard]] BytesView texts() const { return texts_; }
+  bool operator==(const Dictionary&) const = default;
 
  private:
   struct Slot {
     uint16_t start = 0;
     uint8_t size = 0;
+    bool operator==(const Slot&) const = default;
   };
   void put(Code code, BytesView text);
 
@@ -61,6 +64,10 @@ class Expander {
 // Codes features one after another, and learns as it goes: every key, and the members that are frequent.
 class Coder {
  public:
+  Coder() = default;
+  // One that learns nothing, and spells out what a copy of this lacks.
+  explicit Coder(const Dictionary& only) : dictionaries_{only}, learns_(false) {}
+
   // Appends the coded feature, whose dictionary is dictionaries().back().
   void code(Feature feature, Bytes& out);
   // Likewise for one that another coder has coded, which mostly takes no more than a copy. `from` must
@@ -83,6 +90,7 @@ class Coder {
   Dictionary::Code learn(BytesView text, uint64_t hash);
 
   std::deque<Dictionary> dictionaries_{1};
+  bool learns_ = true;
   std::array<Sighting, 1024> sightings_{};  // Of members without a code, in the last few features.
   size_t features_ = 0, refused_ = 0;       // Since the dictionary began.
   Bytes codes_, literals_;

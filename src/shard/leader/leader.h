@@ -58,7 +58,9 @@ class Leader {
   Task<Result<CommitRequest::Reply>> serve(const CommitRequest& request);
   // leader_grants.cc
   Task<Result<std::optional<Grant>>> serve(const GrantRequest& request);
+  std::optional<Grant> grant();                    // For its own replica.
   std::optional<Grant> grant_to(HostId follower);  // Which is sent the log that the grant calls for.
+  bool count_search();  // Its own, or one that a guest has answered. Returns whether the shard is popular.
   // leader_archive.cc
   Task<Result<ArchiveRequest::Reply>> serve(const ArchiveRequest& request);
   Task<Result<RestoreRequest::Reply>> serve(const RestoreRequest& request);
@@ -119,10 +121,6 @@ class Leader {
   // leader_copies.cc
   Task<Status> admit_to_layer(Key key, Layer layer, Timestamp at);
   Status check_layer(uint64_t epoch, Layer layer, Timestamp at);
-
-  // leader_grants.cc
-  std::optional<Grant> grant();
-  void grant_now_and_then();  // After each search.
 
   // leader_votes.cc
   [[nodiscard]] std::optional<Vote> recorded_vote(const VoteKey& key);

@@ -58,13 +58,16 @@ Task<Result<std::optional<Grant>>> Leader::serve(const GrantRequest& request) {
   co_return std::nullopt;
 }
 
-void Leader::grant_now_and_then() {
-  if (searches_since_grant_ < kSearchesToAGrant || env_.now() < next_unasked_grant_) return;
+bool Leader::count_search() {
+  const Instant now = env_.now();
+  const bool popular = popularity_.count(group_.id(), tally_, /*follows=*/false, now);
+  if (++searches_since_grant_ < kSearchesToAGrant || !popular || now < next_unasked_grant_) return popular;
   searches_since_grant_ = 0;
-  next_unasked_grant_ = env_.now() + kUnaskedGap;
+  next_unasked_grant_ = now + kUnaskedGap;
   for (const HostId follower : group_.members().voters) {
     if (follower != rpc_.self()) standing_grants_.offer(follower, group_.id());
   }
+  return true;
 }
 
 }  // namespace varde

@@ -189,9 +189,7 @@ Task<Result<SearchReply>> Leader::serve(const SearchRequest& request) {
   };
   CO_TRY(co_await searcher_.search(request, read, reply, check));
   demand_.note_read(request.key, reply.rows.size());
-  reply.popular = popularity_.count(group_.id(), tally_, /*follows=*/false, env_.now());
-  ++searches_since_grant_;
-  if (reply.popular) grant_now_and_then();
+  reply.popular = count_search();
   co_return reply;
 }
 
