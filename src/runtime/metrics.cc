@@ -8,8 +8,13 @@
 #include <functional>
 #include <utility>
 
+#include "runtime/posix.h"
+
 namespace varde {
 namespace {
+
+// Their series start at zero, since rate() cannot see the rise of one that has just appeared.
+constexpr std::array<size_t, 8> kWatchedStatuses{200, 401, 403, 429, 500, 503, 504, 507};
 
 double seconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }
 
@@ -90,9 +95,9 @@ std::string format_metrics(std::span<const Metrics* const> lanes, std::span<cons
   Exposition out(lanes);
   out.family("varde_http_replies_total", "counter", "Replies by status.");
   for (size_t status = 0; status < lanes.front()->replies.size(); ++status) {
-    if (const int64_t count = out.sum([&](const Metrics& lane) -> auto& { return lane.replies[status]; })) {
+    const int64_t count = out.sum([&](const Metrics& lane) -> auto& { return lane.replies[status]; });
+    if (count > 0 || std::ranges::count(kWatchedStatuses, status) > 0)
       out.text += fmt::format("varde_http_replies_total{{status=\"{}\"}} {}\n", status, count);
-    }
   }
   out.histogram("varde_http_read_seconds", &Metrics::reads, "Time to answer a GET.");
   out.histogram("varde_http_write_seconds", &Metrics::writes, "Time to answer any other request.");
@@ -130,6 +135,10 @@ std::string format_metrics(std::span<const Metrics* const> lanes, std::span<cons
   out.value("process_cpu_seconds_total", seconds(cpu_time(CLOCK_PROCESS_CPUTIME_ID)),
             "User and system CPU time.");
   out.value("process_resident_memory_bytes", resident_bytes(), "Resident memory.");
+  rlimit files{};
+  getrlimit(RLIMIT_NOFILE, &files);
+  out.value("process_max_fds", files.rlim_cur, "The limit on open files and connections.");
+  out.value("process_open_fds", Fd::count(), "Open files and connections.");
   return std::move(out.text);
 }
 

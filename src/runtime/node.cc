@@ -36,6 +36,7 @@ Fd catch_stop_signals() {
 
 [[noreturn]] void exit_stopped() {
   spdlog::info("stopped");
+  spdlog::default_logger()->flush();
   if (__llvm_profile_dump != nullptr) __llvm_profile_dump();
   std::_Exit(EXIT_SUCCESS);
 }

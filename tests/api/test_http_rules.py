@@ -48,7 +48,7 @@ def test_the_host_in_a_whole_url_is_checked(live):
 
 
 def test_empty_lines_before_a_request_are_ignored(live):
-    request = "\r\nGET /health HTTP/1.1\r\n{}\r\n"
+    request = "\r\nGET /health HTTP/1.1\r\nHost: localhost\r\n{}\r\n"
     replies = exchange(live, request.format("") + request.format("Connection: close\r\n"))
     assert replies.count("HTTP/1.1 200") == 2
 

@@ -130,7 +130,12 @@ def test_threads_follow_the_cpu_quota(tmp_path, membership, files, cores):
 
 
 @pytest.mark.parametrize(
-    ("membership", "name"), [("0::/box\n", "box/memory.max"), (V1, "memory/box/memory.limit_in_bytes")]
+    ("membership", "name"),
+    [
+        ("0::/box\n", "box/memory.max"),
+        ("0::/box\n", "box/memory.high"),
+        (V1, "memory/box/memory.limit_in_bytes"),
+    ],
 )
 def test_memory_follows_its_limit(tmp_path, membership, name):
     assert "memory 100 MB" in log_in_groups(tmp_path, membership, {name: str(400 << 20)})
@@ -228,3 +233,18 @@ def test_the_expiry_metric_counts_the_authority(tmp_path):
         (public / "127.0.0.1/node.crt").read_text() + (public / "ca.crt").read_text()
     )
     assert reported(public) == sooner
+
+
+def test_tls_ends_with_a_close_notify(tmp_path):
+    certs, port = tmp_path / "certs", free_ports(2)
+    varde("certs", "--dir", certs, "127.0.0.1")
+    context = ssl.create_default_context(cafile=certs / "ca.crt")
+    context.options &= ~ssl.OP_IGNORE_UNEXPECTED_EOF
+    options = ("--found", "--threads=1", f"--listen=127.0.0.1:{port}", f"--tls={certs}/127.0.0.1")
+    with (
+        started(f"--data={tmp_path}/data", *options),
+        socket.create_connection(("127.0.0.1", port)) as plain,
+        context.wrap_socket(plain, server_hostname="127.0.0.1", suppress_ragged_eofs=False) as link,
+    ):
+        link.sendall(b"GET /health HTTP/1.0\r\n\r\n")
+        assert link.makefile("rb").read().startswith(b"HTTP/1.1 200")

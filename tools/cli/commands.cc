@@ -1,8 +1,11 @@
 #include "cli/commands.h"
 
+#include <spdlog/spdlog.h>
+
 namespace varde {
 
 void exit_with(const Error& error) {
+  spdlog::default_logger()->flush();
   std::ignore = std::fflush(stdout);
   fmt::print(stderr, "varde: {}\n", error.detail);
   std::_Exit(EXIT_FAILURE);

@@ -35,7 +35,7 @@ std::vector<fs::path> control_groups(const std::string& controller) {
 uint64_t machine_memory() {
   uint64_t memory = static_cast<uint64_t>(sysconf(_SC_PHYS_PAGES)) * getpagesize();
   for (const fs::path& group : control_groups("memory")) {
-    for (const char* name : {"memory.max", "memory.limit_in_bytes"}) {
+    for (const char* name : {"memory.high", "memory.max", "memory.limit_in_bytes"}) {
       if (uint64_t limit = 0; std::ifstream(group / name) >> limit) memory = std::min(memory, limit);
     }
   }

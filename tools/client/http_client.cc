@@ -36,14 +36,16 @@ using Text = boost::beast::string_view;
 constexpr auto kAwait = asio::as_tuple(asio::use_awaitable);
 constexpr size_t kReadBufferBytes = 64 << 10;
 constexpr uint64_t kMaxReplyBytes = 1ULL << 30;
+// Of a mobile link, with the time that TCP then takes to try again.
+constexpr Duration kLongestStall = 20s, kOrdinaryStall = 9s;
 
 // A machine without power or network closes no connection, so the kernel must end one whose bytes or probes
 // go unacknowledged.
-void watch_for_death(tcp::socket& socket) {
+void watch_for_death(tcp::socket& socket, Duration patience) {
   const auto set = [&](int level, int name, int value) {
     setsockopt(socket.native_handle(), level, name, &value, sizeof value);
   };
-  set(IPPROTO_TCP, TCP_USER_TIMEOUT, 3s / 1ms);
+  set(IPPROTO_TCP, TCP_USER_TIMEOUT, static_cast<int>(patience / 1ms));
   set(SOL_SOCKET, SO_KEEPALIVE, 1);
   set(IPPROTO_TCP, TCP_KEEPIDLE, 10);
   set(IPPROTO_TCP, TCP_KEEPINTVL, 3);
@@ -180,7 +182,7 @@ class HttpClient::Connection : public std::enable_shared_from_this<Connection> {
     close_after(timeout);
     auto [error, endpoint] = co_await asio::async_connect(socket_, endpoints, kAwait);
     if (!error) error = socket_.set_option(tcp::no_delay(true), error);
-    if (!error) watch_for_death(socket_);
+    if (!error) watch_for_death(socket_, awaits_slow_replies_ ? kLongestStall : 3s);
     co_return finish(error);
   }
 
@@ -212,10 +214,13 @@ class HttpClient::Connection : public std::enable_shared_from_this<Connection> {
       if (awaits_slow_replies_ && !parser.is_done()) start_timer(timeout);
     }
     if (unsent || unread || !parser.keep_alive()) close();
-    co_return finish(unread);
+    co_return finish(unread && unsent == asio::error::timed_out ? unsent : unread);
   }
 
   [[nodiscard]] bool is_open() const { return socket_.is_open(); }
+
+  // A new connection may fail in a stall that this one will outlast.
+  bool may_only_stall() { return since_upload_moved() < kOrdinaryStall; }
 
   // Whether the server has left this idle connection alone. Sending on a closed one would leave the
   // caller not knowing whether the request was served.
@@ -341,7 +346,8 @@ struct HttpClient::Origin : std::enable_shared_from_this<Origin> {
   HandshakePace pace;
   Address address;
   std::optional<asio::ssl::context> tls;
-  tcp::resolver::results_type endpoints;
+  tcp::resolver::results_type endpoints;                 // Of the last connection, unless that failed.
+  tcp::resolver::results_type last_found;                // They stand in for a look-up that fails.
   std::map<std::optional<uint8_t>, Pool> idle;           // By their threads.
   std::vector<boost::beast::flat_buffer> spare_buffers;  // Pooled, so that idle connections stay small.
 };
@@ -405,6 +411,8 @@ Async<HttpClient::Origin::Opened> HttpClient::Origin::open(Duration limit, Conne
   if (found.empty()) {
     tcp::resolver resolver(io);
     std::tie(error, found) = co_await resolver.async_resolve(address.host, address.port, kAwait);
+    if (!error) last_found = found;
+    if (!last_found.empty()) std::tie(error, found) = std::pair(error_code(), last_found);
   }
   if (leash != nullptr && leash->pulled()) error = asio::error::operation_aborted;
   const auto connection = std::make_shared<Connection>(io, options.awaits_slow_replies);
@@ -522,14 +530,14 @@ void HttpClient::Leash::pull() {
   if (connection_ && *connection_) (*connection_)->close();
 }
 
-void HttpClient::abandon(std::string_view origin_url) {
+void HttpClient::abandon(std::string_view origin_url, bool spares_the_stalled) {
   const auto known = origins_.find(origin_url);
   if (known == origins_.end()) return;
   Origin& origin = *known->second;
   origin.idle.clear();
   while (!origin.waiters.empty()) origin.give_to_first_waiter(withdrawal());
   for (Connection* connection : origin.busy) {
-    if (connection) connection->close();
+    if (connection && !(spares_the_stalled && connection->may_only_stall())) connection->close();
   }
 }
 

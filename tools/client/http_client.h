@@ -69,8 +69,9 @@ class HttpClient {
   Async<Result<HttpResponse>> send(std::string origin, const HttpRequest& request,
                                    std::optional<Duration> timeout = {}, std::optional<uint8_t> thread = {},
                                    Leash* leash = nullptr);
-  // Fails every exchange that is under way with the origin.
-  void abandon(std::string_view origin);
+  // Fails every exchange that is under way with the origin. With `awaits_slow_replies` it can spare those
+  // that have moved within the last seconds.
+  void abandon(std::string_view origin, bool spares_the_stalled = false);
 
  private:
   struct Origin;

@@ -34,7 +34,7 @@ Async<> Pulse::probe(std::weak_ptr<Pulse*> owner) {
   const HttpRequest request{.method = "GET", .target = "/health"};
   const Result<HttpResponse> reply = co_await own.send(pulse.peer_.url, request, kProbeTimeout);
   if (!reply && !owner.expired() && pulse.peer_.owes_since == silent_since)
-    pulse.http_.abandon(pulse.peer_.url);
+    pulse.http_.abandon(pulse.peer_.url, /*spares_the_stalled=*/true);
 }
 
 }  // namespace varde

@@ -15,10 +15,15 @@ namespace {
 
 namespace fs = std::filesystem;
 
+std::atomic<int64_t> open_files = 0;
+
 class PosixFile final : public File {
  public:
   PosixFile(Fd fd, std::string path, uint64_t size)
-      : fd_(std::move(fd)), path_(std::move(path)), size_(size) {}
+      : fd_(std::move(fd)), path_(std::move(path)), size_(size) {
+    ++open_files;
+  }
+  ~PosixFile() override { --open_files; }
 
   // Where the file system allows it.
   void write_directly() { direct_ = DirectWriter::open(path_); }
@@ -176,6 +181,8 @@ class PosixDisk final : public Disk {
 };
 
 }  // namespace
+
+int64_t open_data_files() { return open_files; }
 
 Result<std::unique_ptr<Disk>> open_disk(const fs::path& folder) {
   if (access(folder.c_str(), F_OK) != 0 && errno == ENOENT) {

@@ -42,7 +42,7 @@ bool is_folded(Text name, Text value) {
 struct Beast final : http::basic_parser<true> {
   HttpRequest& request;
   size_t fields = 0, hosts = 0, lengths = 0;
-  bool expects_continue = false, reads_chunks = false;
+  bool expects_continue = false, reads_chunks = false, lacks_host = false;
 
   explicit Beast(HttpRequest& request) : request(request) {
     header_limit(kMaxHeadBytes);
@@ -63,7 +63,8 @@ struct Beast final : http::basic_parser<true> {
       error = http::error::multiple_content_length;
     if (field == http::field::transfer_encoding && !(reads_chunks && boost::beast::iequals(value, "chunked")))
       error = http::error::bad_transfer_encoding;
-    expects_continue |= field == http::field::expect && boost::beast::iequals(value, "100-continue");
+    expects_continue |=
+        reads_chunks && field == http::field::expect && boost::beast::iequals(value, "100-continue");
     if (fields == request.headers.size()) request.headers.emplace_back();
     auto& [kept_name, kept_value] = request.headers[fields++];
     for (char& c : kept_name.assign(name.data(), name.size())) {
@@ -72,6 +73,7 @@ struct Beast final : http::basic_parser<true> {
     kept_value.assign(value.data(), value.size());
   }
   void on_header_impl(error_code&) override {
+    lacks_host = reads_chunks && hosts == 0;
     request.headers.resize(fields);
     if (!request.target.starts_with('/')) split_absolute_target(request);
   }
@@ -129,7 +131,10 @@ std::optional<HttpRefusal> HttpParser::feed(BytesView& input) {
   if (!had_head) parts_->head_bytes = parts_->bytes;
   if (head_bytes() + (has_head() ? 0 : input.size()) > kMaxHeadBytes) error = http::error::header_limit;
   if (error == http::error::need_more && input.size() > kMaxHeadBytes) error = http::error::header_limit;
-  if (!error || error == http::error::need_more) return std::nullopt;
+  const bool is_sound = !error || error == http::error::need_more;
+  if (is_sound && parts_->beast->lacks_host)
+    return HttpRefusal{400, "invalid", "an HTTP/1.1 request needs a Host header"};
+  if (is_sound) return std::nullopt;
   if (error == http::error::body_limit) {
     return HttpRefusal{413, "too-large",
                        fmt::format("the body is over the limit of {} bytes", kMaxBodyBytes)};

@@ -91,6 +91,7 @@ Task<> HttpServer::converse(Stream& stream, Backlog backlog) {
       const Bytes pipelined = std::exchange(backlog.unread, {});
       Stream::Input input{Io::ok, pipelined};
       if (pipelined.empty()) input = co_await stream.read(loop_.turn_began() + limits_.idle, kLargeBodyBytes);
+      if (input.status == Io::timed_out) stream.notify_close();
       if (input.status != Io::ok) co_return;
       HttpParser& parser = backlog.request.emplace(take_parser());
       if (const auto refusal = co_await receive(stream, parser, input.bytes, backlog.unread)) {

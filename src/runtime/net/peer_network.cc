@@ -19,6 +19,9 @@ constexpr Duration kUnacknowledged = 4s;
 constexpr Duration kSilenceBeforeMoving = 1s;
 constexpr Duration kTimeToAnswerForItself = 2s;
 constexpr Duration kGreetingTime = 10s;
+// A dial waits so long for a look-up before it takes the last addresses, and for each of those but the last.
+constexpr Duration kTimeForNews = 200ms, kTimeForAnAddress = 500ms;
+constexpr unsigned kLookUpsAtOnce = 4;
 constexpr Duration kDismissalPause = 250ms;
 constexpr Duration kTendingGap = 20ms, kGapForALink = 200us;
 
@@ -249,18 +252,34 @@ Task<Result<Connection>> PeerNetwork::connect(HostId to) {
   co_return co_await connect(addresses_[node_of(to)], resolver_);
 }
 
-Task<Result<Connection>> PeerNetwork::connect(std::string address, std::optional<Workers>& resolver) {
-  Result<Endpoint> endpoint = Endpoint::resolve(address, false);
-  if (endpoint.is(Errc::unavailable)) {
-    if (!resolver) resolver.emplace("resolver", 1, Priority::usual);
-    const Future<Result<Endpoint>> found(env_);
-    const auto result = std::make_shared<Result<Endpoint>>(endpoint);
-    resolver->submit(
-        loop_, [result, address] { *result = Endpoint::resolve(address); },
-        [result, found] { found.set(*result); });
-    endpoint = co_await found;
+void PeerNetwork::look_up(const std::string& address, std::optional<Workers>& resolver) {
+  if (!context_.names->claim_look_up(address, Loop::now())) return;
+  if (!resolver) resolver.emplace("resolver", kLookUpsAtOnce, Priority::usual);
+  resolver->submit(loop_, [names = context_.names, address] { names->look_up(address); }, [] {});
+}
+
+Task<Result<Fd>> PeerNetwork::connect_by_name(std::string address, std::optional<Workers>& resolver) {
+  const Instant began = Loop::now();
+  look_up(address, resolver);
+  Names::Known known = context_.names->known(address);
+  for (Duration pause = 1ms;
+       known.is_sought && (known.endpoints.empty() || Loop::now() < began + kTimeForNews);
+       pause = std::min(2 * pause, kRedialPause)) {
+    co_await sleep(env_, pause);
+    known = context_.names->known(address);
   }
-  Connection connection{CO_TRY(start_connecting(CO_TRY(endpoint)))};
+  if (known.endpoints.empty()) co_return fail(Errc::unavailable, "{} has no address", address);
+  for (const Endpoint& endpoint : std::span(known.endpoints).first(known.endpoints.size() - 1)) {
+    if (Result<Fd> socket = co_await connect_within(loop_, endpoint, kTimeForAnAddress)) co_return socket;
+    context_.names->note_failure(address, endpoint);
+  }
+  co_return start_connecting(known.endpoints.back());
+}
+
+Task<Result<Connection>> PeerNetwork::connect(std::string address, std::optional<Workers>& resolver) {
+  const Result<Endpoint> numeric = Endpoint::resolve(address, false);
+  Result<Fd> socket = numeric ? start_connecting(*numeric) : co_await connect_by_name(address, resolver);
+  Connection connection{CO_TRY(std::move(socket))};
   set_patience(connection.socket, kUnacknowledged);
   if (context_.tls) connection.tls = context_.tls->for_peer(connection.socket.get(), false);
   co_return connection;
@@ -338,12 +357,20 @@ void PeerNetwork::link_up(const Hello& hello, Connection connection) {
       (slot->address != hello.address || slot->precedence.value_or(hello.precedence) != hello.precedence))
     slot->abandon();
   if (!slot || !slot->usable()) slot = &link;
+  if (slot != &link && !hello.express) peer.spare = &link;
+  // This node may have to call back when the name server is away.
+  if (Endpoint::resolve(hello.address, false).is(Errc::unavailable) &&
+      context_.names->known(hello.address).endpoints.empty())
+    look_up(hello.address, resolver_);
   link.accept(std::move(connection), hello);
 }
 
 void PeerNetwork::ended(Link& link, Io status) {
   Peer& peer = peers_[link.peer()];
-  if (peer.main == &link) peer.main = nullptr;
+  if (peer.spare == &link) peer.spare = nullptr;
+  // Or a node that cannot dial would be for ever trying to, and never answer.
+  const bool failed_to_dial = status != Io::closed && !link.precedence;
+  if (peer.main == &link) peer.main = failed_to_dial ? std::exchange(peer.spare, nullptr) : nullptr;
   if (peer.express == &link) peer.express = nullptr;
   if (status != Io::ok) peer.redial_at = Loop::now() + kRedialPause;
   if (status != Io::ok && self_ == host_id(context_.node, 0) && lane_of(link.peer()) == 0 &&

@@ -4,6 +4,7 @@
 
 #include "base/env/async.h"
 #include "runtime/net/link.h"
+#include "runtime/net/names.h"
 #include "runtime/workers.h"
 
 namespace varde {
@@ -24,6 +25,7 @@ struct PeerContext {
   std::function<void()> expelled = [] {};  // This node is barred. Any lane may call it, and more than once.
   std::function<void(const std::string&)> displaced = [](auto) {};  // Likewise, by the process at an address.
   std::vector<PeerNetwork*> lanes;
+  std::shared_ptr<Names> names = std::make_shared<Names>();
 };
 
 // One host's Network. It dials a peer at the first message, or answers on the link that the peer dialled.
@@ -49,6 +51,7 @@ class PeerNetwork final : public Network, Link::Owner {
  private:
   struct Peer {
     Link *main = nullptr, *express = nullptr;
+    Link* spare = nullptr;  // The peer dialled it while `main` was taken.
     Instant redial_at;
     std::vector<Bytes> local;        // For a lane of this node.
     std::optional<Timer> departure;  // Of messages that wait for company.
@@ -73,6 +76,8 @@ class PeerNetwork final : public Network, Link::Owner {
   Link& dialled(Link*& slot, HostId to, bool express);
   Task<Result<Connection>> connect(HostId to);
   Task<Result<Connection>> connect(std::string address, std::optional<Workers>& resolver);
+  void look_up(const std::string& address, std::optional<Workers>& resolver);  // Unless that is too soon.
+  Task<Result<Fd>> connect_by_name(std::string address, std::optional<Workers>& resolver);
   [[nodiscard]] Hello hello_to(HostId peer) const;
   [[nodiscard]] Hello refusal_of(HostId peer,
                                  std::string rival = "") const;  // Without a rival, it is barred.

@@ -12,6 +12,9 @@ namespace varde {
 namespace {
 
 constexpr int kBacklog = std::numeric_limits<uint16_t>::max();
+// As accept(2) lists them.
+constexpr std::array kErrorsOfOneConnection{ECONNABORTED, EINTR,  ENETDOWN,     EPROTO,     ENOPROTOOPT,
+                                            EHOSTDOWN,    ENONET, EHOSTUNREACH, EOPNOTSUPP, ENETUNREACH};
 
 Fd accept_one(const Fd& listening) {
   return Fd(accept4(listening.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
@@ -53,6 +56,10 @@ std::string HostPort::text() const {
 }
 
 Result<Endpoint> Endpoint::resolve(std::string_view host_port, bool look_up) {
+  return TRY(resolve_all(host_port, look_up)).front();
+}
+
+Result<std::vector<Endpoint>> Endpoint::resolve_all(std::string_view host_port, bool look_up) {
   const HostPort parsed = TRY(HostPort::parse(host_port));
   const addrinfo hints{.ai_flags = look_up ? 0 : AI_NUMERICHOST, .ai_socktype = SOCK_STREAM};
   addrinfo* found = nullptr;
@@ -60,10 +67,13 @@ Result<Endpoint> Endpoint::resolve(std::string_view host_port, bool look_up) {
           getaddrinfo(parsed.host.c_str(), std::to_string(parsed.port).c_str(), &hints, &found)) {
     return fail(Errc::unavailable, "cannot resolve {}: {}", parsed.host, gai_strerror(error));
   }
-  Endpoint endpoint{.size = found->ai_addrlen};
-  std::memcpy(&endpoint.address, found->ai_addr, found->ai_addrlen);
+  std::vector<Endpoint> endpoints;
+  for (const addrinfo* each = found; each != nullptr; each = each->ai_next) {
+    Endpoint& endpoint = endpoints.emplace_back(Endpoint{.size = each->ai_addrlen});
+    std::memcpy(&endpoint.address, each->ai_addr, each->ai_addrlen);
+  }
   freeaddrinfo(found);
-  return endpoint;
+  return endpoints;
 }
 
 bool Endpoint::loopback() const {
@@ -103,6 +113,7 @@ uint16_t bound_port(const Fd& socket) {
 Task<> accept_all(Loop& loop, Fd bound, std::function<void(Fd)> accepted) {
   if (listen(bound.get(), kBacklog) != 0) {
     spdlog::critical(system_failure("listen on port", std::to_string(bound_port(bound))).detail);
+    spdlog::default_logger()->flush();
     std::_Exit(EXIT_FAILURE);
   }
   Watch watch(loop, bound.get());
@@ -112,7 +123,7 @@ Task<> accept_all(Loop& loop, Fd bound, std::function<void(Fd)> accepted) {
       accepted(std::move(fd));
     } else if (errno == EAGAIN) {
       co_await watch.readable();
-    } else if (errno != ECONNABORTED && errno != EINTR) {
+    } else if (std::ranges::count(kErrorsOfOneConnection, errno) == 0) {
       spdlog::warn(system_failure("accept", "a connection").detail);
       co_await watch.writable(Loop::now() + 200ms);  // A pause: a listening socket is never writable.
     }
@@ -133,6 +144,18 @@ Result<Fd> start_connecting(const Endpoint& endpoint) {
     return system_failure("connect", "a socket");
   }
   return fd;
+}
+
+Task<Result<Fd>> connect_within(Loop& loop, Endpoint endpoint, Duration patience) {
+  Fd fd = CO_TRY(start_connecting(endpoint));
+  int error = ETIMEDOUT;
+  if (Watch watch(loop, fd.get()); co_await watch.writable(Loop::now() + patience)) {
+    socklen_t size = sizeof error;
+    getsockopt(fd.get(), SOL_SOCKET, SO_ERROR, &error, &size);
+  }
+  if (error == 0) co_return fd;
+  errno = error;
+  co_return system_failure("connect", "a socket");
 }
 
 void set_patience(const Fd& socket, Duration patience) {

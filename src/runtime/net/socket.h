@@ -25,6 +25,7 @@ struct Endpoint {
 
   // Looking up a name blocks. Without `look_up`, only a numeric host succeeds.
   static Result<Endpoint> resolve(std::string_view host_port, bool look_up = true);
+  static Result<std::vector<Endpoint>> resolve_all(std::string_view host_port, bool look_up = true);
   [[nodiscard]] bool loopback() const;
   [[nodiscard]] bool wildcard() const;
   bool operator==(const Endpoint& other) const {
@@ -43,6 +44,8 @@ Task<> accept_all(Loop& loop, Fd bound, std::function<void(Fd)> accepted);
 void accept_last(Fd listening, const std::function<void(Fd)>& accepted);
 // A refusal shows at the first write.
 Result<Fd> start_connecting(const Endpoint& endpoint);
+// Likewise, but fails unless the other end has accepted within that time.
+Task<Result<Fd>> connect_within(Loop& loop, Endpoint endpoint, Duration patience);
 // Makes the kernel give up on a peer that acknowledges nothing for this long.
 void set_patience(const Fd& socket, Duration patience);
 

@@ -191,14 +191,36 @@ std::optional<Io> Stream::write_now(std::span<BytesView>& pieces) {
   }
 }
 
+// A socket becomes writable only once a third of its buffer is free, which may be megabytes. So progress is
+// what the other end acknowledges.
 Task<Io> Stream::write_rest(std::span<BytesView> pieces, Duration patience) {
-  while (co_await watch_->writable(Loop::now() + patience)) {
-    if (const std::optional<Io> sent = write_now(pieces)) co_return *sent;
+  constexpr uint64_t kLeastProgress = 16 << 10;
+  constexpr int kLooks = 8;
+  uint64_t acknowledged = info_of(connection_.socket).tcpi_bytes_acked;
+  for (int looks = 0; looks < kLooks;) {
+    if (co_await watch_->writable(Loop::now() + patience / kLooks)) {
+      if (const std::optional<Io> sent = write_now(pieces)) co_return *sent;
+      looks = 0;
+    } else if (const uint64_t now = info_of(connection_.socket).tcpi_bytes_acked;
+               now >= acknowledged + kLeastProgress) {
+      acknowledged = now;
+      looks = 0;
+    } else {
+      ++looks;
+    }
   }
   co_return Io::timed_out;
 }
 
+void Stream::notify_close() {
+  if (!secure() || !unsent_.empty()) return;
+  connection_.tls->close();
+  std::span<BytesView> nothing;
+  write_now(nothing);
+}
+
 Task<> Stream::linger(Instant deadline) {
+  notify_close();
   shutdown(connection_.socket.get(), SHUT_WR);
   while (Loop::now() < deadline && (co_await read(deadline)).status == Io::ok) {
   }

@@ -51,11 +51,13 @@ class Stream {
   Task<Input> read(Instant deadline, size_t limit = SIZE_MAX, bool eager = false);
   Task<Io> read_exactly(Bytes& into, size_t size, Instant deadline);
   // All the pieces, in one system call if they fit. Consumes the views. Times out if the other end takes
-  // nothing for `patience`.
+  // next to nothing for `patience`.
   Soon<Io> write(std::span<BytesView> pieces, Duration patience);
   Task<Io> write(BytesView bytes, Duration patience);
   // For the writer: waits until this turn of the loop has done its work, and sends what it has to send.
   Watch::Wait flush_time() { return watch_->flush(); }
+  // Tells a TLS client that it has all that was written, if it has. Nothing may be written afterwards.
+  void notify_close();
   // Ends our side, and discards input until the other side ends too. Closing with input unread would
   // reset the connection, and could destroy our last words.
   Task<> linger(Instant deadline);

@@ -142,6 +142,11 @@ bool TlsSession::seal(BytesView plain) {
   return plain.empty() || SSL_write_ex(ssl_, plain.data(), plain.size(), &written) == 1;
 }
 
+void TlsSession::close() {
+  SSL_shutdown(ssl_);
+  ERR_clear_error();
+}
+
 bool TlsSession::collect_in(Bytes& buffer, FunctionRef<bool()> write) {
   buffer += output_;
   output_.swap(buffer);

@@ -32,6 +32,7 @@ class TlsSession {
   [[nodiscard]] bool has_input() const { return has_input_; }  // Buffered, so the socket will not say so.
   [[nodiscard]] CertificateId peer_certificate() const;        // After the handshake.
   [[nodiscard]] bool seal(BytesView plain);
+  void close();  // Leaves a close_notify to collect.
   // Has what it wants to write collected at the end of `buffer` while `write` runs. It begins with what
   // handshake() and read() have left.
   bool collect_in(Bytes& buffer, FunctionRef<bool()> write);

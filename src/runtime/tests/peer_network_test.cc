@@ -297,10 +297,63 @@ TEST(PeerNetwork, EveryLaneLearnsWhereAPeerHasMoved) {
   });
 }
 
+// Stands in for the name server.
+struct NameServer {
+  explicit NameServer(TestNode& node) {
+    node.context.names = std::make_shared<Names>([this](const std::string&) -> Result<std::vector<Endpoint>> {
+      ++asked;
+      if (fails) return Error{Errc::unavailable, "cannot resolve it"};
+      return endpoints;
+    });
+    for (uint8_t lane = 0; lane < 2; ++lane) node.network(lane).set_address(2, "two.invalid:1");
+  }
+  std::vector<Endpoint> endpoints;
+  std::atomic<bool> fails = false;
+  std::atomic<int> asked = 0;
+};
+
+TEST(PeerNetwork, DialsTheLastAddressesOfANameInTurnWhileLookUpsFail) {
+  TestNode one(1), two(2);
+  const Fd refusing = *bind_socket("127.0.0.1:0");
+  NameServer server(one);
+  server.endpoints = {bound_endpoint(refusing), *Endpoint::resolve(two.context.address)};
+  two.context.address = "two.invalid:1";
+  one.network().send(kTwo, "first");
+  run_until({&one, &two}, [&] { return !two.inboxes[0].messages.empty(); });
+  server.fails = true;
+  one.context.names->look_up("two.invalid:1");
+  one.network(1).send(kTwo, "second");
+  run_until({&one, &two}, [&] { return two.inboxes[0].messages.size() == 2; });
+  EXPECT_EQ(one.context.names->known("two.invalid:1").endpoints.front(), server.endpoints.back());
+}
+
+TEST(PeerNetwork, AnswersAPeerThatItKeepsFailingToDial) {
+  TestNode one(1), two(2);
+  NameServer server(one);
+  server.fails = true;
+  two.context.address = "two.invalid:1";
+  two.know(one);
+  run_until({&one, &two}, [&] {
+    one.network().send(kTwo, "answer");
+    if (server.asked > 0) two.network().send(kOne, "call");
+    return !two.inboxes[0].messages.empty();
+  });
+}
+
+TEST(PeerNetwork, AsksRarelyForTheNameOfADeadNode) {
+  TestNode one(1);
+  NameServer server(one);
+  server.fails = true;
+  const Instant began = Loop::now();
+  run_until({&one}, [&] {
+    for (uint8_t lane = 0; lane < 2; ++lane) one.network(lane).send(kTwo, "anybody there?");
+    return Loop::now() > began + 1s && server.asked > 0;
+  });
+  EXPECT_LE(server.asked, 5 + (Loop::now() - began) / 2s);
+}
+
 TEST(PeerNetwork, ResolvesNames) {
   TestNode one(1), two(2);
-  if (Endpoint::resolve("localhost:1")->address.ss_family != AF_INET)
-    GTEST_SKIP() << "localhost is IPv6 here";
   one.network().set_address(2, fmt::format("localhost:{}", HostPort::parse(two.context.address)->port));
   one.network().send(kTwo, "hello");
   run_until({&one, &two}, [&] { return !two.inboxes[0].messages.empty(); });

@@ -287,6 +287,25 @@ TEST(HttpClient, AwaitsASlowUploadWhileItMoves) {
   EXPECT_TRUE(block_on(io, client.send(url, whole)));
 }
 
+TEST(HttpClient, OutlastsAStallOfAMobileLink) {
+  asio::io_context io(1);
+  tcp::acceptor door(io, tcp::endpoint(asio::ip::address_v4::loopback(), 0));
+  door.set_option(tcp::socket::receive_buffer_size(16 << 10));
+  const HttpRequest request{"PUT", "/", {}, Bytes(2 << 20, 'x')};
+  const auto serve = [&]() -> Async<> {
+    tcp::socket socket = co_await door.async_accept(asio::use_awaitable);
+    co_await sleep_for(4500ms);
+    std::string body(request.body.size(), 0);
+    co_await asio::async_read(socket, asio::buffer(body), asio::use_awaitable);
+    asio::write(socket, asio::buffer(std::string("HTTP/1.1 204 No Content\r\n\r\n")));
+    co_await sleep_for(1h);
+  };
+  asio::co_spawn(io, serve, asio::detached);
+  HttpClient client(io, HttpOptions().for_slow_links());
+  EXPECT_TRUE(
+      block_on(io, client.send(fmt::format("http://127.0.0.1:{}", door.local_endpoint().port()), request)));
+}
+
 // Node 0 leads every key, and node 1 follows. Each answers with its number.
 class TwoReplicas : public testing::Test {
  protected:
