@@ -81,6 +81,8 @@ class Run {
 
   [[nodiscard]] const RunSummary& summary() const { return summary_; }
   [[nodiscard]] virtual bool on_disk() const = 0;
+  // See merge/retry_runs.h. False for history, for a memtable, and until a file has been opened.
+  [[nodiscard]] bool has_only_retries() const { return has_only_retries_; }
 
   struct LayerPart {
     Layer layer;
@@ -112,6 +114,7 @@ class Run {
   mutable uint64_t uncoded = 0;  // Rows of format 1 that a search has wanted coded, each as dear as a visit.
 
  protected:
+  mutable bool has_only_retries_ = false;
   mutable RunSummary summary_;  // Searches add to a memtable's bytes.
 };
 

@@ -67,7 +67,8 @@ struct Store::Impl : std::enable_shared_from_this<Impl> {
                      std::shared_ptr<const storage::Sieve> sieve);
   bool start_rewrite(storage::Tier& tier, const std::vector<std::weak_ptr<const storage::Run>>& runs,
                      const std::shared_ptr<const storage::Sieve>& sieve);
-  void finish_rewrite(storage::Tier& tier, storage::Rewrite& rewrite, const storage::Sieve& sieve);
+  // With the sieve, if that has dropped anything.
+  void finish_rewrite(storage::Tier& tier, storage::Rewrite& rewrite, const storage::Sieve* sieve);
   void postpone_rewrites(const Error& error);
 
   StoreContext context;

@@ -9,6 +9,7 @@
 #include "map/feature/compact_rows.h"
 #include "map/feature/geojson.h"
 #include "simenv/disk.h"
+#include "store/files/id_filter.h"
 #include "store/files/segment_writer.h"
 
 namespace varde {
@@ -74,6 +75,11 @@ Bytes segment_file(bool history) {
   return contents(*file);
 }
 
+Bytes id_filter() {
+  const storage::IdKey key = storage::IdKey::of(kId);
+  return storage::make_id_filter(std::array{storage::IdEntry{key.home, key.tag_hash, 0}}).front();
+}
+
 Bytes piece_file() {
   sim::SimDisk disk(0);
   const std::shared_ptr<File> file = *disk.create("pieces");
@@ -89,6 +95,7 @@ void list_handwritten(codec::Listing& listing) {
   listing.add_bytes("a file of live versions", segment_file(false));
   listing.add_bytes("a file of history", segment_file(true));
   if (listing.as_of() >= 2) listing.add_bytes("a file of the catalogue", piece_file());
+  if (listing.as_of() >= storage::kFiltersFormat) listing.add_bytes("a filter of ids", id_filter());
   listing.add_bytes("a retry record",
                     make_retry_record("request", std::nullopt, "result").after.value_or(""));
   listing.add_bytes("a signed token", sign_bytes("secret", 'r', "payload"));

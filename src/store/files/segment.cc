@@ -5,6 +5,7 @@
 #include "base/thread_stats.h"
 #include "store/cache/fetch.h"
 #include "store/cache/patient_read.h"
+#include "store/files/id_filter.h"
 #include "store/search.h"
 
 namespace varde::storage {
@@ -141,6 +142,7 @@ Segment::~Segment() {
     for (Block* root : tree.cached_root) cache_->remove(root);
     cache_->remove(tree.cached_id_root);
     cache_->remove(tree.ids.block());
+    for (const FilterPage& page : tree.filter) cache_->remove(page.cached);
   }
 }
 
@@ -150,6 +152,12 @@ void Segment::open(const Directory& directory) const {
   for (const auto& [first_row, entries] : directory.dictionaries) dictionaries_.emplace(first_row, entries);
   for (const Tree& tree : directory.trees)
     trees_.push_back({tree, !dictionaries_.empty() && tree.layer.kind == Layer::Kind::features});
+  for (const auto& [layer, pages] : directory.filters) {
+    for (const Extent page : pages) tree_of(layer)->filter.push_back({page});
+  }
+  has_only_retries_ = !summary_.history && std::ranges::all_of(trees_, [](const Tree& tree) {
+    return tree.layer.kind == Layer::Kind::retries;
+  });
   if (summary_.history || summary_.oldest_retry != kForever) outlines_ = encode(directory.outlines);
   outlines_.shrink_to_fit();
 }
@@ -398,12 +406,24 @@ bool Segment::scan_ids(const IdNode& node, IdKey first,
   return true;
 }
 
+bool Segment::passes_filter(OpenTree& tree, IdKey key) const {
+  const FilterKey sought(key);
+  auto& [extent, page] = tree.filter[sought.page(tree.filter.size())];
+  if (page == nullptr && load(nullptr, page, {Recipe::Kind::ids, /*upper=*/true, 0, extent}, 1) == nullptr)
+    return false;
+  page->used = true;
+  return sought.may_be_in({page->data(), page->size});
+}
+
 void Segment::for_each_candidate(OpenTree& tree, FeatureId id, const Bitmap& dead,
                                  FunctionRef<bool(RowNumber)> visit, const RowNumber& from) const {
   const IdKey key = IdKey::of(id);
   const auto offer = [&](RowNumber row) { return dead.contains(row) || visit(row); };
-  if (!summary_.history && tree.ids.prepare(tree, *file_->file, *cache_))
+  if (!tree.filter.empty()) {
+    if (!passes_filter(tree, key)) return;
+  } else if (!summary_.history && tree.ids.prepare(tree, *file_->file, *cache_)) {
     return tree.ids.for_each_candidate(tree, key, offer);
+  }
   scan_ids(IdNode::root_of(tree), key, [&](std::span<const IdEntry> entries) {
     if (from > 0) charge(kVisit);
     for (auto entry = entries.begin(); entry != entries.end(); ++entry) {

@@ -49,11 +49,16 @@ class Segment final : public Run, public std::enable_shared_from_this<Segment> {
 
  private:
   class LeafCursor;
+  struct FilterPage {
+    Extent extent;
+    Block* cached = nullptr;
+  };
   struct OpenTree : Tree {
     bool coded = false;
     std::array<Block*, 2> cached_root{};
     Block* cached_id_root = nullptr;
     IdTable ids;  // Not of history, where an id has many rows.
+    std::vector<FilterPage> filter;
   };
   // A node of an R-tree, cached or not.
   struct Node {
@@ -111,6 +116,7 @@ class Segment final : public Run, public std::enable_shared_from_this<Segment> {
   // The leaf that holds the row, or the first node on the way to it that has nothing of `lifetimes`.
   [[nodiscard]] std::optional<Node> locate(OpenTree& tree, RowNumber row, const Lifetimes& lifetimes) const;
   [[nodiscard]] OpenTree& tree_with(RowNumber row) const;
+  [[nodiscard]] bool passes_filter(OpenTree& tree, IdKey key) const;  // False after a miss too.
   // Visits the rows that may have this id, until `visit` returns false or a block is missing.
   // It may skip the rows below `from`, which a visit may raise.
   void for_each_candidate(OpenTree& tree, FeatureId id, const Bitmap& dead,

@@ -98,6 +98,9 @@ Status verify_file(const File& file) {
   try {
     const storage::Directory directory = storage::read_directory(file);
     for (Bytes buffer; const auto& [layer, extent] : directory.examples) read_block(file, extent, buffer);
+    for (Bytes buffer; const auto& [layer, pages] : directory.filters) {
+      for (const storage::Extent page : pages) read_block(file, page, buffer);
+    }
     for (const storage::Tree& tree : directory.trees) {
       storage::read_subtree(file, tree.root, tree.height);
       storage::read_subtree(file, tree.id_root, tree.id_height);

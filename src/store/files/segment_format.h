@@ -1,6 +1,7 @@
 // The layout of a segment file: blocks back to back, each followed by its checksum. For each layer come
-// its leaves, its branches from the bottom up, its id index likewise, and perhaps its examples; last come
-// the directory and the footer. Rows are numbered in file order. Integers are little-endian.
+// its leaves, its branches from the bottom up, its id index likewise, and perhaps its examples or its
+// filter; last come the directory and the footer. Rows are numbered in file order. Integers are
+// little-endian.
 #pragma once
 
 #include "base/hash.h"
@@ -11,7 +12,7 @@ namespace varde::storage {
 // In format 2, the leaves of Kind::features are coded (coded_leaf.h). A file without any has format 1.
 inline constexpr uint32_t kPlainFormat = 1, kCodedFormat = 2;
 
-inline constexpr Format kExamplesFormat = 4;  // Of the cluster.
+inline constexpr Format kExamplesFormat = 4, kFiltersFormat = 6;  // Of the cluster.
 
 inline constexpr size_t kLeafBytes = 4096;  // Of features. One that is larger has a leaf to itself.
 inline constexpr size_t kLeafRows = 32;
@@ -130,8 +131,10 @@ struct Directory {
   std::vector<Outline> outlines;
   std::map<RowNumber, Dictionary::Entries> dictionaries;  // Each serves the leaves from that row on.
   std::map<Layer, Extent> examples;                       // See summary/examples.h.
+  std::map<Layer, std::vector<Extent>> filters;           // Pages. See id_filter.h.
   static constexpr std::tuple kAdded{Added{2, &Directory::dictionaries},
-                                     Added{kExamplesFormat, &Directory::examples}};
+                                     Added{kExamplesFormat, &Directory::examples},
+                                     Added{kFiltersFormat, &Directory::filters}};
 };
 
 // The last block, at a fixed distance from the end.

@@ -1,5 +1,6 @@
 #include "store/files/segment_writer.h"
 
+#include "store/files/id_filter.h"
 #include "store/memory/radix_sort.h"
 
 namespace varde::storage {
@@ -119,10 +120,13 @@ void SegmentWriter::finish_tree() {
     const Extent extent = write_block(bytes_of(entries));
     return IdChild{entries.back().home, entries.back().tag_hash, extent.size, extent.offset};
   };
+  const bool filtered = tree.layer.kind == Layer::Kind::retries && format_ >= kFiltersFormat;
+  const std::vector<Bytes> filter = filtered ? make_id_filter(ids_) : std::vector<Bytes>();
   sort_ids(ids_);
   std::vector<IdChild> id_level = pack_level(std::exchange(ids_, {}), kIdsPerLeaf, write_ids);
   for (; id_level.size() > 1; ++tree.id_height) id_level = pack_level(id_level, kIdFanout, write_ids);
   tree.id_root = id_level.front();
+  for (const Bytes& page : filter) directory_.filters[tree.layer].push_back(write_block(page));
 
   if (const std::optional<Examples> examples = std::exchange(examples_, std::nullopt);
       examples && !examples->overflowed()) {

@@ -2,6 +2,7 @@
 #include <spdlog/spdlog.h>
 
 #include "store/merge/merge_policy.h"
+#include "store/merge/retry_runs.h"
 #include "store/store_impl.h"
 
 namespace varde {
@@ -16,7 +17,7 @@ namespace {
 
 constexpr Duration kShortestPause = 1s, kLongestPause = 16s;  // Between looks for something to clean.
 constexpr Duration kPauseAfterFailure = 10s;
-constexpr size_t kManyRuns = 10;  // Each slows every search, so merging them can wait no longer.
+constexpr ptrdiff_t kManyRuns = 10;  // Each slows every search, so merging them can wait no longer.
 // A checkpoint flushes the memtables, however small, and those files soon need merging in their turn. So
 // one that would free little waits.
 constexpr uint64_t kWorthACheckpoint = 16 << 20;
@@ -26,14 +27,26 @@ storage::Cleaned cleaned_by(const Sieve& sieve) {
   return {sieve.retention().horizon, sieve.retention().edition};
 }
 
+// Fewer are not worth a file. A small cache has the less room for the filters of those that stay behind.
+uint32_t fewest_retries_to_part(const BlockCache& cache) {
+  return std::clamp<uint64_t>(cache.budget_bytes() >> 16, 1, 1024);
+}
+
+bool has_many_runs(const Tier& tier) {
+  return std::ranges::count_if(tier.parts, [](const Part& part) { return !part.run->has_only_retries(); }) >=
+         kManyRuns;
+}
+
 struct Job {
   Rewrite rewrite;
+  std::optional<Rewrite> retries;  // Of the same inputs, if those go to a file of their own.
   Status status = Done{};
   std::optional<Damaged> damage;
 
   void run(Disk& disk) {
     try {
       status = rewrite.write(disk);
+      if (status && retries) status = retries->write(disk);
     } catch (const Damaged& found) {
       damage = found;
     }
@@ -84,6 +97,12 @@ void Store::maintain(FunctionRef<Retention()> retention) {
       return;
     }
     store.swept = store.horizon;
+    if (const std::vector<size_t> chosen = choose_merge_of_retries(store.live.parts, sieve->retention());
+        !chosen.empty()) {
+      store.clean_up_pause = {};
+      store.queue_rewrite(store.live, chosen, sieve);
+      return;
+    }
   }
   for (Tier* tier : store.tiers()) {
     std::vector<size_t> chosen = choose_merge(tier->parts, store.horizon);
@@ -186,17 +205,31 @@ bool Store::Impl::start_rewrite(Tier& tier, const std::vector<std::weak_ptr<cons
     postpone_rewrites(file.error());
     return false;
   }
-  auto job =
-      std::make_shared<Job>(Job{Rewrite(std::move(inputs), *std::move(file), context.files.format(), sieve)});
+  const Format format = context.files.format();
+  std::optional<Rewrite> retries;
+  if (!tier.history && are_worth_parting(inputs, fewest_retries_to_part(*context.cache))) {
+    Result<FileHandle> apart = context.files.create();
+    if (!apart) {
+      postpone_rewrites(apart.error());
+      return false;
+    }
+    retries.emplace(only_retries(inputs), *std::move(apart), format, sieve);
+    inputs = without_retries(std::move(inputs));
+  }
+  auto job = std::make_shared<Job>(
+      Job{Rewrite(std::move(inputs), *std::move(file), format, sieve), std::move(retries)});
   context.env.offload(
-      tier.parts.size() < kManyRuns ? Work::spare : Work::background, [job, &disk] { job->run(disk); },
+      has_many_runs(tier) ? Work::background : Work::spare, [job, &disk] { job->run(disk); },
       [job, sieve, &tier, weak = weak_from_this(), cache = context.cache] {
         if (const auto store = weak.lock()) {
           store->rewriting = false;
           if (job->damage) {
             store->damage = job->damage;
           } else if (job->status) {
-            store->finish_rewrite(tier, job->rewrite, *sieve);
+            if (job->retries) job->retries->install_beside(tier.parts, cache);
+            const bool dropped_any =
+                job->rewrite.dropped_any() || (job->retries && job->retries->dropped_any());
+            store->finish_rewrite(tier, job->rewrite, dropped_any ? sieve.get() : nullptr);
           } else {
             store->postpone_rewrites(job->status.error());
           }
@@ -206,11 +239,11 @@ bool Store::Impl::start_rewrite(Tier& tier, const std::vector<std::weak_ptr<cons
   return true;
 }
 
-void Store::Impl::finish_rewrite(Tier& tier, Rewrite& rewrite, const Sieve& sieve) {
+void Store::Impl::finish_rewrite(Tier& tier, Rewrite& rewrite, const Sieve* sieve) {
   if (!rewrite.install(tier.parts, context.cache)) return;
   note_replaced(rewrite.input_bytes());
-  if (!rewrite.dropped_any()) return;
-  cleaned.raise(cleaned_by(sieve));
+  if (sieve == nullptr) return;
+  cleaned.raise(cleaned_by(*sieve));
   try {
     recount();
   } catch (const Damaged& found) {

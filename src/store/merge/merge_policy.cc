@@ -1,5 +1,7 @@
 #include "store/merge/merge_policy.h"
 
+#include "store/merge/retry_runs.h"
+
 namespace varde::storage {
 namespace {
 
@@ -15,9 +17,11 @@ constexpr uint64_t kBytesPerRow = 1024;     // These take as long to write as a 
 
 bool has_paid_for(uint64_t rows, uint64_t visits) { return visits >= (rows + kRowsPerJob) * kVisitsPerRow; }
 
-double share_to_free(const Part& part, const FileUsage& usage, const Sieve& sieve) {
+double share_to_free(const Part& part, const FileUsage& usage, const Sieve& sieve,
+                     const RetryPeriods& periods) {
   const RunSummary& run = part.run->summary();
   const double dead = usage.wasted_share(part);
+  if (part.run->has_only_retries() && periods.is_brief(run)) return dead;
   // History that the horizon is still passing through will soon free more, and most often all.
   const bool ripe = run.history ? run.bounds.last_end <= sieve.retention().horizon
                                 : run.oldest_retry < sieve.retention().retries_horizon;
@@ -35,11 +39,11 @@ double share_to_free(const Part& part, const FileUsage& usage, const Sieve& siev
 using Sizes = std::vector<std::pair<uint64_t, size_t>>;  // With the place of each.
 
 Sizes smallest_first(const std::vector<Part>& parts, uint64_t least,
-                     FunctionRef<bool(const RunSummary&)> is_candidate) {
+                     FunctionRef<bool(const Run&)> is_candidate) {
   Sizes by_size;
   for (size_t place = 0; place < parts.size(); ++place) {
     const Part& part = parts[place];
-    if (part.run->on_disk() && part.bytes() < kFullBytes && is_candidate(part.run->summary())) {
+    if (part.run->on_disk() && part.bytes() < kFullBytes && is_candidate(*part.run)) {
       by_size.emplace_back(std::max(part.bytes(), least), place);
     }
   }
@@ -54,8 +58,7 @@ std::vector<size_t> places_of_first(const Sizes& by_size, size_t count) {
   return chosen;
 }
 
-std::vector<size_t> choose_among(const std::vector<Part>& parts,
-                                 FunctionRef<bool(const RunSummary&)> is_candidate) {
+std::vector<size_t> choose_among(const std::vector<Part>& parts, FunctionRef<bool(const Run&)> is_candidate) {
   const Sizes by_size = smallest_first(parts, kSmallBytes, is_candidate);
   // As many of the smallest as can be had without one outweighing the rest.
   size_t count = 0;
@@ -69,10 +72,33 @@ std::vector<size_t> choose_among(const std::vector<Part>& parts,
 }  // namespace
 
 std::vector<size_t> choose_merge(const std::vector<Part>& parts, Timestamp horizon) {
-  std::vector<size_t> young =
-      choose_among(parts, [&](const RunSummary& run) { return run.bounds.last_end > horizon; });
-  if (!young.empty()) return young;
-  return choose_among(parts, [&](const RunSummary& run) { return run.bounds.last_end <= horizon; });
+  for (const bool young : {true, false}) {
+    std::vector<size_t> chosen = choose_among(parts, [&](const Run& run) {
+      return !run.has_only_retries() && (run.summary().bounds.last_end > horizon) == young;
+    });
+    if (!chosen.empty()) return chosen;
+  }
+  return {};
+}
+
+std::vector<size_t> choose_merge_of_retries(const std::vector<Part>& parts, const Retention& retention) {
+  const RetryPeriods periods(parts, retention);
+  for (const Part& part : parts) {
+    if (!part.run->has_only_retries()) continue;
+    const uint64_t period = periods.of(part.run->summary());
+    const auto is_alike = [&](const Run& run) {
+      return run.has_only_retries() && periods.of(run.summary()) == period;
+    };
+    if (period == periods.latest()) {
+      if (std::vector<size_t> chosen = choose_among(parts, is_alike); !chosen.empty()) return chosen;
+      continue;
+    }
+    const Sizes by_size = smallest_first(parts, 0, is_alike);
+    size_t count = 0;
+    for (uint64_t bytes = 0; count < by_size.size() && bytes < kFullBytes;) bytes += by_size[count++].first;
+    if (count > 1) return places_of_first(by_size, count);
+  }
+  return {};
 }
 
 // A merge saves the visits to all its files but the most visited, and the coding of old rows for each reply.
@@ -80,7 +106,7 @@ std::vector<size_t> choose_merge_for_searches(const std::vector<Part>& parts) {
   if (std::ranges::none_of(
           parts, [](const Part& part) { return has_paid_for(0, part.run->visits + part.run->uncoded); }))
     return {};
-  const Sizes by_size = smallest_first(parts, 0, [](const RunSummary& /*run*/) { return true; });
+  const Sizes by_size = smallest_first(parts, 0, [](const Run& run) { return !run.has_only_retries(); });
   size_t count = 0;
   uint64_t bytes = 0, rows = 0, visits = 0, most_visits = 0;
   for (size_t i = 0; i < by_size.size() && bytes < kFullBytes; bytes += by_size[i++].first) {
@@ -101,8 +127,9 @@ std::vector<size_t> choose_clean_up(const std::vector<Part>& parts, const FileUs
                                     const Sieve& sieve) {
   std::vector<size_t> chosen;
   double most = 0;
+  const RetryPeriods periods(parts, sieve.retention());
   for (size_t place = 0; place < parts.size(); ++place) {
-    const double share = share_to_free(parts[place], usage, sieve);
+    const double share = share_to_free(parts[place], usage, sieve, periods);
     const double freed = share * static_cast<double>(parts[place].run->summary().bytes);
     if (share >= kWorthFreeing && freed > most) {
       most = freed;

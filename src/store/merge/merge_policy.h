@@ -12,6 +12,9 @@ namespace varde::storage {
 // Segments of like size, so that searches open few. History that has outlived `horizon` is kept apart from
 // history that has not: the first is mostly pinned, and the second will mostly go.
 std::vector<size_t> choose_merge(const std::vector<Part>& parts, Timestamp horizon);
+// Runs of retry records, which the others leave out: likewise within the latest period, and all of an earlier
+// one.
+std::vector<size_t> choose_merge_of_retries(const std::vector<Part>& parts, const Retention& retention);
 // The run that has the most to free: rows that no store needs, or that the sieve would drop.
 std::vector<size_t> choose_clean_up(const std::vector<Part>& parts, const FileUsage& usage,
                                     const Sieve& sieve);

@@ -89,17 +89,31 @@ uint64_t Rewrite::input_bytes() const {
   return bytes;
 }
 
-bool Rewrite::install(std::vector<Part>& parts, const std::shared_ptr<BlockCache>& cache) {
+std::optional<Bitmap> Rewrite::died_since(const std::vector<Part>& parts) const {
   Bitmap dead;
   for (size_t input = 0; input < inputs_.size(); ++input) {
     const auto current = std::ranges::find(parts, inputs_[input].run, &Part::run);
-    if (current == parts.end()) return false;
+    if (current == parts.end()) return std::nullopt;
     current->dead.for_each_since(inputs_[input].dead, [&](RowNumber row) {
       if (new_rows_[input][row] != kDropped) dead.add(new_rows_[input][row]);
     });
   }
-  if (dead.count() < summary_.rows) {
-    Part written{std::make_shared<Segment>(file_, summary_, cache, directory_), std::move(dead)};
+  return dead;
+}
+
+void Rewrite::install_beside(std::vector<Part>& parts, const std::shared_ptr<BlockCache>& cache) {
+  std::optional<Bitmap> dead = died_since(parts);
+  if (dead && dead->count() < summary_.rows) {
+    parts.insert(std::ranges::find(parts, inputs_.front().run, &Part::run),
+                 {std::make_shared<Segment>(file_, summary_, cache, directory_), *std::move(dead)});
+  }
+}
+
+bool Rewrite::install(std::vector<Part>& parts, const std::shared_ptr<BlockCache>& cache) {
+  std::optional<Bitmap> dead = died_since(parts);
+  if (!dead) return false;
+  if (dead->count() < summary_.rows) {
+    Part written{std::make_shared<Segment>(file_, summary_, cache, directory_), *std::move(dead)};
     for (auto& [layer, indexes] : indexes_) {
       const Part& input = *std::ranges::find(parts, inputs_[layers_.at(layer).front()].run, &Part::run);
       for (auto& [like, maker, keys] : indexes) {

@@ -25,6 +25,8 @@ class Rewrite {
   // Puts the segment in the place of its inputs, with the rows that have died since marked dead in it.
   // Does nothing, and returns false, if another rewrite or a clean-up has taken one of them first.
   bool install(std::vector<Part>& parts, const std::shared_ptr<BlockCache>& cache);
+  // Likewise, but the inputs stay, for a rewrite of their other rows to be installed next.
+  void install_beside(std::vector<Part>& parts, const std::shared_ptr<BlockCache>& cache);
 
  private:
   static constexpr RowNumber kDropped = UINT32_MAX;
@@ -36,6 +38,7 @@ class Rewrite {
     SortedKeys keys;
   };
 
+  [[nodiscard]] std::optional<Bitmap> died_since(const std::vector<Part>& parts) const;
   void merge_layer(const Layer& layer, std::span<const size_t> inputs, SegmentWriter& writer);
 
   std::vector<Part> inputs_;

@@ -57,6 +57,7 @@ bool Sieve::keeps(const Layer& layer, const Outline& version) const {
 
 bool Sieve::drops_all(const Part& part) const {
   const RunSummary& run = part.run->summary();
+  if (part.run->has_only_retries() && run.bounds.last_begin < retention_.retries_horizon) return true;
   const LongRetention& longer = retention_.longer;
   if (!run.history || run.bounds.last_end > retention_.horizon ||
       !pins_within(run.bounds.first_begin, run.bounds.last_end).empty() ||
