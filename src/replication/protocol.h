@@ -1,6 +1,7 @@
 // What the replication layers of two hosts say to each other.
 #pragma once
 
+#include "base/promptness.h"
 #include "base/rpc/rpc.h"
 #include "replication/group/directory.h"
 #include "replication/log/records.h"
@@ -124,7 +125,11 @@ struct Newcomer {
   static constexpr Verb kVerb = 13;
 };
 
+inline constexpr Format kStandInsFormat = 6;
+
 // The sender keeps the files, and if it can the entries after them, for as long as they are being read.
+// A leader that is asked may name followers to send the files instead. It then keeps the entries after `at`,
+// for as long as a ReadSnapshot comes every few seconds.
 struct OpenSnapshot {
   static constexpr Verb kVerb = 6;
   struct FileInfo {
@@ -137,7 +142,10 @@ struct OpenSnapshot {
     std::vector<FileInfo> files;
     raft::Term term{};
     std::vector<raft::EntryId> term_ends;  // As in Replica::Base.
-    static constexpr std::tuple kAdded{Added{5, &Reply::term_ends}};
+    bool can_wait = false;                 // The group would survive a failure without this copy.
+    std::vector<HostId> stand_ins;         // If there are any, it holds no checkpoint.
+    StatedLoad load = 0;                   // With those.
+    static constexpr std::tuple kAdded{Added{5, &Reply::term_ends}, Added{kStandInsFormat, &Reply::can_wait}};
   };
   GroupId group = 0;
   uint64_t transfer = 0;
@@ -145,6 +153,9 @@ struct OpenSnapshot {
   raft::EntryId applied;  // By the asker. The sender may hold it without knowing that it is committed.
   raft::Index min_index{};
   uint64_t min_members_version = 0;
+  bool takes_a_stand_in = false;
+  std::optional<StatedLoad> leaders_load;  // To a stand-in, which declines if it is no better off.
+  static constexpr std::tuple kAdded{Added{kStandInsFormat, &OpenSnapshot::takes_a_stand_in}};
 };
 
 struct ReadSnapshot {

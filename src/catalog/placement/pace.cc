@@ -9,11 +9,11 @@ namespace varde::catalog::placement {
 namespace {
 
 struct AtOnce {
-  double shards, empty_shards;
+  double shards, empty_shards, megabytes;
 };
-constexpr std::array<AtOnce, 4> kAtOnce{{{256, 256}, {4, 32}, {2, 16}, {1, 8}}};  // By pace.
-constexpr double kBytesAtOnce = 128 << 20;
-constexpr double kAmpleSpare = 0.25;  // Of a core.
+constexpr std::array<AtOnce, 4> kAtOnce{
+    {{256, 256, 512}, {4, 32, 1024}, {2, 16, 128}, {1, 8, 128}}};  // By pace.
+constexpr double kAmpleSpare = 0.25;                               // Of a core.
 
 }  // namespace
 
@@ -36,7 +36,7 @@ double work_of_a_copy(uint64_t shard_bytes) {
 double share_of_copies(int copies, uint64_t shard_bytes, Pace pace) {
   const AtOnce& at_once = kAtOnce.at(static_cast<size_t>(pace));
   return 1 / (shard_bytes > 0 ? at_once.shards : at_once.empty_shards) +
-         copies * static_cast<double>(shard_bytes) / kBytesAtOnce;
+         copies * static_cast<double>(shard_bytes) / (at_once.megabytes * (1 << 20));
 }
 
 }  // namespace varde::catalog::placement

@@ -35,8 +35,8 @@ constexpr Allowance kEachSecond{.handovers = 20, .copies = 6, .bytes = 30e6};
 constexpr double kHostsToAnAllowance = 120;
 // Above this mean load, only a noticeable shard moves, and only from a host well above the mean.
 constexpr double kServing = 0.2, kWellAbove = 0.15, kNoticeable = 0.02;
-// Of the mean, on the emptiest host: below the first, tidying does not wait for a quiet time, and below the
-// second, not for the allowance either.
+// Of the mean, on the emptiest host: below the first, tidying waits neither for a quiet time nor for the
+// allowance of bytes, since hosts pace those themselves. Below the second, it needs no allowance at all.
 constexpr double kUneven = 0.85, kLopsided = 0.5;
 
 bool has(const Team& team, const Seat* seat) { return std::ranges::find(team, seat) != team.end(); }
@@ -102,6 +102,7 @@ class Planner {
     mean_load_ = mean;
     serving_ = mean > kServing;
     if (serving_ && emptiest > kUneven) relieve_above_ = std::min(mean + kWellAbove, kSaturatedHost);
+    filling_ = emptiest < kUneven && !cluster.hosts_are_returning;
     lopsided_ = emptiest < kLopsided && !cluster.hosts_are_returning;
     allow_for_hidden_demand();
     for (Shard& shard : shards_) {
@@ -296,7 +297,7 @@ class Planner {
     std::ranges::sort(move.replicas);
     move.standbys = standbys_beside(shard, chosen.team);
     if (const int copies = copies_for(shard, chosen.team); can_wait(shard, copies))
-      allowance_.spend(copies, shard.weight.bytes);
+      allowance_.spend(copies, filling_ ? 0 : shard.weight.bytes);
     moves_.push_back({shard.index, std::move(move), improving_ ? gain_for(shard) : fault_of(shard)});
     reassign(shard, std::move(chosen.team), chosen.leader);
   }
@@ -570,7 +571,7 @@ class Planner {
 
   uint32_t replicas_;
   Allowance allowance_;
-  bool has_clients_ = false, serving_ = false, improving_ = false, lopsided_ = false;
+  bool has_clients_ = false, serving_ = false, improving_ = false, filling_ = false, lopsided_ = false;
   bool reclaiming_ = false;  // Some seat is, and until that is over the hosts only look uneven.
   double mean_load_ = 0, repair_share_ = 1;
   double all_work_ = 0;  // Of copying every shard once.

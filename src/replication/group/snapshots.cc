@@ -2,8 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include <cmath>
-
 #include "base/env/disk_watch.h"
 #include "base/hash.h"
 #include "replication/group/hub.h"
@@ -13,16 +11,14 @@ namespace {
 
 constexpr uint64_t kChunkBytes = 256 << 10;
 constexpr uint64_t kChunksPerSync = 16;  // A long sync would hold up the log's.
-constexpr size_t kMostIncoming = 4, kMostOutgoing = 1024;
+constexpr size_t kMostIncoming = 4, kMostOutgoing = 1024, kMostStandIns = 2;
 constexpr Duration kCallTimeout = 3s;
 constexpr Duration kPoll = 20ms;
 constexpr Duration kTimeToAskForEntries = 200ms;
 constexpr Duration kLease = 10s;
 constexpr Duration kProofTime = 250ms;  // After that, it is quicker to set the old copy aside.
 constexpr int kChunkAttempts = 3;
-// Between idle and this share of a core, a host has clients whose latency is worth guarding.
-constexpr double kNearlySaturatedHost = kSaturatedHost - 0.05;
-constexpr double kGentleShare = 0.2;  // Of the full rate.
+constexpr double kShortOfTime = 0.25;  // Of a core. A leader that uses more looks for a stand-in.
 
 Error not_now(GroupId group) { return fail(Errc::unavailable, "no snapshot of shard {} is ready", group); }
 
@@ -43,15 +39,19 @@ bool is_stopped_for(const Hub& hub, GroupId group) {
       [&](HostId voter) { return voter != hub.self && hub.peers.alive(voter); });
 }
 
+StatedLoad percent_of(double load) { return static_cast<StatedLoad>(std::clamp(100 * load, 0.0, 100.0)); }
+
 }  // namespace
 
-Snapshots::Snapshots(Hub& hub) : hub_(hub), checkpointed_(hub.env) {
+Snapshots::Snapshots(Hub& hub)
+    : hub_(hub), pace_(hub.env, hub.vitals, hub.options.snapshot_bytes_per_second), checkpointed_(hub.env) {
   hub.rpc.serve<OpenSnapshot>([this](HostId from, OpenSnapshot request) { return open(from, request); });
   hub.rpc.serve<ReadSnapshot>([this](HostId, ReadSnapshot request) { return read(request); });
   hub.rpc.on<CloseSnapshot>([this](HostId, CloseSnapshot request) { checks_.spawn(close(request)); });
 }
 
 void Snapshots::tick() {
+  pace_.tick();
   std::erase_if(outgoing_, [&](const auto& each) { return hub_.env.now() > each.second.expires_at; });
   if (std::erase_if(incoming_, [&](const auto& each) {
         const Replica* replica = hub_.find(each.first);
@@ -62,8 +62,9 @@ void Snapshots::tick() {
 }
 
 bool Snapshots::awaited(GroupId group) const {
-  return std::ranges::any_of(
-      outgoing_, [&](const auto& each) { return each.second.group == group && each.second.files.empty(); });
+  return std::ranges::any_of(outgoing_, [&](const auto& each) {
+    return each.second.group == group && each.second.files.empty() && !each.second.has_a_stand_in;
+  });
 }
 
 raft::Index Snapshots::oldest_sent(GroupId group) const {
@@ -76,7 +77,9 @@ raft::Index Snapshots::oldest_sent(GroupId group) const {
 
 Task<Result<OpenSnapshot::Reply>> Snapshots::open(HostId from, OpenSnapshot request) {
   const Instant deadline = hub_.env.now() + kCallTimeout / 2;
-  if (outgoing_.size() >= kMostOutgoing) co_return not_now(request.group);
+  if (outgoing_.size() >= kMostOutgoing ||
+      (request.leaders_load && percent_of(hub_.vitals.load()) >= *request.leaders_load))
+    co_return not_now(request.group);
   outgoing_.try_emplace(request.transfer, Outgoing{request.group, hub_.env.now() + kLease});
   for (; hub_.env.now() < deadline; co_await checkpointed_.wait_until(hub_.env.now() + kPoll)) {
     Replica* replica = hub_.find(request.group);
@@ -91,19 +94,31 @@ Task<Result<OpenSnapshot::Reply>> Snapshots::open(HostId from, OpenSnapshot requ
       return index >= std::max(request.min_index, replica->core().log().start().index) && members.has(from) &&
              members.version >= request.min_members_version;
     };
+    const bool could_serve = serves(replica->applied(), replica->members());
+    outgoing.can_wait = request.leaders_load || survives_a_failure(*replica, hub_.self);
+    outgoing.has_a_stand_in = false;
+    if (request.takes_a_stand_in && outgoing.can_wait && could_serve) {
+      if (std::vector<HostId> stand_ins = stand_ins_for(*replica, from); !stand_ins.empty()) {
+        outgoing.has_a_stand_in = true;
+        co_return OpenSnapshot::Reply{.at = replica->core().log().id(replica->applied()),
+                                      .term = replica->core().term(),
+                                      .stand_ins = std::move(stand_ins),
+                                      .load = percent_of(hub_.vitals.load())};
+      }
+    }
     const Replica::Base& base = replica->base();
     if (base.checkpoint && serves(base.at.index, base.members)) {
       outgoing.at = base.at.index;
       outgoing.files = base.checkpoint->files;
       OpenSnapshot::Reply reply{base.at, base.members, base.checkpoint->state, {}, replica->core().term()};
       reply.term_ends = replica->term_ends_of_base();
+      reply.can_wait = outgoing.can_wait && hub_.files.format() >= kStandInsFormat;
       for (const FileHandle& each : base.checkpoint->files)
         reply.files.push_back({each->id, each->file->size()});
       ++hub_.stats.snapshots_sent;
       replica->tell_forks(from);
       co_return reply;
     }
-    const bool could_serve = serves(replica->applied(), replica->members());
     if (could_serve && !replica->checkpointing()) replica->request_checkpoint();
     if (replica->has_dependants() || (!could_serve && replica->core().wants_snapshot())) break;
   }
@@ -113,20 +128,24 @@ Task<Result<OpenSnapshot::Reply>> Snapshots::open(HostId from, OpenSnapshot requ
   co_return not_now(request.group);
 }
 
-// Relief for a saturated host goes at full speed. A shard that one more failure would stop gets what the host
-// can spare, and other moves can take their time.
-uint64_t Snapshots::bytes_per_second(GroupId group) const {
-  const Replica* replica = hub_.find(group);
-  const double busy = hub_.vitals.busy();
-  double share = busy > kIdleHost && busy < kNearlySaturatedHost ? kGentleShare : 1;
-  if (replica == nullptr || !survives_a_failure(*replica, hub_.self))
-    share = std::clamp((kSaturatedHost - hub_.vitals.load()) / (kSaturatedHost / 2), kGentleShare, 1.0);
-  return static_cast<uint64_t>(
-      std::ceil(share * static_cast<double>(hub_.options.snapshot_bytes_per_second)));
+std::vector<HostId> Snapshots::stand_ins_for(const Replica& replica, HostId asker) const {
+  if (!replica.core().leading() || hub_.vitals.load() < kShortOfTime) return {};
+  std::vector<HostId> followers = replica.members().voters;
+  std::erase_if(followers, [&](HostId host) {
+    return host == hub_.self || host == asker || !replica.core().lag(host) ||
+           hub_.peers.fitness(host) != Fitness::fit;
+  });
+  if (followers.size() > 1) std::swap(followers[0], followers[hub_.env.random().below(followers.size())]);
+  followers.resize(std::min(followers.size(), kMostStandIns));
+  return followers;
 }
 
 Task<Result<ReadSnapshot::Reply>> Snapshots::read(ReadSnapshot request) {
   const auto found = outgoing_.find(request.transfer);
+  if (found != outgoing_.end() && found->second.has_a_stand_in) {
+    found->second.expires_at = hub_.env.now() + kLease;
+    co_return ReadSnapshot::Reply{};
+  }
   if (found == outgoing_.end() || request.file >= found->second.files.size()) {
     co_return fail(Errc::not_found, "the snapshot is no longer held");
   }
@@ -134,11 +153,9 @@ Task<Result<ReadSnapshot::Reply>> Snapshots::read(ReadSnapshot request) {
   const FileHandle handle = found->second.files[request.file];
   const uint64_t size =
       std::min(kChunkBytes, handle->file->size() - std::min(request.offset, handle->file->size()));
-  const Instant now = hub_.env.now();
-  found->second.expires_at = now + kLease;
-  const Instant turn = std::max(next_read_, now);
-  next_read_ = turn + Duration(1s) * size / bytes_per_second(group);
-  if (turn > now) co_await sleep(hub_.env, turn - now);
+  found->second.expires_at = hub_.env.now() + kLease;
+  if (const Duration wait = pace_.reserve(size, found->second.can_wait); wait > 0ns)
+    co_await sleep(hub_.env, wait);
   auto reply = co_await offload(
       hub_.env, Work::background,
       [file = handle->file, reads = handle->reads, offset = request.offset,
@@ -214,24 +231,60 @@ bool Snapshots::frees_room(GroupId group, const OpenSnapshot::Reply& offer) cons
   return offered <= held / 2;
 }
 
-Task<Status> Snapshots::pull(GroupId group, HostId source, uint64_t transfer) {
+Task<Result<Snapshots::Source>> Snapshots::find_offer(GroupId group, HostId asked, uint64_t transfer) {
   const Replica& needy = *hub_.find(group);
   const Membership* tombstone = hub_.tombstone(group);
-  const OpenSnapshot request{group,
-                             transfer,
-                             needy.core().term(),
-                             needy.core().log().id(needy.applied()),
-                             needy.applied() + (needy.machine() != nullptr ? 1 : 0),
-                             tombstone != nullptr ? tombstone->version + 1 : 0};
-  OpenSnapshot::Reply offer = CO_TRY(co_await hub_.rpc.call(source, request, kCallTimeout));
+  OpenSnapshot request{group,
+                       transfer,
+                       needy.core().term(),
+                       needy.core().log().id(needy.applied()),
+                       needy.applied() + (needy.machine() != nullptr ? 1 : 0),
+                       tombstone != nullptr ? tombstone->version + 1 : 0};
+  request.takes_a_stand_in = hub_.files.format() >= kStandInsFormat && !incoming_.at(group).has_failed;
+  OpenSnapshot::Reply offer = CO_TRY(co_await hub_.rpc.call(asked, request, kCallTimeout));
+  if (offer.stand_ins.empty()) co_return Source{asked, transfer, std::move(offer)};
+
+  request.takes_a_stand_in = false;
+  // A stand-in's snapshot is no older than the leader's would have been.
+  OpenSnapshot referred = request;
+  referred.term = offer.term;
+  referred.applied = offer.at;
+  referred.min_index = offer.at.index;
+  referred.leaders_load = offer.load;
+  for (const HostId stand_in : offer.stand_ins) {
+    Result<OpenSnapshot::Reply> theirs = co_await hub_.rpc.call(stand_in, referred, kCallTimeout);
+    if (theirs) co_return Source{stand_in, transfer, *std::move(theirs)};
+    hub_.rpc.send(stand_in, CloseSnapshot{transfer});
+  }
+  offer = CO_TRY(co_await hub_.rpc.call(asked, request, kCallTimeout));
+  co_return Source{asked, transfer, std::move(offer)};
+}
+
+Task<> Snapshots::have_entries_kept(HostId leader, uint64_t transfer) {
+  for (;; co_await sleep(hub_.env, kLease / 4))
+    std::ignore = co_await hub_.rpc.call(leader, ReadSnapshot{transfer}, kCallTimeout);
+}
+
+Task<Status> Snapshots::pull(GroupId group, HostId asked, uint64_t transfer) {
+  Source source = CO_TRY(co_await find_offer(group, asked, transfer));
+  if (source.host == asked) co_return co_await take(group, source);
+  Scope meanwhile;
+  meanwhile.spawn(have_entries_kept(asked, transfer));
+  const Status taken = co_await take(group, source);
+  hub_.rpc.send(source.host, CloseSnapshot{transfer});
+  co_return taken;
+}
+
+Task<Status> Snapshots::take(GroupId group, Source& source) {
+  OpenSnapshot::Reply& offer = source.offer;
   const uint64_t reserve = hub_.options.reserve_bytes / (frees_room(group, offer) ? 32 : 1);
   Checkpoint checkpoint{std::move(offer.state)};
   std::vector<FileHandle> earlier = incoming_.at(group).files;
   for (const OpenSnapshot::FileInfo& info : offer.files) {
-    FileHandle file = copies_[{source, info.id}].lock();
+    FileHandle file = copies_[{source.host, info.id}].lock();
     if (!file) {
-      file = CO_TRY(co_await copy(source, {transfer, checkpoint.files.size()}, info, reserve));
-      copies_[{source, info.id}] = file;
+      file = CO_TRY(co_await copy(source, checkpoint.files.size(), reserve));
+      copies_[{source.host, info.id}] = file;
       incoming_.at(group).files.push_back(file);
     }
     checkpoint.files.push_back(std::move(file));
@@ -247,7 +300,7 @@ Task<Status> Snapshots::pull(GroupId group, HostId source, uint64_t transfer) {
     keys_have_leaders = (co_await hub_.aside.ask(keys, patience)).has_value();
     replica = hub_.find(group);
   }
-  tombstone = hub_.tombstone(group);
+  const Membership* tombstone = hub_.tombstone(group);
   if (replica == nullptr || !replica->core().wants_snapshot() ||
       (tombstone != nullptr && tombstone->version >= offer.members.version) ||
       !replica->install(
@@ -258,33 +311,40 @@ Task<Status> Snapshots::pull(GroupId group, HostId source, uint64_t transfer) {
   co_return Done{};
 }
 
-Task<Result<FileHandle>> Snapshots::copy(HostId source, ReadSnapshot request, OpenSnapshot::FileInfo info,
-                                         uint64_t reserve) {
+Task<Result<FileHandle>> Snapshots::copy(const Source& source, uint64_t file, uint64_t reserve) {
+  const OpenSnapshot::FileInfo info = source.offer.files[file];
   if (hub_.env.disk().free_bytes() < info.size + reserve) {
     co_return fail(Errc::disk_full, "no room for a snapshot");
   }
   // Data files beside an empty log would look like a log that was lost.
   if (hub_.wal.durable() == 0) co_return fail(Errc::unavailable, "the log has yet to be written");
   const FileHandle handle = CO_TRY(hub_.files.create(reserve / 2));
-  for (; request.offset < info.size; request.offset += kChunkBytes) {
-    Result<ReadSnapshot::Reply> chunk = co_await hub_.rpc.call(source, request, kCallTimeout);
+  std::optional<Future<Status>> written;  // One chunk is written while the next is on its way.
+  for (ReadSnapshot request{source.transfer, file}; request.offset < info.size;
+       request.offset += kChunkBytes) {
+    const Duration wait =
+        pace_.reserve(std::min(kChunkBytes, info.size - request.offset), source.offer.can_wait);
+    if (wait > 0ns) co_await sleep(hub_.env, wait);
+    Result<ReadSnapshot::Reply> chunk = co_await hub_.rpc.call(source.host, request, kCallTimeout);
     for (int attempt = 1; chunk.is(Errc::outcome_unknown) && attempt < kChunkAttempts; ++attempt) {
-      if (hub_.peers.alive(source)) chunk = co_await hub_.rpc.call(source, request, kCallTimeout);
+      if (hub_.peers.alive(source.host)) chunk = co_await hub_.rpc.call(source.host, request, kCallTimeout);
     }
     const uint64_t end = request.offset + kChunkBytes;
     const bool sync = end >= info.size || end % (kChunkBytes * kChunksPerSync) == 0;
+    if (written) CO_TRY(co_await *written);
     if (!chunk) co_return chunk.error();
-    CO_TRY(co_await offload(
-        hub_.env, Work::background,
-        [file = handle->file, at = request.offset, chunk = *std::move(chunk), sync]() -> Status {
-          if (crc32c(chunk.bytes) != chunk.crc) return Error{Errc::io, "a chunk was garbled"};
-          TRY(file->write(at, chunk.bytes));
-          return sync ? file->sync() : Done{};
-        }));
+    written =
+        offload(hub_.env, Work::background,
+                [into = handle->file, at = request.offset, chunk = *std::move(chunk), sync]() -> Status {
+                  if (crc32c(chunk.bytes) != chunk.crc) return Error{Errc::io, "a chunk was garbled"};
+                  TRY(into->write(at, chunk.bytes));
+                  return sync ? into->sync() : Done{};
+                });
   }
+  if (written) CO_TRY(co_await *written);
   const Status intact = co_await hub_.verify(handle);
   if (intact) co_return handle;
-  hub_.rpc.send(source, CloseSnapshot{request.transfer, request.file});
+  hub_.rpc.send(source.host, CloseSnapshot{source.transfer, file});
   co_return intact.error();
 }
 

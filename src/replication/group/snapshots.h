@@ -3,15 +3,17 @@
 #include <deque>
 
 #include "base/env/file_pool.h"
+#include "replication/group/copy_pace.h"
 #include "replication/protocol.h"
 
 namespace varde::replica {
 
 class Hub;
+class Replica;
 
-// Moves checkpoints between hosts. The replica that needs one pulls it, a few groups at a time, and the
-// sender throttles. A file that is already here from the same sender is not fetched again, which spares
-// both a retry and the shards that share files after a split.
+// Moves checkpoints between hosts. The replica that needs one pulls it, a few groups at a time, at a pace
+// that both ends can spare. A file that is already here from the same sender is not fetched again, which
+// spares both a retry and the shards that share files after a split.
 class Snapshots {
  public:
   explicit Snapshots(Hub& hub);
@@ -34,23 +36,34 @@ class Snapshots {
     Instant expires_at;
     raft::Index at = kNothingSent;
     std::vector<FileHandle> files;
+    bool can_wait = false;
+    bool has_a_stand_in = false;  // Then it only keeps the entries.
+  };
+  // A snapshot that this host is reading.
+  struct Source {
+    HostId host;
+    uint64_t transfer;
+    OpenSnapshot::Reply offer;
   };
 
   Task<Result<OpenSnapshot::Reply>> open(HostId from, OpenSnapshot request);
   Task<Result<ReadSnapshot::Reply>> read(ReadSnapshot request);
   Task<> close(CloseSnapshot request);
 
-  [[nodiscard]] uint64_t bytes_per_second(GroupId group) const;
+  [[nodiscard]] std::vector<HostId> stand_ins_for(const Replica& replica, HostId asker) const;
+
   Task<> work();
-  Task<Status> pull(GroupId group, HostId source, uint64_t transfer);
-  Task<Result<FileHandle>> copy(HostId source, ReadSnapshot request, OpenSnapshot::FileInfo info,
-                                uint64_t reserve);
+  Task<Result<Source>> find_offer(GroupId group, HostId asked, uint64_t transfer);
+  Task<> have_entries_kept(HostId leader, uint64_t transfer);
+  Task<Status> pull(GroupId group, HostId asked, uint64_t transfer);
+  Task<Status> take(GroupId group, Source& source);
+  Task<Result<FileHandle>> copy(const Source& source, uint64_t file, uint64_t reserve);
   [[nodiscard]] bool frees_room(GroupId group, const OpenSnapshot::Reply& offer) const;
   [[nodiscard]] HostId choose_source(GroupId group) const;
 
   Hub& hub_;
   std::map<uint64_t, Outgoing> outgoing_;
-  Instant next_read_;
+  CopyPace pace_;
   Signal checkpointed_;
 
   std::deque<GroupId> queue_;
