@@ -185,7 +185,10 @@ bool Nearest::walk_circles(const ShardState& state, const Stack& stack, Evaluato
     if (last_circle_) circle_ = read_.area();
     walk_.emplace(circle_);
   }
-  const Stack circle(state, request_, circle_, reply.at, sought_);
+  std::optional<Stack> layers;
+  if (!evaluator.attempt(state.store(), [&] { layers.emplace(state, request_, circle_, reply.at, sought_); }))
+    return false;
+  const Stack& circle = *layers;
   // By key, as a walk needs it. Far away, the circle's box has much more than the circle.
   const auto scan = [&](const KeyRange& keys, Walk::Offer offer) {
     const auto rank = [&](const GridBox& box) {
