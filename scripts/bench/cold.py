@@ -25,6 +25,8 @@ class Case:
     heavy: bool
     limit_mb: int  # Of the control group, which includes the page cache.
     memory_mb: int
+    threads: int = 1
+    padded: bool = False
     shard_features: int | None = None
     retry_window: str | None = None  # A short one makes retry records expire during the run.
 
@@ -34,7 +36,8 @@ class Case:
 
 
 CASES = {
-    "heavy": Case(16_000_000, heavy=True, limit_mb=5120, memory_mb=2560),
+    "heavy": Case(16_000_000, heavy=True, limit_mb=5120, memory_mb=2560, threads=4),
+    "padded": Case(6_700_000, heavy=True, limit_mb=5120, memory_mb=2560, threads=4, padded=True),
     "lean": Case(50_000_000, False, limit_mb=768, memory_mb=512, shard_features=30_000, retry_window="20s"),
 }
 
@@ -122,7 +125,7 @@ def main() -> None:
     parser.add_argument("--seconds", type=int, default=1800, help="of the mix, or 0 [%(default)s]")
     parser.add_argument("--opening", type=int, default=10, help="seconds for long edits [%(default)s]")
     parser.add_argument("--warm-up", type=int, default=10, help="[%(default)s]")
-    parser.add_argument("--node-threads", type=int, default=1, help="[%(default)s]")
+    parser.add_argument("--node-threads", type=int, help="[one for lean, or else four]")
     parser.add_argument("--port", type=int, default=7500, help="[%(default)s]")
     parser.add_argument("--server-cpus", help="pin the node to these, such as 0-3")
     parser.add_argument("--client-cpus", help="pin the load generator and fio to these")
@@ -138,11 +141,12 @@ def main() -> None:
         threads=2,
         memory_mb=2048,
         heavy=case.heavy,
-        node_threads=given.node_threads,
+        node_threads=given.node_threads or case.threads,
+        padded=case.padded,
     )
     setup = replace(roomy, memory_mb=case.memory_mb, cgroup=given.cgroup)
     folder = given.scratch.resolve() / given.case
-    kept = folder.with_name(f"{given.case}-{case.features}-{given.node_threads}")
+    kept = folder.with_name(f"{given.case}-{case.features}-{roomy.node_threads}")
     limit_memory(given.cgroup, case.limit_mb)
     if not kept.exists():
         load(Node(roomy, folder, given.programs[0].resolve()), case, kept)

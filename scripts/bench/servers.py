@@ -41,6 +41,7 @@ class Setup:
     cgroup: Path | None = None
     node_threads: int = 1
     tls: bool = False
+    padded: bool = False
 
     @staticmethod
     def add_arguments(parser: argparse.ArgumentParser, features: str) -> None:
@@ -77,7 +78,7 @@ class Setup:
         return list(map(int, subprocess.check_output(pinned(self.server_cpus, show)).split()))
 
     def map_options(self) -> list[str]:
-        return ["--features", self.features, *(["--heavy"] if self.heavy else [])]
+        return ["--features", self.features, *["--heavy"] * self.heavy, *["--padded"] * self.padded]
 
     def as_server(self, *command: object) -> list[str]:
         join = ["sh", "-c", 'echo $$ > "$0/cgroup.procs" && exec "$@"', self.cgroup] if self.cgroup else []

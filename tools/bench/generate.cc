@@ -18,7 +18,9 @@ Key key_of_block(const Block& block) { return first_key(to_grid(block.box())); }
 LoadEstimate estimate_of(const Map& map) {
   const uint64_t samples = std::min<uint64_t>(map.blocks(), 4'000'000);
   LoadEstimate estimate{.features = map.spec().features,
-                        .bytes = map.spec().features * (map.spec().heavy ? 3500 : 250)};
+                        .bytes = map.spec().features * (map.spec().padded  ? 7000
+                                                        : map.spec().heavy ? 3500
+                                                                           : 250)};
   for (uint64_t sample = 0; sample < samples; ++sample) {
     const Box box = map.block(sample * map.blocks() / samples).box();
     estimate.sample.push_back(

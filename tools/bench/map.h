@@ -7,6 +7,7 @@
 
 #include <vector>
 
+#include "base/format.h"
 #include "base/function_ref.h"
 #include "base/types.h"
 #include "map/geo/geometry.h"
@@ -17,6 +18,10 @@ struct MapSpec {
   uint64_t features = 0;
   uint64_t seed = 1;
   bool heavy = false;
+  bool padded = false;  // A heavy map whose notes are so long that a feature takes 6 KB as stored.
+  static constexpr std::tuple kAdded{Added{6, &MapSpec::padded}};
+
+  [[nodiscard]] std::string_view weight() const { return padded ? "padded" : heavy ? "heavy" : "lean"; }
   bool operator==(const MapSpec&) const = default;
 };
 

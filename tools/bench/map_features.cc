@@ -15,7 +15,7 @@ namespace {
 constexpr uint64_t kLotsPerSide = 7;  // Roads run between lots.
 constexpr double kLot = 1.0 / kLotsPerSide;
 constexpr size_t kMostVertices = 100'000;
-constexpr size_t kHeavyDetail = 29, kHeavyNoteBytes = 1750;
+constexpr size_t kHeavyDetail = 29, kHeavyNoteBytes = 1750, kPaddedNoteBytes = 5250;
 
 Random random_for(const MapSpec& spec, uint64_t number, uint64_t stamp) {
   return Random(Random(Random(spec.seed).next() ^ number).next() ^ stamp);
@@ -135,7 +135,8 @@ Bytes Map::properties(uint64_t number, Revision revision) const {
   Random random = random_for(spec_, number, UINT64_MAX);
   const auto kind_index = static_cast<size_t>(kind(number));
   Bytes json;
-  json.reserve(spec_.heavy ? kHeavyNoteBytes + 256 : 192);
+  const size_t note_bytes = spec_.padded ? kPaddedNoteBytes : kHeavyNoteBytes;
+  json.reserve(spec_.heavy ? note_bytes + 256 : 192);
   auto out = std::back_inserter(json);
   fmt::format_to(out, FMT_COMPILE(R"({{"n":{},"shape":{},"survey":{},"kind":"{}","class":"{}","name":")"),
                  number, revision.shape, revision.survey, kKinds[kind_index],
@@ -147,7 +148,7 @@ Bytes Map::properties(uint64_t number, Revision revision) const {
                  10 + day % 19 * 5);
   if (spec_.heavy) {
     json += R"(,"notes":")";
-    for (const size_t start = json.size(); json.size() - start < kHeavyNoteBytes;) {
+    for (const size_t start = json.size(); json.size() - start < note_bytes;) {
       append_name(json, random);
       fmt::format_to(out, FMT_COMPILE(" {} "), random.below(100'000));
     }

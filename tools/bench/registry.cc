@@ -30,7 +30,7 @@ Result<Registry> parse_registry(const Bytes& body) try {
     if (entry["run"].is_uint64()) {
       registry.runs.push_back(entry["run"]);
     } else {
-      registry.map = MapSpec{entry["features"], entry["seed"], entry["heavy"]};
+      registry.map = MapSpec{entry["features"], entry["seed"], entry["heavy"], entry["padded"].is_bool()};
     }
   }
   return registry;
@@ -55,10 +55,11 @@ Async<Status> register_map(Client& client, MapSpec map) {
   if (registry->map == map) co_return Done{};
   if (const std::optional<MapSpec>& other = registry->map) {
     co_return fail(Errc::exists, "the cluster already holds a {} map of {} features with seed {}",
-                   other->heavy ? "heavy" : "lean", other->features, other->seed);
+                   other->weight(), other->features, other->seed);
   }
   co_return co_await add_entry(
-      client, fmt::format(R"({{"features":{},"seed":{},"heavy":{}}})", map.features, map.seed, map.heavy));
+      client, fmt::format(R"({{"features":{},"seed":{},"heavy":{}{}}})", map.features, map.seed, map.heavy,
+                          map.padded ? R"(,"padded":true)" : ""));
 }
 
 Async<Status> register_run(Client& client, uint64_t run) {

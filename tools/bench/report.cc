@@ -95,7 +95,7 @@ std::string text_report(const Record& record, const Verdict& verdict) {
       "{:.0f} operations a second for {:.0f} s ({}), {} {} features, seed {}\n",
       per(record.completed, record.seconds), record.seconds,
       record.offered_rate > 0 ? fmt::format("{:.0f} offered", record.offered_rate) : "closed loop",
-      record.map.features, record.map.heavy ? "heavy" : "lean", record.seed);
+      record.map.features, record.map.weight(), record.seed);
   auto out = std::back_inserter(text);
   fmt::format_to(out, "{:<14}{:>10}{:>10}{:>10}{:>10}{:>10}\n", "milliseconds", "count", "p50", "p99",
                  "p99.9", "max");
