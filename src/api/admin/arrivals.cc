@@ -9,6 +9,7 @@
 #include "api/old/damage.h"
 #include "api/read/binary.h"
 #include "api/read/dates.h"
+#include "catalog/state/collections.h"
 #include "catalog/state/known_dates.h"
 #include "coordinator/backup/backups.h"
 
@@ -94,13 +95,29 @@ Status find_lines(const CatalogView& view, NameOf name_of, Crs storage, Rules& r
                   name, kOtherwise);
     rules.not_crossed_by.insert(ours->second.id);
   }
+  for (Reference& reference : rules.references) {
+    if (reference.target == Reference::kItself) continue;
+    const std::string name = name_of(reference.target);
+    if (name.empty())
+      return fail(Errc::unprocessable, "its field {} refers to a purged collection. {}", reference.field,
+                  kOtherwise);
+    const auto ours = view.collections.find(name);
+    if (ours == view.collections.end()) {
+      return fail(Errc::unprocessable,
+                  "its field {} refers to a collection '{}': first bring that back, or create it. {}",
+                  reference.field, name, kOtherwise);
+    }
+    if (const Status keyed = catalog::check_key(reference, ours->second); !keyed)
+      return fail(Errc::unprocessable, "{}. {}", keyed.error().detail, kOtherwise);
+    reference.target = ours->second.id;
+  }
   return Done{};
 }
 
-// The rule notCrossedBy of a copy binds the collections that now have the names of its former lines.
+// The rules of a copy bind the collections that now have the names of those that they bound.
 Status bind_lines(const CatalogView& view, NameOf name_of, Collection& copy) {
   // A rule that stood must not fail together with somebody's proposal.
-  if ((copy.rules && !copy.rules->not_crossed_by.empty()) || (copy.proposal && !copy.proposal->pending()))
+  if ((copy.rules && !copy.rules->others().empty()) || (copy.proposal && !copy.proposal->pending()))
     copy.proposal.reset();
   const Crs storage = Description::of(copy).storage;
   if (copy.rules) TRY(find_lines(view, name_of, storage, *copy.rules));
@@ -210,8 +227,8 @@ Reply undelete_collection(Call& call) {
   if (errand.request) errand.request->proposal = Arrivals::undeletion(id, name);
   const Arrivals::Adapt bind = [&view = call.catalog.view()](const Shelved& original, Collection& copy) {
     for (const auto& [lines, former] : lines_left_out(view, original)) {
-      if (copy.rules) copy.rules->not_crossed_by.erase(lines);
-      if (copy.proposal) copy.proposal->rules.not_crossed_by.erase(lines);
+      if (copy.rules) copy.rules->forget(lines);
+      if (copy.proposal) copy.proposal->rules.forget(lines);
     }
     return bind_lines(view, [&](CollectionId lines) { return name_of_lines(view, original, lines); }, copy);
   };

@@ -47,7 +47,7 @@ bool is_described(const Collection& collection) {
 bool is_fenced(const Collection& collection, const Definitions& definitions) {
   const auto is_revised = [&](CollectionId id) { return definitions.revised.contains(id); };
   return std::ranges::all_of(collection.binding_rules(), [&](const Rules* rules) {
-    return is_revised(collection.id) && std::ranges::all_of(rules->not_crossed_by, is_revised);
+    return is_revised(collection.id) && std::ranges::all_of(rules->others(), is_revised);
   });
 }
 

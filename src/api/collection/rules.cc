@@ -32,8 +32,9 @@ Violations as_shown_to(const Session& session, Violations violations) {
 
 JsonText list_of(const Call& call, const Violations& violations) {
   return JsonText::array_of(as_shown_to(call.session, violations), [](const Violation& violation) {
-    constexpr std::array<std::string_view, 6> kRules{"schema",    "geometryType", "validity",
-                                                     "noOverlap", "notCrossedBy", "unique"};
+    constexpr std::array<std::string_view, 8> kRules{"schema",    "geometryType", "validity",
+                                                     "noOverlap", "notCrossedBy", "unique",
+                                                     "reference", "generated"};
     std::vector<JsonText::Member> members = members_of(violation.feature);
     members.insert(members.end(),
                    {{"field", violation.field},

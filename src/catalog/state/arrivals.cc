@@ -85,11 +85,11 @@ void remember_lines(const CatalogView& view, Shelved& deleted) {
   }
 }
 
-// Lines were free to cross it while it was away. So that rule binds at once, and stands after a check.
+// Other collections were free of its rules while it was away. So those bind at once, and stand after a check.
 void propose_rules_again(Collection& collection) {
-  if (collection.rules && !collection.rules->not_crossed_by.empty()) {
+  if (collection.rules && !collection.rules->others().empty()) {
     collection.proposal = Proposal{.rules = *collection.rules};
-    collection.rules->not_crossed_by.clear();
+    collection.rules->forget_others();
   }
   // The original's check may be running still.
   if (collection.proposal) collection.proposal->id = hash64(encode(collection.id), collection.request);
@@ -131,8 +131,7 @@ std::string name_of_lines(const CatalogView& view, const Shelved& deleted, Colle
 
 std::set<CollectionId> lines_in(const Collection& collection) {
   std::set<CollectionId> lines;
-  for (const Rules* rules : collection.binding_rules())
-    lines.insert(rules->not_crossed_by.begin(), rules->not_crossed_by.end());
+  for (const Rules* rules : collection.binding_rules()) lines.merge(rules->others());
   return lines;
 }
 

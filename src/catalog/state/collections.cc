@@ -15,15 +15,32 @@ Status check_description(const SharedBytes& description) {
   return fail(Errc::too_large, "a collection's description may have {} bytes at most", kMaxDescriptionBytes);
 }
 
-// A rule binds the writers of the lines as much as those of the polygons.
+// A rule binds the writers of every collection that it names.
 Status revise(Definitions& definitions, const Collection& collection) {
-  std::set<CollectionId> bound{collection.id};
-  for (const Rules* rules : collection.binding_rules())
-    bound.insert(rules->not_crossed_by.begin(), rules->not_crossed_by.end());
+  std::set<CollectionId> bound = lines_in(collection);
+  bound.insert(collection.id);
   if (std::ranges::any_of(bound, [&](CollectionId id) { return definitions.is_deleted(id); }))
     return Error{Errc::not_found, "a collection that its rules name has been deleted"};
   ++definitions.revision;
   for (const CollectionId id : bound) definitions.revised[id] = definitions.revision;
+  return Done{};
+}
+
+// Of the references from and to a collection that is to be as `wanted`.
+Status check_keys(const CatalogView& view, const Collection& wanted) {
+  for (const Rules* rules : wanted.binding_rules()) {
+    for (const Reference& reference : rules->references) {
+      if (const Collection* target = view.collection_with(reference.target))
+        TRY(check_key(reference, *target));
+    }
+  }
+  for (const auto& [name, other] : view.collections) {
+    for (const Rules* rules : other.binding_rules()) {
+      for (const Reference& reference : rules->references) {
+        if (reference.target == wanted.id) TRY(check_key(reference, wanted));
+      }
+    }
+  }
   return Done{};
 }
 
@@ -66,6 +83,16 @@ Status make_room_for_a_tombstone(CatalogView& view) {
 
 }  // namespace
 
+Status check_key(const Reference& reference, const Collection& target) {
+  const auto has_it = [&](const Rules* rules) {
+    return std::ranges::count(rules->indexes, Index{{reference.key}, true}) > 0;
+  };
+  if (reference.key.empty() || (target.rules && std::ranges::all_of(target.binding_rules(), has_it)))
+    return Done{};
+  return fail(Errc::unprocessable, "a reference needs '{}' to have the unique key {}", target.name,
+              reference.key);
+}
+
 Status check_name_is_free(const CatalogView& view, const std::string& name) {
   if (view.restoring()) return Error{Errc::unavailable, "a backup is being restored"};
   if (view.collections.contains(name)) return fail(Errc::exists, "collection '{}' exists already", name);
@@ -82,6 +109,7 @@ Status enter(CatalogState& state, Collection made) {
     made.succession = {predecessor->lineage,
                        std::max(predecessor->fenced, made.succession.value_or(Succession{}).since)};
   }
+  if (!made.binding_rules().empty()) TRY(check_keys(view, made));
   if (made.succession || !made.binding_rules().empty()) TRY(revise(view.definitions, made));
   share_recipe(view, made);
   view.collections[made.name] = made;
@@ -123,6 +151,7 @@ Result<uint64_t> run(CatalogState& state, const command::RedefineCollection& red
   TRY(check_description(redefine.wanted.description));
   const auto found = state.view.collections.find(redefine.was.name);
   if (found == state.view.collections.end() || found->second != redefine.was) return Error{Errc::stale};
+  TRY(check_keys(state.view, redefine.wanted));
   TRY(revise(state.view.definitions, redefine.wanted));
   found->second = redefine.wanted;
   share_recipe(state.view, found->second);
@@ -141,6 +170,9 @@ Result<uint64_t> run(CatalogState& state, const command::DeleteCollection& remov
       return fail(Errc::unprocessable, "'{}' has the rule notCrossedBy '{}': remove that first", name,
                   found->name);
     }
+    if (lines_in(other).contains(remove.id))
+      return fail(Errc::unprocessable, "'{}' has a rule that refers to '{}': remove that first", name,
+                  found->name);
   }
   TRY(make_room_for_a_tombstone(view));
   const std::string name = found->name;

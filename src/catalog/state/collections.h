@@ -16,6 +16,8 @@ Result<uint64_t> run(CatalogState& state, const command::DropStoredRequests& dro
 // Whether this is the first try of its request for certain, and there is room for its record.
 Status check_recordable(const CatalogView& view, const KeyedRequest& request);
 
+// The key of a reference must be unique before, during and after any check of its target's rules.
+Status check_key(const Reference& reference, const Collection& target);
 Status check_name_is_free(const CatalogView& view, const std::string& name);
 Status enter(CatalogState& state, Collection made);  // Gives a collection with an id its name.
 void mark_deleted(Definitions& definitions, CollectionId id);

@@ -10,6 +10,7 @@
 #include "base/format.h"
 #include "base/shared_bytes.h"
 #include "base/types.h"
+#include "map/rules/filling.h"
 
 namespace varde {
 
@@ -19,19 +20,48 @@ struct Index {
   bool operator==(const Index&) const = default;
 };
 
-// They include that every geometry is valid, unless they have only indexes.
+inline constexpr Format kFieldRulesFormat = 6;  // Of fillings, references and labelled codes.
+
+// A property whose value, unless it is null, names a feature.
+struct Reference {
+  enum class OnDelete : uint8_t { refuse, clear, cascade };
+  static constexpr CollectionId kItself = 0;  // So that it holds for a new collection, and for a copy.
+  std::string field;
+  CollectionId target = kItself;
+  std::string key;  // A unique field of the target, or empty for its id.
+  OnDelete on_delete{};
+  bool operator==(const Reference&) const = default;
+};
+
+// They include that every geometry is valid, unless `only_indexes`.
 struct Rules {
   Bytes properties, keywords;  // Of a JSON Schema: its "properties", and its other keywords as an object.
   bool no_overlap = false;
   std::set<CollectionId> not_crossed_by;
   std::vector<Index> indexes;
-  bool only_indexes = false;  // The members before those are then empty.
-  static constexpr std::tuple kAdded{Added{4, &Rules::indexes}};
+  bool only_indexes = false;  // The members before those are then empty. The later ones need not be.
+  std::vector<Filling> fillings;
+  std::vector<Reference> references;  // In the order of their fields.
+  static constexpr std::tuple kAdded{Added{4, &Rules::indexes}, Added{kFieldRulesFormat, &Rules::fillings}};
   bool operator==(const Rules&) const = default;
+
+  // These three are in rules.cc. They are about the other collections that the rules name, and so bind.
+  [[nodiscard]] std::set<CollectionId> others() const;
+  void forget(CollectionId other);
+  void forget_others();
 };
 
 struct Violation {
-  enum class Rule : uint8_t { schema, geometry_type, validity, no_overlap, not_crossed_by, unique };
+  enum class Rule : uint8_t {
+    schema,
+    geometry_type,
+    validity,
+    no_overlap,
+    not_crossed_by,
+    unique,
+    reference,
+    generated
+  };
   struct Culprit {
     std::string collection;
     Bytes id;                       // As JSON. Empty if the server has yet to give it one.

@@ -123,8 +123,8 @@ Task<Result<bool>> Arrivals::begin_undeleting(CollectionId id, std::string name,
                .original = id};
   // An old copy beside the real one must not refuse edits of the lines.
   if (std::exchange(copy.collection.name, name) != name) {
-    if (copy.collection.rules) copy.collection.rules->not_crossed_by.clear();
-    if (copy.collection.proposal) copy.collection.proposal->rules.not_crossed_by.clear();
+    if (copy.collection.rules) copy.collection.rules->forget_others();
+    if (copy.collection.proposal) copy.collection.proposal->rules.forget_others();
   }
   // The deletion has refused the request for a proposal. That of an earlier arrival has rules that stood.
   if (auto& proposal = copy.collection.proposal;

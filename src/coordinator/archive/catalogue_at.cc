@@ -137,9 +137,13 @@ Manifest between(Manifest earlier, CatalogueCopy later, const std::optional<Chan
   for (const auto& [id, now] : alive) {
     Collection& collection = earlier.collections.emplace_back(
         changes ? now : undated_between(known.contains(id) ? &known.at(id) : nullptr, now, at));
-    const auto is_absent = [&](CollectionId other) { return !alive.contains(other); };
-    if (collection.rules) std::erase_if(collection.rules->not_crossed_by, is_absent);
-    if (collection.proposal) std::erase_if(collection.proposal->rules.not_crossed_by, is_absent);
+    const auto forget_the_absent = [&](Rules& rules) {
+      for (const CollectionId other : rules.others()) {
+        if (!alive.contains(other)) rules.forget(other);
+      }
+    };
+    if (collection.rules) forget_the_absent(*collection.rules);
+    if (collection.proposal) forget_the_absent(collection.proposal->rules);
     if (collection.conversion && recipes.contains(collection.conversion->epsg))
       collection.conversion = recipes.at(collection.conversion->epsg);
     earlier.definitions.revised[id] = earlier.definitions.revision;

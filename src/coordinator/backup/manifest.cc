@@ -198,7 +198,7 @@ bool are_sound(const Violations& violations) {
     return sound(culprit.collection) && (culprit.id.empty() || make_feature({}, "null", culprit.id));
   };
   return std::ranges::all_of(violations, [&](const Violation& violation) {
-    return violation.rule <= Violation::Rule::unique && names(violation.feature) &&
+    return violation.rule <= Violation::Rule::generated && names(violation.feature) &&
            (!violation.other || names(*violation.other)) && sound(violation.field) && sound(violation.detail);
   });
 }

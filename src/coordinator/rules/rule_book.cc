@@ -3,15 +3,40 @@
 #include <ranges>
 
 #include "base/effort.h"
+#include "map/rules/filler.h"
 
 namespace varde {
+namespace {
 
-std::shared_ptr<const Ruling> RuleBook::compile(CollectionId id) const {
+// Those that stand come first. One that is only proposed deletes and clears nothing, since it may yet fail.
+void add(Referral referral, std::vector<Referral>& referrals) {
+  const auto ends = [](const Referral& one) { return std::tie(one.from, one.to, one.field, one.key); };
+  if (std::ranges::any_of(referrals, [&](const Referral& one) { return ends(one) == ends(referral); }))
+    return;
+  if (!referral.stands) referral.on_delete = Reference::OnDelete::refuse;
+  referrals.push_back(std::move(referral));
+}
+
+}  // namespace
+
+std::shared_ptr<const Ruling> RuleBook::compile(const CatalogView& view, CollectionId id) const {
   charge(20ns * binding_.size());
   Ruling ruling;
+  std::vector<Filling> fillings;
   for (const auto& [collection, rules, stands] : binding_) {
     if (rules.not_crossed_by.contains(id)) ruling.obstacles.insert(collection);
+    for (const auto& [field, target, key, on_delete] : rules.references) {
+      const CollectionId to = target == Reference::kItself ? collection : target;
+      const Collection* named = view.collection_with(to);
+      if (collection == id || to == id)
+        add({collection, to, field, key, on_delete, stands, named != nullptr && named->client_ids},
+            ruling.referrals);
+    }
     if (collection != id) continue;
+    // A field that has a filling keeps it until the proposal stands.
+    for (const Filling& filling : rules.fillings) {
+      if (std::ranges::count(fillings, filling.field, &Filling::field) == 0) fillings.push_back(filling);
+    }
     if (!rules.only_indexes) ruling.schemas.push_back(schema_of(rules));
     for (const Index& index : rules.indexes) {
       if (index.unique) ruling.unique_keys[index.fields] |= stands;
@@ -19,7 +44,10 @@ std::shared_ptr<const Ruling> RuleBook::compile(CollectionId id) const {
     ruling.no_overlap |= rules.no_overlap;
     ruling.crossers.insert(rules.not_crossed_by.begin(), rules.not_crossed_by.end());
   }
-  if (ruling.schemas.empty() && ruling.obstacles.empty() && ruling.unique_keys.empty()) return nullptr;
+  if (!fillings.empty()) ruling.filler = std::make_shared<const rules::Filler>(std::move(fillings));
+  if (ruling.schemas.empty() && ruling.obstacles.empty() && ruling.unique_keys.empty() && !ruling.filler &&
+      ruling.referrals.empty())
+    return nullptr;
   return std::make_shared<const Ruling>(std::move(ruling));
 }
 
@@ -46,7 +74,7 @@ void RuleBook::follow(const CatalogView& view) {
     if (both[0] == both[1]) continue;
     rulings_.erase(collection);
     for (const Binding& one : both | std::views::join) {
-      for (const CollectionId crosser : one.rules.not_crossed_by) rulings_.erase(crosser);
+      for (const CollectionId other : one.rules.others()) rulings_.erase(other);
     }
   }
   binding_ = std::move(binding);
@@ -67,8 +95,14 @@ std::shared_ptr<const Ruling> RuleBook::of(const CatalogView& view, CollectionId
   if (!view.definitions.revised.contains(collection)) return nullptr;
   follow(view);
   const auto [ruling, is_new] = rulings_.try_emplace(collection);
-  if (is_new) ruling->second = compile(collection);
+  if (is_new) ruling->second = compile(view, collection);
   return ruling->second;
+}
+
+std::shared_ptr<const rules::Filler> RuleBook::filler(const CatalogView& view, CollectionId collection) {
+  static const auto idle = std::make_shared<const rules::Filler>();
+  const std::shared_ptr<const Ruling> ruling = of(view, collection);
+  return ruling && ruling->filler ? ruling->filler : idle;
 }
 
 }  // namespace varde

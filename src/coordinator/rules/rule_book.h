@@ -6,6 +6,19 @@
 
 namespace varde {
 
+namespace rules {
+class Filler;
+}
+
+// A reference, with both its ends.
+struct Referral {
+  CollectionId from = 0, to = 0;
+  std::string field, key;
+  Reference::OnDelete on_delete{};
+  bool stands = false;  // The features are known to obey it.
+  bool to_client_ids = false;
+};
+
 // What binds the writers of one collection.
 struct Ruling {
   std::vector<rules::Schema> schemas;
@@ -14,6 +27,8 @@ struct Ruling {
   std::set<CollectionId> obstacles;  // Its lines must keep out of their polygons.
   // The fields of each, and whether the features are known to obey it.
   std::map<std::vector<std::string>, bool> unique_keys;
+  std::shared_ptr<const rules::Filler> filler;  // Null if nothing is filled in.
+  std::vector<Referral> referrals;              // From it, and to it.
 
   [[nodiscard]] bool concerns_neighbours() const {
     return no_overlap || !crossers.empty() || !obstacles.empty();
@@ -27,6 +42,8 @@ class RuleBook {
  public:
   // Null if nothing binds them. It is the same object until a rule that binds them changes.
   std::shared_ptr<const Ruling> of(const CatalogView& view, CollectionId collection);
+  // One that fills in nothing if there is no other.
+  std::shared_ptr<const rules::Filler> filler(const CatalogView& view, CollectionId collection);
   // Rises when the rules that bind anybody have changed, and not with a title. It means nothing to other
   // hosts.
   uint64_t edition(const CatalogView& view);
@@ -43,7 +60,7 @@ class RuleBook {
   };
 
   void follow(const CatalogView& view);
-  [[nodiscard]] std::shared_ptr<const Ruling> compile(CollectionId id) const;
+  [[nodiscard]] std::shared_ptr<const Ruling> compile(const CatalogView& view, CollectionId id) const;
 
   uint64_t revision_ = 0, edition_ = 0;
   Ending ending_;

@@ -10,7 +10,7 @@ namespace varde::rules {
 inline constexpr size_t kTextForAnyPattern = 25'000;  // Longer ones may be past a large pattern's limit.
 
 struct Fault {
-  enum class Kind : uint8_t { schema, geometry_type, validity };
+  enum class Kind : uint8_t { schema, geometry_type, validity, generated };
   Kind kind{};
   std::string field;   // A nested one is a path, such as address.lines[0].
   std::string detail;  // Says what is wrong with the field, and names it.

@@ -31,9 +31,12 @@ Result<std::vector<Collection>> lines_of(BlockingLine& line, BackupOptions optio
   if (named.empty()) return lines;
   // An old copy beside the real one must not refuse edits of the lines.
   if (options.name != options.collection) {
-    fmt::print(stderr, "Under another name, '{}' comes without its rule notCrossedBy.\n", options.collection);
-    if (polygons.rules) polygons.rules->not_crossed_by.clear();
-    if (polygons.proposal) polygons.proposal->rules.not_crossed_by.clear();
+    fmt::print(
+        stderr,
+        "Under another name, '{}' comes without its rule notCrossedBy, and its references to others.\n",
+        options.collection);
+    if (polygons.rules) polygons.rules->forget_others();
+    if (polygons.proposal) polygons.proposal->rules.forget_others();
     return lines;
   }
   options.collection.clear();
@@ -61,8 +64,8 @@ Result<std::vector<Collection>> lines_of(BlockingLine& line, BackupOptions optio
         "'{0}' and '{1}' wait for each other, so the rule notCrossedBy of '{0}' no longer names '{1}'. "
         "Once that is back, set it again with `varde collection rules`.\n",
         polygons.name, other.name);
-    if (polygons.rules) polygons.rules->not_crossed_by.erase(other.id);
-    if (polygons.proposal) polygons.proposal->rules.not_crossed_by.erase(other.id);
+    if (polygons.rules) polygons.rules->forget(other.id);
+    if (polygons.proposal) polygons.proposal->rules.forget(other.id);
   }
   return lines;
 }

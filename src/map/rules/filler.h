@@ -1,0 +1,66 @@
+// The values that the server fills in: defaults and generated fields.
+//
+// A generated field follows from the rest of its feature, or from the write that last changed that. So it is
+// nobody's edit: merges leave it out, and work it out again for their result.
+#pragma once
+
+#include "map/feature/merge.h"
+#include "map/feature/patch.h"
+#include "map/rules/filling.h"
+#include "map/rules/schema.h"
+
+namespace varde::rules {
+
+// Those that the "properties" of a JSON Schema ask for. `in_degrees` is of the collection's coordinates.
+Result<std::vector<Filling>> fillings_in(BytesView properties, bool in_degrees);
+std::string_view name_of(Filling::Kind kind);  // As "x-varde-generated" has it.
+
+// Immutable, so any thread may use it.
+class Filler {
+ public:
+  // One write of one feature.
+  struct Occasion {
+    std::string author;  // Empty in a cluster without accounts.
+    Timestamp date{};
+    std::array<uint64_t, 2> seed{};  // With the feature's id and the field's name, it decides a new UUID.
+    std::set<std::string> taken;     // The fields in which a new feature has another's UUID.
+  };
+
+  Filler() = default;
+  explicit Filler(std::vector<Filling> fillings);
+
+  [[nodiscard]] const std::vector<Filling>& fillings() const { return fillings_; }
+  [[nodiscard]] const FieldSet& generated() const { return generated_; }
+  [[nodiscard]] uint64_t digest() const { return digest_; }  // Of the generated ones. Zero if there are none.
+  // The generated fields that a write of `written` decides, whatever another writer has made of them.
+  [[nodiscard]] std::vector<std::string> decided_by(const FieldSet& written) const;
+
+  [[nodiscard]] Bytes with_defaults(Feature added) const;
+  // What is stored when `after` replaces `before`. In a workspace, `base` is the version that it began with.
+  // The result may be past the size limit.
+  [[nodiscard]] Bytes fill(std::optional<Feature> base, std::optional<Feature> before, Feature after,
+                           const Occasion& occasion) const;
+  [[nodiscard]] Duration cost(Feature feature) const;
+  // Of a feature that was stored before the rules. It may lack the values.
+  [[nodiscard]] std::optional<Fault> check(Feature feature) const;
+
+  [[nodiscard]] Bytes without_generated(Feature feature) const;
+  // Completes the result of merging features without their generated fields. It is my edit, unless it leaves
+  // theirs as it is. `writer` is the feature with my time and name: `mine`, or what this is a piece of.
+  [[nodiscard]] Bytes restore(Feature merged, std::optional<Feature> mine, std::optional<Feature> theirs,
+                              std::optional<Feature> writer) const;
+  // As merge_changes().
+  [[nodiscard]] Merged merge(const std::optional<Bytes>& base, const std::optional<Bytes>& mine,
+                             const std::optional<Bytes>& theirs) const;
+  [[nodiscard]] bool differ_only_in_generated(Feature a, Feature b) const;
+
+ private:
+  std::vector<Filling> fillings_;
+  FieldSet generated_;
+  uint64_t digest_ = 0;
+};
+
+// As stored JSON. Empty unless the feature has a text there that can serve as one.
+BytesView uuid_in(Feature feature, const std::string& field);
+
+}  // namespace varde::rules
