@@ -23,15 +23,33 @@ find_package(GTest REQUIRED)
 enable_testing()
 include_directories(src tools testing)
 
-# Other projects' headers are compiled once: one set for all code, and a larger one for tests.
 add_compile_definitions(SPDLOG_COMPILED_LIB SPDLOG_FMT_EXTERNAL)
 add_compile_options("SHELL:-Xclang -fno-pch-timestamp")  # So that ccache can keep them.
 file(CONFIGURE OUTPUT empty.cc CONTENT "")
-add_library(headers OBJECT ${CMAKE_BINARY_DIR}/empty.cc)
-target_precompile_headers(headers PRIVATE src/base/libraries.h)
-add_library(test_headers OBJECT ${CMAKE_BINARY_DIR}/empty.cc)
-target_precompile_headers(test_headers PRIVATE src/base/libraries.h <gmock/gmock.h> <gtest/gtest.h>)
-target_link_libraries(test_headers GTest::gmock_main)
+
+function(precompile name)
+  add_library(${name} OBJECT EXCLUDE_FROM_ALL ${CMAKE_BINARY_DIR}/empty.cc)
+  target_precompile_headers(${name} PRIVATE ${PROJECT_SOURCE_DIR}/src/base/libraries.h ${ARGN})
+  if(name MATCHES "test_headers$")
+    target_link_libraries(${name} GTest::gmock_main)
+  endif()
+endfunction()
+
+# Other projects' headers are compiled once: one set for all code, and a larger one for tests.
+set(test_headers <gmock/gmock.h> <gtest/gtest.h>)
+precompile(headers)
+precompile(test_headers ${test_headers})
+
+# Our own headers take most of an ordinary file's time. So a folder may add those of its `own` header to one of
+# these `kind`s, at the price that a change to any of them compiles the whole target again.
+function(use_headers target kind own)
+  if(EXISTS ${CMAKE_CURRENT_SOURCE_DIR}/${own})
+    cmake_path(GET CMAKE_CURRENT_SOURCE_DIR FILENAME folder)
+    precompile(${folder}_${kind} ${${kind}} ${own})
+    set(kind ${folder}_${kind})
+  endif()
+  target_precompile_headers(${target} REUSE_FROM ${kind})
+endfunction()
 
 # One library per folder of src/, tools/ and testing/, and one test program from its *_test.cc files.
 function(varde_library name)
@@ -40,11 +58,11 @@ function(varde_library name)
   list(FILTER sources EXCLUDE REGEX "(_test|main|/postgis/[a-z]+)\\.cc$")
   add_library(varde_${name} STATIC ${sources})
   target_link_libraries(varde_${name} PUBLIC ${ARGN})
-  target_precompile_headers(varde_${name} REUSE_FROM headers)
+  use_headers(varde_${name} headers precompiled.h)
   if(tests)
     add_executable(${name}_test ${tests})
     target_link_libraries(${name}_test varde_${name} GTest::gmock_main)
-    target_precompile_headers(${name}_test REUSE_FROM test_headers)
+    use_headers(${name}_test test_headers tests/precompiled.h)
     foreach(part RANGE 1 ${test_parts})
       math(EXPR index "${part} - 1")
       add_test(NAME ${name}-${part} COMMAND ${name}_test)

@@ -167,53 +167,15 @@ class Decoder {
 
   // Fields that the bytes' format lacks are left as they are.
   template <class T>
-  void read(T& value) {
-    if constexpr (std::is_floating_point_v<T> || std::is_same_v<T, Timestamp>) {
-      if (const BytesView bytes = take(sizeof(T)); ok_) value = load_fixed<T>(bytes.data());
-    } else if constexpr (std::is_integral_v<T> || std::is_enum_v<T>) {
-      value = static_cast<T>(varint());
-    } else if constexpr (codec::kIs<T, std::chrono::duration>) {
-      value = T{part<typename T::rep>()};
-    } else if constexpr (codec::Text<T>) {
-      const BytesView text = take(varint());
-      // Where each value starts depends on the one before, so a long list would wait for memory at each.
-      if (rest_.size() > 2 * kReadAhead) prefetch(text.end() + kReadAhead, std::min(text.size(), kReadAhead));
-      value = text;
-    } else if constexpr (codec::kIs<T, std::optional>) {
-      value.reset();
-      if (varint() != 0) read(value.emplace(typename T::value_type{}));
-    } else if constexpr (codec::kIs<T, std::shared_ptr>) {
-      value.reset();
-      if (varint() != 0)
-        value =
-            std::make_shared<typename T::element_type>(part<std::remove_const_t<typename T::element_type>>());
-    } else if constexpr (codec::kIs<T, std::variant>) {
-      read_alternative<0>(value, varint());
-    } else if constexpr (codec::kIs<T, std::pair>) {
-      read(value.first);
-      read(value.second);
-    } else if constexpr (requires { value.fill({}); }) {
-      if (varint() != value.size()) ok_ = false;
-      for (auto& element : value) read(element);
-    } else if constexpr (codec::kIs<T, std::vector>) {
-      value.clear();
-      uint64_t left = varint();
-      value.reserve(std::min({left, rest_.size(), kMostReserved / sizeof(typename T::value_type)}));
-      for (; left > 0 && ok_; --left) read(value.emplace_back());
-    } else if constexpr (codec::Container<T>) {
-      value.clear();
-      for (uint64_t left = varint(); left > 0 && ok_; --left) {
-        value.insert(value.end(), part<typename codec::Element<T>::Type>());
-      }
-    } else if constexpr (codec::Grown<T>) {
-      const Format format = read_stamp<T>();
-      codec::for_each_dated_field(value, [&](auto& field, size_t /*position*/, Format since) {
-        if (since <= format) read(field);
-      });
-    } else if constexpr (!std::is_empty_v<T> && !codec::LeftOut<T>) {
-      boost::pfr::for_each_field(value, [&](auto& field) { read(field); });
+  void read(T& value);
+
+  struct FieldReader {  // Like codec::FieldWalker.
+    Decoder& decoder;
+    template <class Field>
+    [[gnu::always_inline]] void operator()(Field& field) const {
+      decoder.read(field);
     }
-  }
+  };
 
   template <class T>
   Format read_stamp() {
@@ -243,6 +205,55 @@ class Decoder {
 };
 
 template <class T>
+void Decoder::read(T& value) {
+  if constexpr (std::is_floating_point_v<T> || std::is_same_v<T, Timestamp>) {
+    if (const BytesView bytes = take(sizeof(T)); ok_) value = load_fixed<T>(bytes.data());
+  } else if constexpr (std::is_integral_v<T> || std::is_enum_v<T>) {
+    value = static_cast<T>(varint());
+  } else if constexpr (codec::kIs<T, std::chrono::duration>) {
+    value = T{part<typename T::rep>()};
+  } else if constexpr (codec::Text<T>) {
+    const BytesView text = take(varint());
+    // Where each value starts depends on the one before, so a long list would wait for memory at each.
+    if (rest_.size() > 2 * kReadAhead) prefetch(text.end() + kReadAhead, std::min(text.size(), kReadAhead));
+    value = text;
+  } else if constexpr (codec::kIs<T, std::optional>) {
+    value.reset();
+    if (varint() != 0) read(value.emplace(typename T::value_type{}));
+  } else if constexpr (codec::kIs<T, std::shared_ptr>) {
+    value.reset();
+    if (varint() != 0)
+      value =
+          std::make_shared<typename T::element_type>(part<std::remove_const_t<typename T::element_type>>());
+  } else if constexpr (codec::kIs<T, std::variant>) {
+    read_alternative<0>(value, varint());
+  } else if constexpr (codec::kIs<T, std::pair>) {
+    read(value.first);
+    read(value.second);
+  } else if constexpr (requires { value.fill({}); }) {
+    if (varint() != value.size()) ok_ = false;
+    for (auto& element : value) read(element);
+  } else if constexpr (codec::kIs<T, std::vector>) {
+    value.clear();
+    uint64_t left = varint();
+    value.reserve(std::min({left, rest_.size(), kMostReserved / sizeof(typename T::value_type)}));
+    for (; left > 0 && ok_; --left) read(value.emplace_back());
+  } else if constexpr (codec::Container<T>) {
+    value.clear();
+    for (uint64_t left = varint(); left > 0 && ok_; --left) {
+      value.insert(value.end(), part<typename codec::Element<T>::Type>());
+    }
+  } else if constexpr (codec::Grown<T>) {
+    const Format format = read_stamp<T>();
+    boost::pfr::for_each_field(value, [&](auto& field, auto position) {
+      if (codec::kSince<T>[position] <= format) read(field);
+    });
+  } else if constexpr (!std::is_empty_v<T> && !codec::LeftOut<T>) {
+    boost::pfr::for_each_field(value, FieldReader{*this});
+  }
+}
+
+template <class T>
 Bytes encode(const T& value) {
   Bytes out;
   encode_to(out, value);
@@ -264,5 +275,17 @@ T decode_trusted(BytesView bytes) {
   VARDE_CHECK(value);
   return *std::move(value);
 }
+
+// The codec of a large type takes seconds to compile. `VARDE_CODEC(extern, T)` spares a file that work, which
+// one other file then does with `VARDE_CODEC(, T)`. Both stand in namespace varde.
+// NOLINTBEGIN(bugprone-macro-parentheses)
+#define VARDE_CODEC(linkage, T)                                 \
+  linkage template void codec::walk(codec::Counter&, const T&); \
+  linkage template void codec::walk(codec::Writer&, const T&);  \
+  linkage template void Decoder::read(T&);                      \
+  linkage template std::string codec::sample(codec::Listing&, T&, size_t)
+// NOLINTEND(bugprone-macro-parentheses)
+
+VARDE_CODEC(extern, Error);
 
 }  // namespace varde

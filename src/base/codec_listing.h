@@ -3,39 +3,63 @@
 // linker drops all of this from a program that never asks for the listing.
 #pragma once
 
+#include <initializer_list>
 #include <set>
 
 #include "base/codec_walk.h"
 
 namespace varde::codec {
 
-// Facts about types, one to a line, as a program of format `as_of` would state them.
+// Facts about types, one to a line, as a program of format `as_of` would state them. All that does not depend
+// on a type is in here, since the templates below are compiled in hundreds of files.
 class Listing {
  public:
-  struct Field {
-    std::string type;
-    Format since = kFirstFormat;
-    Bytes blank;  // Of an added field: what older bytes decode to.
+  // A value whose type is known only to its functions.
+  struct Erased {
+    void* value;
+    std::string (*sample)(Listing&, void* value, size_t seed);
+    Bytes (*bytes)(const void* value);  // Null for a field of a struct that has never grown.
   };
+  using Namer = std::string (*)(Listing&);  // A list_type().
 
   explicit Listing(Format as_of) : as_of_(as_of) {}
 
   [[nodiscard]] Format as_of() const { return as_of_; }
   [[nodiscard]] const std::set<std::string>& facts() const { return facts_; }
 
-  void add(std::string fact) { facts_.insert(std::move(fact)); }
   void add_bytes(std::string_view name, BytesView bytes);
-  // These take what spelled() returns, and return how other facts name the type.
+  void add_whole(Namer type);
+  void add_verb(int verb, Namer message, Namer reply);  // `reply` may be null.
+  // `type`, `values` and `pointers` are what spelled() returns. A result is how other facts name the type.
+  void add_fixed(const char* type, const char* pointers, std::initializer_list<Namer> fields, size_t size);
   std::string add_enum(const char* type, const char* values, size_t size);
-  std::string add_struct(const char* type, const char* pointers, const std::vector<Field>& fields);
-  std::string add_variant(const std::vector<std::string>& alternatives);
-  // False if the struct is already open, because it contains itself. add_struct() closes it.
-  bool open(const char* type);
+  std::string add_empty(const char* type);
+  // It samples the fields. `since` is as kSince, or null if the struct has never grown.
+  std::string add_struct(const char* type, const char* pointers, Erased whole, const Erased* fields,
+                         size_t count, const Format* since);
+  std::string add_variant(const std::string& first, std::initializer_list<Namer> others);
 
  private:
+  struct Field {
+    std::string type;
+    Format since = kFirstFormat;
+    Bytes blank;  // Of an added field: what older bytes decode to.
+  };
+
+  void add(std::string fact);
+  std::string add_fields(const char* type, const char* pointers, const std::vector<Field>& fields);
+
   Format as_of_;
-  std::set<std::string> facts_, open_;
+  std::set<std::string> facts_;
+  std::set<std::string> open_;  // The structs being sampled. One may contain itself.
 };
+
+std::string plain_name(const char* name);
+std::string number_name(char kind, size_t bits);
+std::string duration_name(intmax_t per_second);
+std::string wrapper_name(const char* wrapper, const std::string& held);
+std::string pair_name(const std::string& first, const std::string& second);
+std::string array_name(const std::string& element, size_t size);
 
 // The compiler's spelling of template arguments.
 template <class T>
@@ -46,19 +70,8 @@ template <auto... Values>
 constexpr const char* spelled() {
   return __PRETTY_FUNCTION__;
 }
-std::string type_name(const char* spelled);
 
-// Only lends its fields' addresses, whose spelling has their names.
-template <class T>
-union Specimen {
-  constexpr Specimen() : nothing() {}
-  constexpr ~Specimen() {}  // NOLINT(modernize-use-equals-default)
-  char nothing;
-  T value;
-};
-template <class T>
-inline constexpr Specimen<T> kSpecimen;
-
+// The spelling of a field's address has its name.
 template <class T, size_t... Position>
 const char* spelled_fields(std::index_sequence<Position...> /*positions*/) {
   return spelled<&boost::pfr::get<Position>(kSpecimen<T>.value)...>();
@@ -89,27 +102,41 @@ template <class T>
 }
 
 template <class T>
+[[clang::optnone]] std::string sample_erased(Listing& listing, void* value, size_t seed) {
+  return sample(listing, *static_cast<T*>(value), seed);
+}
+template <class T>
+[[clang::optnone]] Bytes bytes_of_erased(const void* value) {
+  return bytes_of(*static_cast<const T*>(value));
+}
+
+template <bool WithBytes>
+struct FieldEraser {
+  Listing::Erased* next;
+  template <class Field>
+  [[clang::optnone]] void operator()(Field& field) {
+    *next = {&field, &sample_erased<Field>, nullptr};
+    if constexpr (WithBytes) next->bytes = &bytes_of_erased<Field>;
+    ++next;
+  }
+};
+
+template <class T>
 [[clang::optnone]] std::string sample_struct(Listing& listing, T& value) {
-  if (!listing.open(spelled<T>())) return type_name(spelled<T>());
-  std::vector<Listing::Field> fields;
-  for_each_dated_field(value, [&](auto& field, size_t position, Format since) {
-    if (since > listing.as_of()) return;
-    Listing::Field listed{.since = since};
-    if constexpr (Grown<T>) listed.blank = bytes_of(field);
-    listed.type = sample(listing, field, position);
-    fields.push_back(std::move(listed));
-  });
-  constexpr auto kPositions = std::make_index_sequence<boost::pfr::tuple_size_v<T>>();
-  std::string name = listing.add_struct(spelled<T>(), spelled_fields<T>(kPositions), fields);
-  listing.add_bytes(name, bytes_of(value));
-  return name;
+  constexpr size_t kCount = boost::pfr::tuple_size_v<T>;
+  Listing::Erased fields[kCount];
+  boost::pfr::for_each_field(value, FieldEraser<Grown<T>>{fields});
+  const Format* since = nullptr;
+  if constexpr (Grown<T>) since = kSince<T>.data();
+  return listing.add_struct(spelled<T>(), spelled_fields<T>(std::make_index_sequence<kCount>()),
+                            {&value, nullptr, &bytes_of_erased<T>}, fields, kCount, since);
 }
 
 template <class First, class... Rest>
 [[clang::optnone]] std::string sample_variant(Listing& listing, std::variant<First, Rest...>& value,
                                               size_t seed) {
-  value = First{};
-  return listing.add_variant({sample(listing, std::get<0>(value), seed), list_type<Rest>(listing)...});
+  return listing.add_variant(sample(listing, value.template emplace<0>(First{}), seed),
+                             {&list_type<Rest>...});
 }
 
 template <class T>
@@ -118,11 +145,11 @@ template <class T>
   const std::string type = sample(listing, element, seed);
   if constexpr (requires { value.fill(element); }) {
     value.fill(element);
-    return "array<" + type + ", " + std::to_string(value.size()) + ">";
+    return array_name(type, value.size());
   } else {
     value.clear();
     value.insert(value.end(), std::move(element));
-    return "list<" + type + ">";
+    return wrapper_name("list", type);
   }
 }
 
@@ -130,37 +157,37 @@ template <class T>
 [[clang::optnone]] std::string sample(Listing& listing, T& value, size_t seed) {
   if constexpr (std::is_same_v<T, Timestamp>) {
     value = Timestamp{0x0102'0304'0506'0700 + seed};
-    return "time";
+    return plain_name("time");
   } else if constexpr (std::is_arithmetic_v<T>) {
     value = static_cast<T>(std::is_signed_v<T> ? -100.5 - seed : 200.5 + seed % 50);
-    const char* kind = std::is_floating_point_v<T> ? "f" : std::is_signed_v<T> ? "i" : "u";
-    return std::is_same_v<T, bool> ? "bool" : kind + std::to_string(8 * sizeof(T));
+    const char kind = std::is_floating_point_v<T> ? 'f' : std::is_signed_v<T> ? 'i' : 'u';
+    return std::is_same_v<T, bool> ? plain_name("bool") : number_name(kind, 8 * sizeof(T));
   } else if constexpr (std::is_enum_v<T>) {
     value = static_cast<T>(1);
     return listing.add_enum(spelled<T>(), spelled_values<T>(std::make_index_sequence<256>()), sizeof(T));
   } else if constexpr (kIs<T, std::chrono::duration>) {
     value = T(300 + seed);
-    return "1/" + std::to_string(T::period::den / T::period::num) + " s";
+    return duration_name(T::period::den / T::period::num);
   } else if constexpr (Text<T>) {
     value = BytesView("abcdefghi").substr(seed % 8, 2);
-    return "bytes";
+    return plain_name("bytes");
   } else if constexpr (kIs<T, std::optional>) {
-    return "optional<" + sample(listing, value.emplace(typename T::value_type{}), seed) + ">";
+    return wrapper_name("optional", sample(listing, value.emplace(typename T::value_type{}), seed));
   } else if constexpr (kIs<T, std::shared_ptr>) {
     const auto held = std::make_shared<std::remove_const_t<typename T::element_type>>();
     value = held;
-    return "optional<" + sample(listing, *held, seed) + ">";
+    return wrapper_name("optional", sample(listing, *held, seed));
   } else if constexpr (kIs<T, std::variant>) {
     return sample_variant(listing, value, seed);
   } else if constexpr (kIs<T, std::pair>) {
     const std::string first = sample(listing, value.first, seed);
-    return "pair<" + first + ", " + sample(listing, value.second, seed + 1) + ">";
+    return pair_name(first, sample(listing, value.second, seed + 1));
   } else if constexpr (Container<T>) {
     return sample_container(listing, value, seed);
   } else if constexpr (LeftOut<T>) {
-    return "nothing";
+    return plain_name("nothing");
   } else if constexpr (std::is_empty_v<T>) {
-    return listing.add_struct(spelled<T>(), spelled<>(), {});
+    return listing.add_empty(spelled<T>());
   } else {
     return sample_struct(listing, value);
   }
@@ -169,27 +196,25 @@ template <class T>
 // A type that is encoded or decoded by itself, rather than as a part of another.
 template <class T>
 [[clang::optnone]] void list_whole(Listing& listing) {
-  const std::string name = list_type<T>(listing);
   if constexpr (requires {
                   typename T::Reply;
                   T::kVerb;
                 }) {
-    listing.add("verb " + std::to_string(T::kVerb) + ": " + name + " -> " +
-                list_type<typename T::Reply>(listing));
+    listing.add_verb(T::kVerb, &list_type<T>, &list_type<typename T::Reply>);
   } else if constexpr (requires { T::kVerb; }) {
-    listing.add("verb " + std::to_string(T::kVerb) + ": " + name);
+    listing.add_verb(T::kVerb, &list_type<T>, nullptr);
   } else if constexpr (kIs<T, std::pair> || kIs<T, std::vector>) {
-    listing.add("whole " + name);
+    listing.add_whole(&list_type<T>);
+  } else {
+    list_type<T>(listing);
   }
 }
 
 // A struct that is copied as it lies in memory. It may be packed, so its fields are not touched.
 template <class T, size_t... Position>
 [[clang::optnone]] void list_fixed_fields(Listing& listing, std::index_sequence<Position...> positions) {
-  const std::string name =
-      listing.add_struct(spelled<T>(), spelled_fields<T>(positions),
-                         {{list_type<boost::pfr::tuple_element_t<Position, T>>(listing)}...});
-  listing.add("fixed " + name + ": " + std::to_string(sizeof(T)) + " bytes");
+  listing.add_fixed(spelled<T>(), spelled_fields<T>(positions),
+                    {&list_type<boost::pfr::tuple_element_t<Position, T>>...}, sizeof(T));
 }
 template <class T>
 void list_fixed(Listing& listing) {

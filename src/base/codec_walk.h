@@ -2,6 +2,7 @@
 #pragma once
 
 #include <algorithm>
+#include <array>
 #include <bit>
 #include <boost/pfr/core.hpp>
 #include <memory>
@@ -73,20 +74,38 @@ constexpr uint64_t stamp(Format format) {
   return kStamp | height<T>() << kStampHeightShift | uint64_t{format} << kStampFormatShift;
 }
 
-// Calls visit(field, its position, the format that added it).
-template <class T, class Visit>
-void for_each_dated_field(T& value, Visit visit) {
+// Only lends its fields' addresses to the compiler.
+template <class T>
+union Specimen {
+  constexpr Specimen() : nothing() {}
+  constexpr ~Specimen() {}  // NOLINT(modernize-use-equals-default)
+  char nothing;
+  T value;
+};
+template <class T>
+inline constexpr Specimen<T> kSpecimen;
+
+template <class T, size_t... Position, size_t... Addition>
+consteval auto dates_of_fields(std::index_sequence<Position...> /*positions*/,
+                               std::index_sequence<Addition...> /*additions*/) {
+  const void* const fields[] = {&boost::pfr::get<Position>(kSpecimen<T>.value)...};
+  std::array<Format, sizeof...(Position)> dates{};
   Format since = kFirstFormat;
-  boost::pfr::for_each_field(value, [&](auto& field, auto position) {
-    if constexpr (Grown<std::remove_const_t<T>>) {
-      const auto reach = [&](const auto& added) {
-        if (static_cast<const void*>(&(value.*added.field)) == &field) since = added.format;
-      };
-      std::apply([&](const auto&... added) { (reach(added), ...); }, T::kAdded);
-    }
-    visit(field, position, since);
-  });
+  for (size_t at = 0; at < dates.size(); ++at) {
+    ((since = fields[at] == &(kSpecimen<T>.value.*std::get<Addition>(T::kAdded).field)
+                  ? std::get<Addition>(T::kAdded).format
+                  : since),
+     ...);
+    dates[at] = since;
+  }
+  return dates;
 }
+
+// The format that added each field.
+template <Grown T>
+inline constexpr auto kSince =
+    dates_of_fields<T>(std::make_index_sequence<boost::pfr::tuple_size_v<T>>(),
+                       std::make_index_sequence<std::tuple_size_v<decltype(T::kAdded)>>());
 
 // An optional or a container must be empty by default.
 template <class T>
@@ -116,8 +135,10 @@ template <Grown T>
 Format oldest_format_for(const T& value) {
   static const T blank{};
   Format format = kFirstFormat;
-  for_each_dated_field(value, [&](const auto& field, auto position, Format since) {
-    if (since > format && !is_default(field, boost::pfr::get<position>(blank))) format = since;
+  boost::pfr::for_each_field(value, [&](const auto& field, auto position) {
+    if constexpr (constexpr Format kAddedIn = kSince<T>[position]; kAddedIn > kFirstFormat) {
+      if (kAddedIn > format && !is_default(field, boost::pfr::get<position>(blank))) format = kAddedIn;
+    }
   });
   return format;
 }
@@ -133,6 +154,19 @@ struct Writer {
   void varint(uint64_t value) { next = write_varint(next, value); }
   void bytes(const void* start, size_t count) {
     next = std::copy_n(static_cast<const char*>(start), count, next);
+  }
+};
+
+template <class Out, class T>
+void walk(Out& out, const T& value);
+
+// Unlike a lambda, it is compiled once for each type of field, and not again for each struct.
+template <class Out>
+struct FieldWalker {
+  Out& out;
+  template <class Field>
+  [[gnu::always_inline]] void operator()(const Field& field) const {
+    walk(out, field);
   }
 };
 
@@ -158,7 +192,7 @@ void walk(Out& out, const T& value) {
     if (value) walk(out, *value);
   } else if constexpr (kIs<T, std::variant>) {
     out.varint(value.index());
-    std::visit([&](const auto& held) { walk(out, held); }, value);
+    std::visit(FieldWalker<Out>{out}, value);
   } else if constexpr (kIs<T, std::pair>) {
     walk(out, value.first);
     walk(out, value.second);
@@ -168,11 +202,11 @@ void walk(Out& out, const T& value) {
   } else if constexpr (Grown<T>) {
     const Format format = oldest_format_for(value);
     if (const uint64_t mark = stamp<T>(format); format > kFirstFormat) out.bytes(&mark, sizeof mark);
-    for_each_dated_field(value, [&](const auto& field, size_t /*position*/, Format since) {
-      if (since <= format) walk(out, field);
+    boost::pfr::for_each_field(value, [&](const auto& field, auto position) {
+      if (kSince<T>[position] <= format) walk(out, field);
     });
   } else if constexpr (!std::is_empty_v<T> && !LeftOut<T>) {
-    boost::pfr::for_each_field(value, [&](const auto& field) { walk(out, field); });
+    boost::pfr::for_each_field(value, FieldWalker<Out>{out});
   }
 }
 }  // namespace codec

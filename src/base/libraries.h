@@ -1,4 +1,5 @@
-// The precompiled header, which the build puts before every file. Files still include what they use.
+// Other projects' headers, which the build precompiles and puts before every file, together with the folder's
+// precompiled.h if it has one. Files still include what they use.
 #pragma once
 
 // The stable algorithms of libstdc++ 12 call a function that the same library deprecates, and Clang 19 warns
@@ -47,3 +48,7 @@
 #include <thread>
 #include <variant>
 #include <vector>
+
+// Nearly all of fmt is behind this, and each file that logs would compile it. base/instances.cc does.
+extern template void fmt::detail::vformat_to(fmt::detail::buffer<char>&, fmt::string_view, fmt::format_args,
+                                             fmt::detail::locale_ref);

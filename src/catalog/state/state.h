@@ -2,6 +2,7 @@
 // the catalogue's replicas and every host's cache run the same commands and reach the same editions.
 #pragma once
 
+#include "base/codec.h"
 #include "catalog/admin.h"
 #include "catalog/cache/view.h"
 #include "catalog/routing/shard_map.h"
@@ -234,3 +235,8 @@ size_t replicas_on(const CatalogState& state, NodeId node);
 uint32_t replica_count(const CatalogState& state);
 
 }  // namespace varde::catalog
+
+namespace varde {
+VARDE_CODEC(extern, catalog::Command);
+VARDE_CODEC(extern, catalog::CatalogState);
+}  // namespace varde

@@ -1,0 +1,9 @@
+#include "shard/protocol/codecs.h"
+
+#include "map/feature/predicate.h"
+
+namespace varde {
+
+VARDE_CODEC(, Query);
+
+}  // namespace varde
