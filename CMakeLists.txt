@@ -25,6 +25,7 @@ include_directories(src tools testing)
 
 add_compile_definitions(SPDLOG_COMPILED_LIB SPDLOG_FMT_EXTERNAL)
 add_compile_options("SHELL:-Xclang -fno-pch-timestamp")  # So that ccache can keep them.
+set(CMAKE_PCH_PROLOGUE "")  # Or ours would count as system headers, in which nothing warns.
 file(CONFIGURE OUTPUT empty.cc CONTENT "")
 
 function(precompile name)
