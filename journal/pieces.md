@@ -51,6 +51,23 @@ A join spreads or drops a fix of one source, whichever way it is merged, so that
   An import also sent its own fix of the neighbour first, which spread over the join. With `--overwrite`, a file's other edits now wait for its splits. An independent tester (a model) found both.
 - That two equal joins agree. Each may have kept another source's value.
 
-## What is open
+## Ground that passes between two that stay
 
-Ground that passes between two features which both stay is not recognised. Tying them would make every bulk reshaping compare neighbours, and would contest a fix that merges today whenever a border moves. That belongs with a rule for joints.
+A split whose piece is joined to a neighbour, in one change, adds and deletes nothing. At first it was left out, for fear that every bulk reshaping would compare neighbours and every moved border would contest a fix. It lost a fix on seven eighths of a road.
+
+| Test for a tie | Why not |
+| --- | --- |
+| Any area that one lost and the other gained | A shift of all parcels by 30 cm makes one family of the map, at an overlay for each pair |
+| More than half of what one gained | The same: a shifted parcel gains only its neighbours' ground |
+| **A new vertex on the other's old line or outline** | Chosen. A cut leaves one, and a dragged border or a generalised one does not. It needs no overlay |
+
+A grid of parcels that is shifted along its own axis passes even that test, so two features whose boxes have both moved and kept their size are not compared. The boxes tell that without decoding anything, and a workspace that has only shifted features asks the shards nothing.
+
+## A piece from before a rebase
+
+The fix is in the new base before anything ties the piece to the road, and the old base is released. To tie at the rebase would have made a piece of every line that is drawn along another.
+So an edit keeps the time of the map on which it was begun. If its source turns out to be newer, the fields in which they differ are contested, since the old values are gone.
+
+## A revert against a later join
+
+The neighbour's earlier shape is read from history, just before the join. Subtracting geometry would always work, but gives a shape that nobody drew. Without history `"mine"` is refused.

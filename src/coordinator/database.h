@@ -39,6 +39,11 @@ struct Session {
   std::shared_ptr<MemoryAccount> memory;      // Null for the node's own work.
   bool is_barred = false;  // A keyed request has been forbidden, and its key does not record that.
   Duration headway{};      // Of `more_time`, what long steps have earned. See coordinator/search/headway.h.
+  Timestamp seen{};        // Of the map that the client has drawn on, if it says so.
+  struct Parting {
+    bool all_seen = false;         // It parts whatever ends it has seen meet,
+    std::set<uint64_t> junctions;  // and those that refusals have shown it.
+  } parts;
 
   using Need = MemoryAccount::Need;
   [[nodiscard]] bool try_hold(Need need, size_t bytes) const {

@@ -10,6 +10,7 @@ from service import Service, delete, feature, insert, line, point, update
 from staff import Staff
 from tablet import client
 
+from pieces.test_races import undoing
 from pieces.test_ways import Direct, InCheckout, InWorkspace, RequestByRequest, Track
 
 
@@ -292,3 +293,18 @@ def test_my_deletion_of_a_road_takes_their_pieces_only_if_i_say_so(track):
     Direct(track).split(3)
     assert edit.land() == [""]
     assert not edit.land("mine") and track.state() == []
+
+
+def test_mine_is_refused_where_a_revert_no_longer_knows_what_they_joined(make_cluster):
+    cluster = make_cluster(nodes=1)
+    track = Track(cluster)
+    Direct(track).split(3)
+    edit = InWorkspace(track)
+    edit.split(5, start=3)
+    commit = edit.place.post("/commit")
+    Direct(track).join(0, 3)
+    outlast_window(cluster, track.name, by_seconds=2)
+    undo = undoing(track, commit)
+    assert undo.land()
+    undo.place.post("/rebase", {"upTo": undo.place.get("/conflicts")["upTo"], "others": "mine"}, 422)
+    assert not undo.land("theirs") and track.state() == [(0, 5, 50), (5, 8, 50)]

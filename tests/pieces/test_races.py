@@ -1,6 +1,7 @@
 """A split, a join or a fix meets a colleague's, by every way in."""
 
 import pytest
+from tablet import client
 
 from pieces.test_ways import (
     Direct,
@@ -236,4 +237,84 @@ def test_the_revert_of_a_join_gives_a_later_fix_to_both(track, them):
     commit = them.join(0, 3)
     them.fix(speed=30)
     assert not undoing(track, commit).land()
+    assert track.state() == [(0, 3, 30), (3, 8, 30)]
+
+
+@answering_ways
+@pytest.mark.parametrize("survivor", [1, 8])
+@pytest.mark.parametrize("i_shift", [True, False])
+def test_a_fix_is_not_lost_on_ground_that_passes_to_a_neighbour(track, way, tmp_path, survivor, i_shift):
+    track.live.commit(track.new((8, 24), speed=50, name="Main"))
+    me, them = way(track, tmp_path), Direct(track)
+    shifter = me if i_shift else InWorkspace(track)
+    shifter.split(1)
+    shifter.join(survivor, 9 - survivor)
+    (them if i_shift else me).fix(speed=30)
+    assert i_shift or not shifter.land()
+    assert me.land() == ["/properties/speed"]
+    assert not me.land("theirs")
+    assert track.state() == ([(0, 8, 30), (8, 24, 50)] if i_shift else [(0, 1, 50), (1, 24, 50)])
+
+
+@answering_ways
+@pytest.mark.parametrize("keep", ["mine", "theirs"])
+def test_ground_that_passes_to_a_neighbour_is_never_doubled(track, way, tmp_path, keep):
+    track.live.commit(track.new((8, 9), speed=50, name="Main"))
+    me = way(track, tmp_path)
+    me.split(1)
+    me.join(8, 1)
+    Direct(track).split(4)
+    assert me.land() == ["/geometry"] and not me.land(keep)
+    assert [one[:2] for one in track.state()] == (
+        [(0, 1), (1, 9)] if keep == "mine" else [(0, 4), (4, 8), (8, 9)]
+    )
+
+
+def test_features_that_are_shifted_together_exchange_no_ground(track, them):
+    track.live.commit(track.new((8, 16), speed=50, name="Main"))
+    me = InWorkspace(track)
+    me.write(me.reshaping(track.at(0), (1, 9)), me.reshaping(track.at(8), (9, 17)))
+    them.fix(8, speed=30)
+    me.place.post("/commit")
+    assert track.state() == [(1, 9, 50), (9, 17, 30)]
+
+
+@pytest.mark.parametrize("mends", [True, False])
+def test_a_piece_from_before_a_rebase_does_not_miss_the_fix_that_it_took_in(track, them, mends):
+    me, road = InWorkspace(track), track.at(0)
+    me.write(track.new((3, 8), **road["properties"]))
+    them.fix(speed=30)
+    me.place.post("/rebase", {"upTo": me.place.get("/conflicts")["upTo"], "others": "merge"})
+    me.write(me.reshaping(road, (0, 3)))
+    assert me.land() == ["/properties/speed"]
+    if mends:
+        me.fix(3, speed=30)
+    assert not me.land("merge" if mends else "mine")
+    assert track.state() == [(0, 3, 30), (3, 8, 30 if mends else 50)]
+
+
+def test_a_rebase_that_leaves_the_source_alone_makes_no_piece_clash(track):
+    me, road = InWorkspace(track), track.at(0)
+    me.write(track.new((3, 8), speed=70))
+    me.place.post("/rebase", {"upTo": me.place.get("/conflicts")["upTo"]})
+    me.write(me.reshaping(road, (0, 3)))
+    me.place.post("/commit")
+
+
+def test_a_revert_that_wins_against_a_later_join_doubles_no_ground(track, them):
+    them.split(3)
+    commit = them.split(5, start=3)
+    them.join(0, 3)
+    edit = undoing(track, commit)
+    assert edit.land() and not edit.land("mine")
+    assert track.state() == [(0, 3, 50), (3, 8, 50)]
+
+
+def test_a_split_that_is_sent_in_parts_gets_their_fix(track, them, tmp_path, monkeypatch):
+    monkeypatch.setattr(client.offline, "_MOST_EDITS", 1)
+    monkeypatch.setattr(client.offline, "_PART_BYTES", 1)
+    me = InCheckout(track, tmp_path)
+    me.split(3)
+    them.fix(speed=30)
+    assert not me.land()
     assert track.state() == [(0, 3, 30), (3, 8, 30)]

@@ -34,7 +34,7 @@ void SplitFinder::end_survey() {
   };
   for (const SharedReshaping& one : all) {
     const Suspicion suspicion = recogniser.around(one);
-    if (suspicion.parts.empty()) continue;
+    if (suspicion.size() == 0) continue;
     for (const auto& [source, heir] : suspicion.links()) {
       const uint64_t head = head_of(source.tag);
       splits_[head_of(heir.tag)] = head;

@@ -4,13 +4,14 @@ import json
 import struct
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field, replace
-from functools import cache, reduce
+from functools import reduce
 from hashlib import sha256
 from operator import xor
 from typing import NamedTuple
 
 from .cells import positions, wkb_of
 from .columns import to_json
+from .cuts import groups_of
 from .differences import changed_keys, changed_paths, is_moved, with_values
 from .pages import read_rows, spell_ids
 from .routing import key_of
@@ -19,7 +20,7 @@ from .values import FeatureId, Json
 
 _PARTS, _WORD = 3, 0xFFFF_FFFF
 _MOST_MISSES = 3
-_MOST_PAIRS = 1_000_000
+_LONGEST_RUN = 32 << 20
 
 
 class Edit(NamedTuple):
@@ -54,39 +55,13 @@ def still_wanted(sent: Sequence[Edit], edits: Sequence[Edit]) -> bool:
     return all(map(stands, sent))
 
 
-def _box_of(edit: Edit) -> tuple[float, ...] | None:
-    """Around a line or polygon that it adds, deletes or reshapes. None for any other edit."""
-    if edit.base and edit.mine and not is_moved(edit.base, edit.mine):
-        return None
-    shapes = [side["geometry"] for side in (edit.base, edit.mine) if side and side["geometry"]]
-    points = [point for shape in shapes if "Point" not in shape["type"] for point in positions(shape)]
-    if not points:
-        return None
-    xs, ys = [point[0] for point in points], [point[1] for point in points]
-    reach = 1e-6 if all(abs(y) <= 90 for y in ys) else 0.1
-    return min(xs) - reach, min(ys) - reach, max(xs) + reach, max(ys) + reach
+def _groups(edits: Sequence[Edit], among_those_that_stay: bool = True) -> list[list[int]]:
+    return groups_of([(edit.collection, edit.base, edit.mine) for edit in edits], among_those_that_stay)
 
 
 def _perhaps_cut(edits: Sequence[Edit]) -> set[int]:
     """The places of those that may be part of a split or a join. The cluster needs all of their bases."""
-    groups: dict[tuple[str, bool, bool], list[int]] = {}
-    for place, edit in enumerate(edits):
-        groups.setdefault((edit.collection, bool(edit.base), bool(edit.mine)), []).append(place)
-    box_at = cache(lambda place: _box_of(edits[place]))
-    found = set()
-    for group, places in groups.items():
-        others = [one for key, some in groups.items() if key != group and key[0] == group[0] for one in some]
-        if not (group[1] and others):
-            continue
-        boxes = [box for place in others if (box := box_at(place))]
-        are_many = len(boxes) * len(places) > _MOST_PAIRS
-        for place in places if boxes else ():
-            if (own := box_at(place)) and (
-                are_many
-                or any(w <= own[2] and s <= own[3] and own[0] <= e and own[1] <= n for w, s, e, n in boxes)
-            ):
-                found.add(place)
-    return found
+    return {place for group in _groups(edits) if len(group) > 1 for place in group if edits[place].base}
 
 
 def _spell(edit: Edit, is_whole: bool) -> Json:
@@ -124,16 +99,23 @@ def body_of(edits: Sequence[Edit], are_whole: bool = False) -> str:
     return to_json({"edits": [_spell(edit, place in whole) for place, edit in enumerate(edits)]})
 
 
+def _runs(edits: Sequence[Edit], tries: int = 2) -> Iterator[tuple[list[Edit], int]]:
+    """Those that must go together, and their bytes. One that is too long is cut where it matters least."""
+    for places in _groups(edits, tries == 2) if tries else ([place] for place in range(len(edits))):
+        run = [edits[place] for place in places]
+        weight = sum(len(to_json(edit).encode()) for edit in run)
+        yield from _runs(run, tries - 1) if weight > _LONGEST_RUN and len(run) > 1 else [(run, weight)]
+
+
 def in_parts(edits: Sequence[Edit], size: int) -> Iterator[list[Edit]]:
     """Each takes about that many bytes, with the features that the cluster must read for it."""
     part: list[Edit] = []
     taken = 0
-    for edit in edits:
-        weight = len(to_json(edit).encode())
+    for run, weight in _runs(edits):
         if part and taken + weight > size:
             yield part
             part, taken = [], 0
-        part.append(edit)
+        part += run
         taken += weight
     yield part
 

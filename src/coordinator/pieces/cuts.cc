@@ -2,6 +2,7 @@
 
 #include "base/env/sort.h"
 #include "base/rules.h"
+#include "coordinator/workspace/draft.h"
 #include "coordinator/workspace/merging.h"
 
 namespace varde {
@@ -10,6 +11,13 @@ namespace {
 constexpr size_t kBytesPerFeature = 256;
 
 bool may_be_tied(uint8_t kinds) { return (Reshaping::partners_of(kinds) & kinds) != 0; }
+
+template <class T>
+Task<T> examine(Env& env, Suspicion suspicion, Duration cost, T (Suspicion::*step)() const) {
+  charge(is_too_long(env, cost) ? Duration(20ns * suspicion.size()) : cost);
+  auto job = [suspicion = std::move(suspicion), step] { return (suspicion.*step)(); };
+  co_return co_await run_whole(env, cost, std::move(job));
+}
 
 }  // namespace
 
@@ -35,11 +43,16 @@ Task<std::set<Transfer>> recognise(Env& env, std::vector<SharedReshaping> reshap
   for (const SharedReshaping& whole : reshapings) {
     if (meter.spent()) co_await meter.refill();
     Suspicion suspicion = recogniser.around(whole);
-    if (suspicion.parts.empty()) continue;
+    charge(200ns);
+    if (!suspicion.neighbours.empty()) {
+      const Duration cost = suspicion.cost_to_narrow();
+      suspicion = co_await examine(env, std::move(suspicion), cost, &Suspicion::narrowed);
+      if (!enforced("neighbouring-pieces")) suspicion.neighbours.clear();
+    }
+    if (suspicion.size() == 0) continue;
     const Duration cost = suspicion.cost();
-    charge(is_too_long(env, cost) ? Duration(20ns * suspicion.parts.size()) : cost);
-    auto judge = [suspicion = std::move(suspicion)] { return suspicion.links(); };
-    for (const Transfer& link : co_await run_whole(env, cost, std::move(judge))) links.insert(link);
+    for (const Transfer& link : co_await examine(env, std::move(suspicion), cost, &Suspicion::links))
+      links.insert(link);
   }
   co_return links;
 }
@@ -76,7 +89,8 @@ void Cuts::note(const FeatureKey& key, const Lookup& was, const std::optional<By
   if (!moves_ground(before ? std::optional(before->feature()) : std::nullopt, std::optional<Feature>(image)))
     return;
   Moved one{std::make_shared<const Reshaping>(key.id, bytes_of(before), image)};
-  if (was.edit) one = {one.change, bytes_of(was.base), false};
+  if (was.edit) one = {one.change, bytes_of(was.base), false, since_of(was)};
+  if (was.base) one.base_version = was.base->version;
   if (before && !has_condition) one.unchecked = before->version;
   size_t bytes = kBytesPerFeature;
   for (const std::optional<Bytes>* side : {&one.change->before, &image, &std::as_const(one.base)})

@@ -19,6 +19,8 @@ class Cuts {
     SharedReshaping change;
     std::optional<Bytes> base;  // In a workspace, if it is not what was there before the write.
     bool is_from_base = true;
+    Timestamp since{};  // As in its earlier Edit.
+    Timestamp base_version{};
     Timestamp unchecked{};  // The version that it replaces, unless the write has a condition.
 
     [[nodiscard]] const std::optional<Bytes>& in_base() const { return is_from_base ? change->before : base; }

@@ -33,7 +33,7 @@ class Tier {
     for (const auto& [id, one] : moved_) {
       if (meter_.spent()) co_await meter_.refill();
       charge(200ns);
-      known_[id] = {one.client_id(), one.in_base().has_value()};
+      known_[id] = {one.client_id(), one.in_base().has_value(), one.since};
     }
     if (earlier_kinds != 0) CO_TRY(co_await add_neighbours(earlier_kinds));
     CO_TRY(co_await fetch_ties());
@@ -48,6 +48,7 @@ class Tier {
       if (meter_.spent()) co_await meter_.refill();
       charge(200ns);
       if (one.is_in_base) one.ties.is_new = !*one.is_in_base;
+      if (one.ties.sources.empty()) draft_.record.stale_pieces.erase({collection_, id});
       draft_.tie({collection_, id}, std::move(one.row), one.ties);
     }
     co_return Done{};
@@ -57,6 +58,7 @@ class Tier {
   struct Known {
     Bytes client_id;
     std::optional<bool> is_in_base;
+    Timestamp since{};  // As in its earlier Edit.
     bool is_fetched = false;
     std::optional<Row> row;
     Ties ties;
@@ -69,7 +71,8 @@ class Tier {
     for (const auto& [id, one] : moved_) {
       if (meter_.spent()) co_await meter_.refill();
       charge(100ns);
-      const uint8_t kind = !one.in_base() ? Reshaping::added : one.change->kind();
+      const uint8_t kind = Reshaping::kind_of(std::optional<Feature>(one.in_base()),
+                                              std::optional<Feature>(one.change->after));
       const bool may_have_former = had_ties_ && one.change->kind() == Reshaping::added;
       if ((Reshaping::partners_of(earlier_kinds) & kind) != 0 || may_have_former)
         places.emplace_back(Recogniser::place_of(*one.change), one.change.get());
@@ -111,7 +114,7 @@ class Tier {
         const auto one =
             std::make_shared<const Reshaping>(id, bytes_of(found.base), bytes_of(found.visible()));
         if (!moves(one->before, one->after)) continue;
-        known_[id] = {Cuts::Moved{one}.client_id(), found.base.has_value()};
+        known_[id] = {Cuts::Moved{one}.client_id(), found.base.has_value(), since_of(found)};
         neighbours_.push_back(one);
       }
       co_return true;
@@ -186,8 +189,16 @@ class Tier {
         if (*from.is_in_base) ties.sources[source] = from.client_id;
         if (links == &recent) ties.sources.insert(from.sources_before.begin(), from.sources_before.end());
         ties.sources.erase(heir);
+        if (is_stale(source, known_.at(heir))) draft_.record.stale_pieces.insert({collection_, heir});
       }
     }
+  }
+
+  // Whether it was drawn on an older version of a new source, which no rebase has merged with it.
+  [[nodiscard]] bool is_stale(FeatureId source, const Known& heir) const {
+    const auto moved = moved_.find(source);
+    return moved != moved_.end() && heir.since != kNever && moved->second.base_version > heir.since &&
+           !heir.sources_before.contains(source);
   }
 
   Task<> note_own_changes() {

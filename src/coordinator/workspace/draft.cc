@@ -93,6 +93,10 @@ WorkspaceRecord read_record(Feature note, const CatalogView& view) {
   return record;
 }
 
+Timestamp since_of(const Lookup& found) {
+  return found.edit ? decode_trusted<Edit>(found.edit->feature().payload()).since : kNever;
+}
+
 Task<Result<Draft>> Draft::read(Reader reader, const Session& session, WorkspaceId id, ReadTime time) {
   std::vector<FetchRequest::Wanted> wanted{{record_row(id)}, {committed_row(id)}};
   FetchRequest::Reply reply = CO_TRY(co_await reader.fetch(std::move(wanted), time));
@@ -104,6 +108,8 @@ Task<Result<Draft>> Draft::read(Reader reader, const Session& session, Workspace
   draft.at_ = reply.at;
   draft.home_ = std::move(open ? *open : *committed);
   draft.record = read_record(draft.home_.feature(), reader.context().catalog.view());
+  if (reader.context().catalog.format() >= kPiecesFormat)
+    draft.seen_ = std::min(draft.record.about.base, session.seen == kNever ? kForever : session.seen);
   if (!open) draft.record.about.commit = draft.revision();
   if (!is_reviewer(draft.record.about, session)) CO_TRY(check_may_edit(draft.record.about, session));
   co_return draft;
@@ -202,10 +208,12 @@ void Draft::put(const FeatureKey& key, const Lookup& was, const std::optional<Ro
   const auto note_place = [&](Feature feature) {
     if (feature.has_geometry()) extend(record.places[key.collection], feature.box());
   };
-  if (moves_ground(base ? std::optional(base->feature()) : std::nullopt, std::optional<Feature>(image)))
-    record.reshapings[key.collection] |= !base   ? Reshaping::added
-                                         : image ? Reshaping::reshaped
-                                                 : Reshaping::deleted;
+  if (const auto before = base ? std::optional(base->feature()) : std::nullopt;
+      moves_ground(before, std::optional<Feature>(image))) {
+    record.reshapings[key.collection] |= Reshaping::kind_of(before, std::optional<Feature>(image));
+    edit.since = edit.restores && record.undone ? record.undone->first : since_of(was);
+    if (edit.since == kNever) edit.since = seen_.value_or(kNever);
+  }
   if (base) note_place(base->feature());
   if (image) note_place(Feature(*image));
   const GridBox box = base ? base->feature().box() : box_of(key.id.home);
@@ -354,6 +362,7 @@ void Draft::resume(const Draft& earlier) {
   record.places = earlier.record.places;
   record.reshapings = earlier.record.reshapings;
   record.has_ties = earlier.record.has_ties;
+  record.stale_pieces = earlier.record.stale_pieces;
   record.rows = std::max(record.rows, earlier.record.rows) + 1;
   for (const GridBox& box : earlier.record.extent) extend(record.extent, box);
   if (earlier.record.pinned) keep_history_in(*earlier.record.pinned);

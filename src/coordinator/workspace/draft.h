@@ -43,6 +43,8 @@ struct WorkspaceRecord {
   std::map<CollectionId, uint8_t> reshapings;
   bool has_ties = false;
   std::optional<std::pair<Timestamp, uint64_t>> undone;  // Of a revert: as in Tracing.
+  // They were drawn before a rebase changed a feature, which has given them ground only since. They clash.
+  std::set<FeatureKey> stale_pieces;
   static constexpr std::tuple kAdded{
       Added{2, &WorkspaceRecord::idle_editions}, Added{3, &WorkspaceRecord::last_rebase},
       Added{4, &WorkspaceRecord::places}, Added{5, &WorkspaceRecord::first_owner},
@@ -63,6 +65,7 @@ Bytes record_note(const RowKey& row, const WorkspaceRecord& record);
 Pin base_pin(const WorkspaceRecord& record);
 // A stored record, without what earlier releases let it keep wrongly.
 WorkspaceRecord read_record(Feature note, const CatalogView& view);
+Timestamp since_of(const Lookup& found);  // As in its Edit. kNever if it has none.
 
 class Draft {
  public:
@@ -132,8 +135,9 @@ class Draft {
 
   Row home_;
   Timestamp at_{};
-  std::vector<Change> changes_;  // Of notes and records.
-  std::vector<Change> writes_;   // Of images, edits and ties, until they are staged.
+  std::optional<Timestamp> seen_;  // For Edit::since, once the format allows that.
+  std::vector<Change> changes_;    // Of notes and records.
+  std::vector<Change> writes_;     // Of images, edits and ties, until they are staged.
   size_t written_bytes_ = 0;
   std::set<CollectionId> written_;
   std::shared_ptr<Staging> staging_;

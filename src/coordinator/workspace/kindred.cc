@@ -36,13 +36,27 @@ Relative relative_of(FeatureId id, const Descent& descent, const Lookup& own, co
   return one;
 }
 
+// A feature that they have tied to a revert's is part of the clash as it was before that, if that is still
+// known. Or else "mine" could not give it back its shape.
+Task<Status> recall(Reader& reader, CollectionId collection, Relative& one, Timestamp tied_at) {
+  const std::array keys{FeatureKey{collection, one.id}};
+  const Result<Reader::Lookups> then = co_await reader.look_up(keys, {ReadTime::exactly(tied_at - 1ns)});
+  if (then.is(Errc::history_gone)) co_return Done{};
+  if (!then) co_return then.error();
+  if (const std::optional<Row>& row = then->found.front().base) {
+    one.base = one.mine = row->bytes;
+    one.is_unseen = false;
+  }
+  co_return Done{};
+}
+
 // Any member leads to the same family, unless some rest on what is older than the base.
 std::optional<size_t> head_of(const Kin& kin) {
   std::optional<size_t> head;
   for (size_t i = 0; i < kin.rows.size(); ++i) {
     const Relative& one = (*kin.family)[i];
     if (!kin.rows[i].own.edit) continue;
-    if (edit_in(kin.rows[i].own).older) return i;
+    if (one.is_stale || edit_in(kin.rows[i].own).older) return i;
     if (!head && !is_same(one.base, one.theirs)) head = i;
   }
   return head;
@@ -120,6 +134,12 @@ void Kindred::fold(Findings& findings) const {
 }
 
 Status carry_over(Draft& draft, const Kin& kin, bool give_up) {
+  if (!give_up && kin.merge.keeps_my_shapes && !kin.merge.contested().empty() &&
+      std::ranges::any_of(*kin.family, &Relative::is_unseen))
+    return Error{
+        Errc::unprocessable,
+        R"("mine" would double or lose ground: they have since joined a feature whose earlier shape is )"
+        R"(no longer kept. Answer "theirs", and redraw it)"};
   // Whoever made the edit has made what it does to the others' pieces.
   const std::vector<Edit::Writer> writers = edit_in(kin.rows[kin.head].own).writers;
   for (size_t i = 0; i < kin.rows.size(); ++i) {
@@ -172,8 +192,9 @@ Task<Result<Kindred>> Lander::kindred_of(const Draft& draft, Timestamp up_to,
   const auto add = [&](const Finding& member, const Own& own, const Lookup& live) -> Result<bool> {
     if (live.unknown) return listing_too_old();
     const Descent& descent = descents.at(key_of(member));
-    const Relative& one = relatives[member.collection].emplace_back(
+    Relative& one = relatives[member.collection].emplace_back(
         relative_of(member.id, descent, own, live, record.about.base));
+    one.is_stale = record.stale_pieces.contains(key_of(member));
     Kin::Rows& kept = rows[key_of(member)] = {own, live, descent.own_ties, descent.client_id};
     for (const std::optional<Bytes>* side : {&one.mine, &one.base, &one.theirs}) {
       if (*side && !Feature(**side).client_id().empty()) kept.client_id = Feature(**side).client_id();
@@ -182,6 +203,12 @@ Task<Result<Kindred>> Lander::kindred_of(const Draft& draft, Timestamp up_to,
   };
   CO_TRY(co_await compare(draft, up_to, tied, add));
   for (auto& [collection, all] : relatives) {
+    for (Relative& one : all) {
+      if (!one.is_unseen) continue;
+      const Timestamp first = descents.at({collection, one.id}).first;
+      if (first != kNever && first <= record.about.base)
+        CO_TRY(co_await recall(reader, collection, one, first));
+    }
     for (Family& family : co_await families_without_stalling(context_.env, std::move(all))) {
       co_await meter.pace();
       Kin kin{collection, std::make_shared<const Family>(std::move(family))};

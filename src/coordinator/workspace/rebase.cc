@@ -110,6 +110,7 @@ Task<Status> Lander::move_base(Draft& draft, Timestamp up_to, const Findings& fi
     idle = false;
   }
   draft.record.about.base = up_to;
+  draft.record.stale_pieces.clear();
   ++draft.record.edition;
   if (idle) draft.record.idle_editions = draft.record.edition - content;
   co_return Done{};

@@ -190,6 +190,11 @@ Task<Result<Findings>> review_changes(const Context& context, const Draft& draft
   }
   CO_TRY(co_await settle_doubts(reader, context.catalog.view().definitions, replies, since, up_to, clashes));
   CO_TRY(co_await check_merges(context, reader, draft, up_to, clashes));
+  for (const FeatureKey& key : draft.record.stale_pieces) {
+    if (meter.spent()) co_await meter.refill();
+    count(kFinding);
+    if (!context.catalog.view().definitions.is_deleted(key.collection)) clashes[key] = true;
+  }
 
   Findings findings;
   findings.reserve(clashes.size());

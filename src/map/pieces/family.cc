@@ -49,6 +49,7 @@ class Merger {
     for (size_t i = 0; i < count_; ++i) {
       Merged& merged = result_.members[i];
       if (family_[i].is_in_doubt) merged.contested.emplace_back("/geometry");
+      if (family_[i].is_stale) contest_differences(i);
       if (family_[i].is_unseen && result_.keeps_my_shapes) {
         merged.feature = family_[i].theirs;
         continue;
@@ -111,6 +112,19 @@ class Merger {
       if (mine_.is_reshaped[i] && theirs_.is_reshaped[i])
         result_.members[i].contested.emplace_back(
             mine_.heirs[i].empty() || theirs_.heirs[i].empty() ? "" : "/geometry");
+    }
+  }
+
+  // Nothing tells which of them are my own values, and which are those that they have since changed.
+  void contest_differences(size_t piece) {
+    for (const size_t origin : mine_.origins[piece]) {
+      if (origin == piece) continue;
+      const Feature source(*family_[origin].base), own(*mine_.features[piece]);
+      for (const std::string& name : changed_fields(source, own).properties) {
+        spend(1us);
+        if (!same_field(source, own, name))
+          result_.members[piece].contested.push_back(pointer_to_property(name));
+      }
     }
   }
 

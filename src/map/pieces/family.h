@@ -17,6 +17,7 @@ struct Relative {
   // fields only those that I have changed.
   bool is_unseen = false;
   bool is_in_doubt = false;  // They may have cut pieces from it that are no longer remembered.
+  bool is_stale = false;     // I drew it before the base had their last changes to its sources.
 
   void become_unseen();  // If I have changed nothing of it.
 };

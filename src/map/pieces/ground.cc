@@ -17,6 +17,10 @@ constexpr Duration kEdge = 40ns;
 constexpr double kReachInDegrees = 5e-7, kReachInMetres = 0.05;  // Clients round a cut, or make it on screen.
 constexpr double kLevel = 10;     // Features whose heights are further apart lie above one another.
 constexpr double kSliver = 0.01;  // Of the smaller of two areas, which neighbours may share by rounding.
+// What must pass to tie a feature that lies mostly elsewhere: this many reaches, or their square. Of an area
+// that comes or goes also this share, since one that is drawn anew overlaps its neighbours a little.
+constexpr double kLeastReaches = 20, kLeastShare = 0.05;
+constexpr uint32_t kSteps = 2;  // Of the grid. No less than the reach, in degrees or in metres.
 
 // A feature's polygons, or else its lines.
 class Ground {
@@ -51,32 +55,41 @@ class Ground {
   [[nodiscard]] GeometryType type() const { return shape_.type; }
   [[nodiscard]] bool is_area() const { return shape_.type == GeometryType::multi_polygon; }
 
-  // The share of its length, or of its area, that lies on `whole` and not on `except`.
-  double share_on(Ground& whole, Ground& except) {
+  // Its length, or its area.
+  double size() {
+    if (is_area()) return size_of(area());
+    double length = 0;
+    for (const auto& [from, to] : edges_) length += std::hypot(to.x - from.x, to.y - from.y);
+    return length;
+  }
+  [[nodiscard]] double least_size() const { return std::pow(kLeastReaches * reach_, is_area() ? 2 : 1); }
+
+  // How much of that lies on `whole`, and on none of `others`.
+  double size_on(Ground& whole, std::initializer_list<Ground*> others) {
     if (type() != whole.type() || edges_.empty() || is_above(whole) || whole.is_above(*this)) return 0;
     if (is_area()) {
       Area common = overlay(GEOSIntersection_r, area(), whole.area());
-      const double shared = size_of(common);
-      if (shared == 0) return 0;
-      const double kept =
-          except.is_area() ? size_of(overlay(GEOSIntersection_r, valid(common.get()), except.area())) : 0;
-      return (shared - kept) / size_of(area());
+      for (Ground* other : others) {
+        if (other->is_area() && size_of(common) > 0)
+          common = overlay(GEOSDifference_r, valid(common.get()), other->area());
+      }
+      return size_of(common);
     }
-    double length = 0, shared = 0;
+    double shared = 0;
     for (const auto& [from, to] : edges_) {
       const double own = std::hypot(to.x - from.x, to.y - from.y);
-      length += own;
       std::vector<double> cuts{0, 1};
       whole.add_cuts({from, to}, cuts);
-      except.add_cuts({from, to}, cuts);
+      for (Ground* other : others) other->add_cuts({from, to}, cuts);
       std::ranges::sort(cuts);
       for (size_t i = 1; i < cuts.size(); ++i) {
         const Edge stretch{point_on({from, to}, cuts[i - 1]), point_on({from, to}, cuts[i])};
-        if (whole.has_edge(stretch) && (except.is_area() || !except.has_edge(stretch)))
+        const auto has_it = [&](Ground* other) { return !other->is_area() && other->has_edge(stretch); };
+        if (whole.has_edge(stretch) && std::ranges::none_of(others, has_it))
           shared += own * (cuts[i] - cuts[i - 1]);
       }
     }
-    return shared == 0 ? 0 : shared / length;
+    return shared;
   }
 
   // Wherever two lines share a stretch, an edge of one begins on the other, and sets off along it.
@@ -104,6 +117,15 @@ class Ground {
 
   bool reaches_outline_of(Ground& other) const {
     return std::ranges::any_of(edges_, [&](const Edge& edge) { return other.is_near(edge.first); });
+  }
+
+  // Whether it has a vertex on the other's line or outline that `former` lacks.
+  bool has_new_vertex_on(Ground& other, Ground& former) const {
+    const auto is_one = [&](const Vertex& vertex) {
+      return other.is_near(vertex) && !former.has_vertex(vertex);
+    };
+    return std::ranges::any_of(edges_,
+                               [&](const Edge& edge) { return is_one(edge.first) || is_one(edge.second); });
   }
 
  private:
@@ -187,6 +209,15 @@ class Ground {
     return found;
   }
 
+  bool has_vertex(const Vertex& point) {
+    bool found = false;
+    for_each_edge_near({point, point}, [&](const Edge& own) {
+      for (const Vertex& vertex : {own.first, own.second})
+        found |= vertex.x == point.x && vertex.y == point.y;
+    });
+    return found;
+  }
+
   // Where its vertices lie within another's edge.
   void add_cuts(const Edge& edge, std::vector<double>& cuts) {
     for_each_edge_near(edge, [&](const Edge& own) {
@@ -214,14 +245,41 @@ bool share_a_value(Feature a, Feature b) {
 }
 
 GridBox box_around(const Bytes& feature) {
-  constexpr uint32_t kSteps = 2;  // No less than the reach, in degrees or in metres.
   const GridBox box = Feature(feature).box();
   if (!Feature(feature).has_geometry()) return box;
   return {std::max(box.min_x, kSteps) - kSteps, std::max(box.min_y, kSteps) - kSteps,
           std::min(box.max_x + kSteps, kGridMax), std::min(box.max_y + kSteps, kGridMax)};
 }
 
+size_t bytes_of(const Reshaping& one) {
+  return (one.before ? one.before->size() : 0) + (one.after ? one.after->size() : 0);
+}
+
+// Of a part that is added or deleted. `other` is the feature that `under` is the ground of.
+bool is_tied(const std::optional<Bytes>& part, Feature other, Ground& under, Ground& except) {
+  Ground ground(part);
+  const double passed = ground.size_on(under, {&except});
+  if (passed > 0 && passed > ground.size() / 2) {
+    // A house is no piece of the wood that was cleared for it.
+    return !ground.is_area() || share_a_value(Feature(*part), other) || ground.reaches_outline_of(under);
+  }
+  const bool is_enough = passed > ground.least_size() &&
+                         (!ground.is_area() || passed > kLeastShare * std::min(ground.size(), under.size()));
+  return (is_enough || ground.fills_gap(under, except)) && share_a_value(Feature(*part), other);
+}
+
 }  // namespace
+
+Reshaping::Kind Reshaping::kind_of(std::optional<Feature> before, std::optional<Feature> after) {
+  if (!before || !after) return before ? deleted : added;
+  const GridBox old = before->box(), box = after->box();
+  const auto keeps = [](int64_t size, int64_t old_size) { return std::abs(size - old_size) <= kSteps; };
+  return old != box && keeps(box.max_x - box.min_x, old.max_x - old.min_x) &&
+                 keeps(box.max_y - box.min_y, old.max_y - old.min_y) && !old.contains(box) &&
+                 !box.contains(old)
+             ? shifted
+             : reshaped;
+}
 
 GridBox Reshaping::box() const {
   const auto has_one = [](const std::optional<Bytes>& side) { return side && Feature(*side).has_geometry(); };
@@ -230,8 +288,8 @@ GridBox Reshaping::box() const {
 }
 
 uint8_t Reshaping::partners_of(uint8_t kinds) {
-  uint8_t partners = 0;
-  for (const uint8_t kind : {added, deleted, reshaped}) {
+  uint8_t partners = kinds & reshaped;
+  for (const uint8_t kind : {added, deleted, reshaped, shifted}) {
     if ((kinds & ~kind) != 0) partners |= kind;
   }
   return partners;
@@ -250,22 +308,37 @@ bool moves_ground(std::optional<Feature> before, std::optional<Feature> after) {
 bool share_ground(Feature a, Feature b) {
   if (!a.has_geometry() || !b.has_geometry() || packed_geometry_of(a) == packed_geometry_of(b)) return true;
   if (!a.box().touches(b.box())) return false;
-  Ground one(Bytes(a.bytes())), other(Bytes(b.bytes())), none(std::nullopt);
+  Ground one(Bytes(a.bytes())), other(Bytes(b.bytes()));
   if (!one.is_area() || !other.is_area()) return one.sets_off_along(other) || other.sets_off_along(one);
-  return one.share_on(other, none) > kSliver || other.share_on(one, none) > kSliver;
+  return one.size_on(other, {}) > kSliver * std::min(one.size(), other.size());
+}
+
+Duration Suspicion::cost_to_narrow() const {
+  Duration sum = per_kilobyte(5us, bytes_of(*whole));
+  for (const SharedReshaping& one : neighbours) sum += 1us + per_kilobyte(5us, bytes_of(*one));
+  return sum;
+}
+
+Suspicion Suspicion::narrowed() const {
+  Suspicion left{whole, parts};
+  Ground before(whole->before);
+  for (const SharedReshaping& one : neighbours) {
+    Ground former(one->before);
+    if (Ground(one->after).has_new_vertex_on(before, former)) left.neighbours.push_back(one);
+  }
+  return left;
 }
 
 // An overlay of polygons cannot be cut short on the loop, and takes long if their rings cross often.
 Duration Suspicion::cost() const {
-  const auto bytes_of = [](const Reshaping& one) {
-    return (one.before ? one.before->size() : 0) + (one.after ? one.after->size() : 0);
-  };
   const bool is_area =
       may_contain(Feature(whole->before ? *whole->before : *whole->after), GeometryType::polygon);
   Duration sum = per_kilobyte(10us, bytes_of(*whole));
-  for (const SharedReshaping& part : parts) {
-    sum += is_area ? 50us + per_kilobyte(300us, bytes_of(*whole) + bytes_of(*part))
-                   : 1us + per_kilobyte(30us, bytes_of(*part));
+  for (const auto* others : {&parts, &neighbours}) {
+    for (const SharedReshaping& one : *others) {
+      sum += is_area ? 50us + per_kilobyte(300us, bytes_of(*whole) + bytes_of(*one))
+                     : 1us + per_kilobyte(30us, bytes_of(*one));
+    }
   }
   return sum;
 }
@@ -274,37 +347,42 @@ std::vector<Transfer> Suspicion::links() const {
   std::vector<Transfer> found;
   Ground before(whole->before), after(whole->after);
   for (const SharedReshaping& part : parts) {
-    const bool is_added = !part->before;
-    const std::optional<Bytes>& own = is_added ? part->after : part->before;
-    const Feature other(is_added ? *whole->before : *whole->after);
-    Ground &under = is_added ? before : after, ground(own);
-    Ground& except = is_added ? after : before;
-    if (ground.share_on(under, except) <= 0.5 &&
-        !(ground.fills_gap(under, except) && share_a_value(Feature(*own), other)))
-      continue;
-    // A house is no piece of the wood that was cleared for it.
-    if (ground.is_area() && !share_a_value(Feature(*own), other) && !ground.reaches_outline_of(under))
-      continue;
-    found.push_back(is_added ? Transfer{whole->id, part->id} : Transfer{part->id, whole->id});
+    if (!part->before) {
+      if (is_tied(part->after, Feature(*whole->before), before, after))
+        found.push_back({whole->id, part->id});
+    } else if (is_tied(part->before, Feature(*whole->after), after, before)) {
+      found.push_back({part->id, whole->id});
+    }
+  }
+  for (const SharedReshaping& one : neighbours) {
+    Ground former(one->before), ground(one->after);
+    if (ground.has_new_vertex_on(before, former) &&
+        ground.size_on(before, {&after, &former}) > ground.least_size())
+      found.push_back({whole->id, one->id});
   }
   return found;
 }
 
 void Recogniser::add(SharedReshaping one) {
-  if (one->kind() == Reshaping::reshaped) return;
   index_.add(one->box());
-  parts_.push_back(std::move(one));
+  all_.push_back(std::move(one));
 }
 
 Suspicion Recogniser::around(SharedReshaping whole) const {
   Suspicion suspicion{std::move(whole)};
   const Reshaping& own = *suspicion.whole;
+  const uint8_t partners = Reshaping::partners_of(own.kind());
   for (const bool has_lost : {true, false}) {
     const std::optional<Bytes>& side = has_lost ? own.before : own.after;
     if (!side || !has_ground(Feature(*side))) continue;
     index_.search(Feature(*side).box(), [&](size_t place) {
-      const SharedReshaping& part = parts_[place];
-      if (part->id != own.id && part->before.has_value() != has_lost) suspicion.parts.push_back(part);
+      const SharedReshaping& other = all_[place];
+      if (other->id == own.id) return;
+      if (!other->before || !other->after) {
+        if (other->before.has_value() != has_lost) suspicion.parts.push_back(other);
+      } else if (has_lost && own.after && (partners & other->kind()) != 0) {
+        suspicion.neighbours.push_back(other);
+      }
     });
   }
   return suspicion;

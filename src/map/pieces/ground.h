@@ -11,12 +11,16 @@ namespace varde {
 
 // What one change did to a feature's geometry.
 struct Reshaping {
-  enum Kind : uint8_t { added = 1, deleted = 2, reshaped = 4 };
+  // The box of one that is shifted has moved, and kept its size.
+  enum Kind : uint8_t { added = 1, deleted = 2, reshaped = 4, shifted = 8 };
 
   FeatureId id;
   std::optional<Bytes> before, after;
 
-  [[nodiscard]] Kind kind() const { return !before ? added : !after ? deleted : reshaped; }
+  static Kind kind_of(std::optional<Feature> before, std::optional<Feature> after);
+  [[nodiscard]] Kind kind() const {
+    return kind_of(std::optional<Feature>(before), std::optional<Feature>(after));
+  }
   [[nodiscard]] GridBox box() const;
   // The kinds with which a feature of one of these can exchange ground.
   static uint8_t partners_of(uint8_t kinds);
@@ -34,11 +38,16 @@ bool moves_ground(std::optional<Feature> before, std::optional<Feature> after); 
 // Whether they have a stretch or an area in common. True if either has no geometry. It calls spend().
 bool share_ground(Feature a, Feature b);
 
-// The added or deleted features that may lie on what one other feature has lost or gained.
+// The features that may lie on what one other feature has lost or gained.
 struct Suspicion {
   SharedReshaping whole;
-  std::vector<SharedReshaping> parts;
+  std::vector<SharedReshaping> parts;       // They are added or deleted.
+  std::vector<SharedReshaping> neighbours;  // They stay, and so does the whole.
 
+  [[nodiscard]] size_t size() const { return parts.size() + neighbours.size(); }
+  // Without the neighbours that are quickly ruled out, as nearly all are. It calls spend().
+  [[nodiscard]] Suspicion narrowed() const;
+  [[nodiscard]] Duration cost_to_narrow() const;
   [[nodiscard]] Duration cost() const;
   [[nodiscard]] std::vector<Transfer> links() const;  // It calls spend().
 };
@@ -51,7 +60,7 @@ class Recogniser {
   [[nodiscard]] Suspicion around(SharedReshaping whole) const;  // Once all are added.
 
  private:
-  std::vector<SharedReshaping> parts_;
+  std::vector<SharedReshaping> all_;
   BoxIndex index_;
 };
 

@@ -47,8 +47,10 @@ struct Edit {
     FieldSet fields;
   };
   std::vector<Writer> writers;
+  // If it changes a line or polygon: the time of the map on which that was begun. No rebase moves it.
+  Timestamp since{};
   static constexpr std::tuple kAdded{Added{2, &Edit::older}, Added{3, &Edit::forgotten},
-                                     Added{4, &Edit::writers}};
+                                     Added{4, &Edit::writers}, Added{6, &Edit::since}};
 };
 
 inline std::optional<Feature> feature_of(const std::optional<Version>& version) {
