@@ -48,7 +48,9 @@ def _change_of(place: int, base: Json | None, mine: Json | None) -> _Change | No
 def _touching(changes: Sequence[_Change]) -> Iterator[tuple[_Change, _Change]]:
     with closing(sqlite3.connect(":memory:")) as db:
         db.execute("CREATE VIRTUAL TABLE boxes USING rtree(id, w, e, s, n)")
-        db.executemany("INSERT INTO boxes VALUES (?, ?, ?, ?, ?)", ((i, *one.box) for i, one in enumerate(changes)))
+        db.executemany(
+            "INSERT INTO boxes VALUES (?, ?, ?, ?, ?)", ((i, *one.box) for i, one in enumerate(changes))
+        )
         for count, (one, other) in enumerate(db.execute(_PAIRS)):
             if count > _MOST_PAIRS + _PAIRS_EACH * len(changes):
                 firsts = {change.kind: change for change in changes}

@@ -42,6 +42,8 @@ struct Rules {
   bool only_indexes = false;  // The members before those are then empty. The later ones need not be.
   std::vector<Filling> fillings;
   std::vector<Reference> references;  // In the order of their fields.
+  std::set<CollectionId>
+      joints;  // None, or Reference::kItself and the others whose ends are joined to its own.
   static constexpr std::tuple kAdded{Added{4, &Rules::indexes}, Added{kFieldRulesFormat, &Rules::fillings}};
   bool operator==(const Rules&) const = default;
 
@@ -60,7 +62,8 @@ struct Violation {
     not_crossed_by,
     unique,
     reference,
-    generated
+    generated,
+    joints
   };
   struct Culprit {
     std::string collection;
@@ -73,6 +76,14 @@ struct Violation {
   std::string field;
   std::optional<Culprit> other;
   std::string detail;  // A whole sentence.
+  struct Junction {
+    uint64_t x = 0, y = 0;  // The bits of doubles.
+    uint64_t token = 0;
+    std::vector<Culprit> features;
+    bool operator==(const Junction&) const = default;
+  };
+  std::optional<Junction> junction;
+  static constexpr std::tuple kAdded{Added{6, &Violation::junction}};
   bool operator==(const Violation&) const = default;
 };
 using Violations = std::vector<Violation>;

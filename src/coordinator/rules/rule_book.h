@@ -25,6 +25,7 @@ struct Ruling {
   bool no_overlap = false;
   std::set<CollectionId> crossers;   // Their lines must keep out of its polygons.
   std::set<CollectionId> obstacles;  // Its lines must keep out of their polygons.
+  std::set<CollectionId> network;    // Those whose ends its lines' are joined to, with itself. Or none.
   // The fields of each, and whether the features are known to obey it.
   std::map<std::vector<std::string>, bool> unique_keys;
   std::shared_ptr<const rules::Filler> filler;  // Null if nothing is filled in.
@@ -60,6 +61,7 @@ class RuleBook {
   };
 
   void follow(const CatalogView& view);
+  [[nodiscard]] std::set<CollectionId> network_of(CollectionId id) const;
   [[nodiscard]] std::shared_ptr<const Ruling> compile(const CatalogView& view, CollectionId id) const;
 
   uint64_t revision_ = 0, edition_ = 0;
