@@ -18,4 +18,6 @@ add_custom_command(OUTPUT ${library_files} COMMAND ${build_web} library web DEPE
 add_custom_command(OUTPUT generated/api/web_files.inc
   COMMAND ${build_web} embed generated/api/web_files.inc ${page_files} ${library_files}
   DEPENDS ${page_files} ${library_files})
-target_sources(varde_api PRIVATE generated/api/web_files.inc)
+# As sources of the library, these would wait for all that it links, and so would every file above it.
+add_custom_target(web_files DEPENDS generated/api/web_files.inc)
+add_dependencies(varde_api web_files)
