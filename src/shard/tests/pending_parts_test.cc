@@ -65,6 +65,18 @@ TEST_F(BacklogTest, ALeaderIsFullOnlyOfPartsThatCanFinish) {
   EXPECT_FALSE(concurrency_.is_full());
 }
 
+TEST_F(BacklogTest, AVoteBehindARivalWithAnOpenWindowLeavesTheClockAlone) {
+  const Region read{live_layer(1), to_grid(plot(0, 0.01))};
+  concurrency_.accept(part_for(row_of(1), {read}), {clock_.now()}, env.now());
+  const Timestamp answered = clock_.now() + 500ms;
+  concurrency_.lock(read, answered);
+  const Pending mine = part_for(row_of(2));
+  Evaluator evaluator(env);
+  EXPECT_EQ(concurrency_.evaluate(mine, concurrency_.validate(mine.part, evaluator)).kind,
+            Vote::Kind::clashed);
+  EXPECT_GT(clock_.now(), answered);
+}
+
 TEST_F(BacklogTest, TheIndexFindsWhatAWalkFinds) {
   Random& random = env.random();
   const auto any_row = [&] { return row_of(random.below(500), random.below(9) == 0 ? 3 : kLiveMap); };

@@ -128,6 +128,10 @@ Vote Concurrency::evaluate(const Pending& mine, const Validation& validation) {
     above = std::max(above, part.landing->reviewed);
   }
 
+  // After a miss in the store, any rival may seem to read what it writes, though none was an obstacle. That
+  // vote is void, but the clock would wrap round, and come back behind reads that it has answered.
+  if (above == kForever) return {clashed};
+
   // This host's clock has seen every lock, so the present is above them all.
   clock_.observe(above);
   if (latest == kForever) return {accepted, {part.first_time_from(clock_.now())}};
