@@ -301,7 +301,7 @@ class Varde(Database):
 
     def load(self, *options: object) -> float:
         started = time.monotonic()
-        common = [*self.setup.map_options(), "--threads", min(2 * self.nodes, 24)]
+        common = [*self.setup.map_options(), "--threads", min(2 * self.nodes * self.setup.node_threads, 24)]
         run(self.setup.as_client(self.program, "generate", "--url", self.url, *common, *options))
         return time.monotonic() - started
 
