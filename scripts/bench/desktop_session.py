@@ -82,7 +82,6 @@ class Cache:
 
 def opened(collection: str, *types: str) -> list[Any]:
     project = QgsProject.instance()
-    project.clear()
     if KIND == "plugin":
         provider = layers.add_layer(project, Address(Server(URL), collection), collection).dataProvider()
         while provider:
@@ -181,6 +180,7 @@ def draw_nation() -> None:
         count = client.count(
             "nordkart", box_of(transform.transformBoundingBox(box, transform.ReverseTransform))
         )
+        QgsProject.instance().clear()  # Closing the last one takes QGIS 0.3 s.
         timed(f"open and draw 1:{scale:,}, {count:,} features", lambda box=box: open_and_draw(box))  # type: ignore[misc]
         if scale < 10_000:
             inner = QgsRectangle(x - 0.002, y - 0.001, x + 0.002, y + 0.001)

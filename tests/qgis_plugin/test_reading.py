@@ -8,6 +8,8 @@ from qgis.core import (
     NULL,
     Qgis,
     QgsCoordinateReferenceSystem,
+    QgsExpression,
+    QgsExpressionContext,
     QgsFeatureRequest,
     QgsFeedback,
     QgsGeometry,
@@ -302,6 +304,12 @@ def test_a_large_layer_uses_tiles_and_indexes(large):
     assert len(lines.dataProvider().view.seen) < 30_000
     press("New…", "Far out")
     assert workspace() in tiles.source() and tiles.isValid() and len(tiles.renderer().styles()) == len(kinds)
+    assert tiles.tileMatrixSet().scaleToZoomLevel(100_000) == 10  # A cell is a pixel or two, at 60 degrees.
+    [style] = [one for one in tiles.renderer().styles() if one.geometryType() == Qgis.GeometryType.Line]
+    for layer in kinds.values():
+        context = QgsExpressionContext()
+        context.setFeature(next(layer.getFeatures(canvas.extent())))
+        assert bool(QgsExpression(style.filterExpression()).evaluate(context)) == (layer is lines)
 
 
 def test_nearly_equal_numbers_are_filtered_as_qgis_does(cluster):

@@ -152,7 +152,8 @@ def edits_of(view: View, buffer: Buffer, arrived: Mapping[int, Edit], answers: A
                 ]
             elif edit.number not in buffer.deleted:
                 _update(edit, buffer.values.get(edit.number, {}), shape, question in answers)
-                _rest_on(edit, buffer.shown.get(edit.number, {}))
+                if shown := buffer.shown.get(edit.number):
+                    _rest_on(edit, shown)
         except Unstorable as error:
             can_simplify = isinstance(error, NeedsSimplifying)
             shown = (

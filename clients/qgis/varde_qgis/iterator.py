@@ -120,9 +120,10 @@ class _Iterator(QgsAbstractFeatureIterator):
         feature.setGeometry(row.shape)
         feature.setFields(self._fields, not self._needs_values)
         if self._needs_values:
-            if row.values is None or len(row.values) < self._width:
-                row.values = self._view.table.values(row.feature)
-            feature.setAttributes(row.values[: self._width])
+            table, values = self._view.table, row.values
+            if values is None or values[0] is not table.columns:
+                values = row.values = table.columns, table.values(row.feature)
+            feature.setAttributes(values[1][: self._width])
         if self._subset:
             self._context.setFeature(feature)
             if not _is_true(self._subset.evaluate(self._context)):

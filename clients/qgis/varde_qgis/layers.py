@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import math
 from dataclasses import replace
 
 from qgis.core import (
@@ -17,6 +18,7 @@ from qgis.core import (
     QgsVectorTileBasicRenderer,
     QgsVectorTileBasicRendererStyle,
     QgsVectorTileLayer,
+    QgsWkbTypes,
 )
 from qgis.PyQt.QtCore import Qt
 
@@ -26,7 +28,9 @@ from .site import Site, site_of
 from .view import MOST_ROWS
 
 FARTHEST_FEATURES = 10_000  # The scale beyond which a large layer gives way to its tiles.
-_IS_FURNISHED, _TILES_OF = "varde/furnished", "varde/tilesOf"
+_IS_FURNISHED, _TILES_OF, _LATITUDE = "varde/furnished", "varde/tilesOf", "varde/latitude"
+_CLOSEST_ZOOM = 12  # Closer tiles take QGIS over twice as long in a city.
+_WORLD_SCALE = 279_541_132  # At which the equator is 512 pixels long, as many as an overview has cells.
 
 
 def provider_of(layer: QgsMapLayer | None) -> Provider | None:
@@ -80,9 +84,19 @@ def _tiles_source(site: Site, collection: str) -> str:
     uri.setParam("type", "xyz")
     uri.setParam("url", site.server.url + site.link.tiles_path(site.workspace, collection))
     uri.setParam("zmin", "0")
-    uri.setParam("zmax", "12")  # Closer tiles take QGIS over twice as long in a city.
+    uri.setParam("zmax", str(_CLOSEST_ZOOM))
     uri.setAuthConfigId(site.server.authcfg)
     return bytes(uri.encodedUri()).decode()
+
+
+def _fit_zooms(tiles: QgsVectorTileLayer) -> None:
+    """QGIS takes a tile for 256 pixels at the equator. At 60 degrees, it would draw 16 cells to a pixel."""
+    matrices = tiles.tileMatrixSet()
+    shrinking = math.cos(math.radians(float(tiles.customProperty(_LATITUDE, 0))))
+    for zoom in range(_CLOSEST_ZOOM + 1):
+        matrix = matrices.tileMatrix(zoom)
+        matrix.setScale(_WORLD_SCALE * shrinking / 2**zoom)
+        matrices.addMatrix(matrix)
 
 
 def _add_tiles(project: QgsProject, layer: QgsVectorLayer, address: Address, name: str) -> None:
@@ -96,6 +110,9 @@ def _add_tiles(project: QgsProject, layer: QgsVectorLayer, address: Address, nam
             _tiles_source(site_of(address.server), address.collection), f"{name} (far out)"
         )
         tiles.setCustomProperty(_TILES_OF, str(address))
+        _, south, _, north = layer.dataProvider().view.table.description["extent"]["spatial"]["bbox"][0]
+        tiles.setCustomProperty(_LATITUDE, (south + north) / 2)
+        _fit_zooms(tiles)
         tiles.setScaleBasedVisibility(True)
         tiles.setMinimumScale(0)
         tiles.setMaximumScale(FARTHEST_FEATURES)
@@ -106,6 +123,9 @@ def _add_tiles(project: QgsProject, layer: QgsVectorLayer, address: Address, nam
     if isinstance(fill := symbol.symbolLayer(0), QgsSimpleFillSymbolLayer):
         fill.setStrokeStyle(Qt.PenStyle.NoPen)  # Outlines would hide the small ones.
     style.setSymbol(symbol)
+    # Or QGIS would also draw each polygon's outline as a line, and its middle as a point.
+    kind = QgsWkbTypes.geometryDisplayString(layer.geometryType())
+    style.setFilterExpression("" if kind == "Polygon" else f"geometry_type(@geometry) = '{kind}'")
     renderer = QgsVectorTileBasicRenderer()
     renderer.setStyles([*styles, style])
     tiles.setRenderer(renderer)
@@ -125,6 +145,7 @@ def point_tiles(project: QgsProject) -> None:
                 layer.setDataSource(
                     source, layer.name(), layer.providerType(), QgsDataProvider.ProviderOptions()
                 )
+                _fit_zooms(layer)
             layer.triggerRepaint()
 
 

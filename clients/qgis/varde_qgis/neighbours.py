@@ -6,24 +6,28 @@ cannot be snapped to a junction that has just moved. In a workspace it is checke
 
 from __future__ import annotations
 
+import json
 from collections.abc import Iterator
 from functools import partial
 from itertools import compress
 
+import numpy
 from qgis.core import Qgis, QgsGeometry, QgsRectangle
 
 from .client import Feature, FeatureId, Features
 from .client.cells import wkb_of
-from .client.values import as_wkt
+from .client.values import Json, as_wkt
 from .edits import Edit
 from .findings import BASE, KEEP_MINE, THEIRS, Answers, Finding, side_of
 from .pieces import tolerance
-from .rows import box_of, shape_of
+from .rows import Row, box_of, shape_of
 from .view import View
-from .waiting import wait
+from .waiting import start, wait
 
 _FILTER_LETTERS = 200_000  # The server takes 256 KiB.
 _EARTH = QgsRectangle(-180, -90, 180, 90)
+
+_Near = list[tuple[list[QgsGeometry], list[Row]]]  # Some shapes, and what has been seen in their boxes.
 
 
 def check(views: list[View], edits: list[Edit], answers: Answers) -> tuple[list[str], list[Finding]]:
@@ -46,24 +50,36 @@ def check(views: list[View], edits: list[Edit], answers: Answers) -> tuple[list[
         ]
         filters = list(_filters([_outline(*pair) for pair in geometries]))
         shapes = [shape for _, shape in geometries]
-        found: dict[str, list[Features]] = {}
-        for view in views:
-            name = view.table.name
-            if view.table.crs != crs or not (view.seen or any(edit.view is view for edit in moved)):
-                continue
-            if name not in found:
-                search = partial(view.map.search, name, properties=[], track=False)
-                found[name] = [wait(f"Checking {name}", partial(search, filter=one)) for one in filters]
-                receipts += [answer.receipt for answer in found[name]]
-            own = {str(edit.id) for edit in edits if edit.collection == name}
-            present = {str(feature.id): feature for answer in found[name] for feature in answer}
-            findings += _differences(view, present, own, shapes)
+        own_views = [
+            view
+            for view in views
+            if view.table.crs == crs and (view.seen or any(edit.view is view for edit in moved))
+        ]
+        searches = {
+            name: start(partial(_search, view, filters))
+            for name, view in {view.table.name: view for view in own_views}.items()
+        }
+        near = {view: _seen_near(view, shapes) for view in own_views}  # While the server searches.
+        found = {name: wait(f"Checking {name}", search.result) for name, search in searches.items()}
+        receipts += [answer.receipt for answers in found.values() for answer in answers]
+        for view in own_views:
+            own = {str(edit.id) for edit in edits if edit.collection == view.table.name}
+            present = {str(feature.id): feature for answer in found[view.table.name] for feature in answer}
+            findings += _differences(view, present, own, near[view])
     unanswered = {one.question: one for one in findings if one.question not in answers}
     return receipts, list(unanswered.values())
 
 
-def _outline(geometry: dict[str, object], shape: QgsGeometry) -> str:
-    text = as_wkt(geometry)
+def _search(view: View, filters: list[str]) -> list[Features]:
+    return [view.map.search(view.table.name, filter=one, properties=[], track=False) for one in filters]
+
+
+def _outline(geometry: Json, shape: QgsGeometry) -> str:
+    if geometry["type"] == "LineString":  # The same text, in a third of the time.
+        path = json.dumps(geometry["coordinates"], separators=(" ", ":"))
+        text = f"LineString({path[2:-2].replace('] [', ',')})"
+    else:
+        text = as_wkt(geometry)
     return text if len(text) < _FILTER_LETTERS else str(shape.boundingBox().asWktPolygon())
 
 
@@ -76,15 +92,23 @@ def _filters(outlines: list[str]) -> Iterator[str]:
         outlines = outlines[count:]
 
 
-def _seen_to_touch(view: View, shapes: list[QgsGeometry], known: set[str]) -> dict[str, FeatureId]:
-    """But for those that are `known`. Lines are tested together. Polygons may overlap, and so cannot be."""
-    rows, margin, touching = view.seen_in_round(), tolerance(view.table), {}
+def _seen_near(view: View, shapes: list[QgsGeometry]) -> _Near:
+    """Lines are tested together. Polygons may overlap, and so cannot be."""
+    rows, margin = view.seen_in_round(), tolerance(view.table)
     is_line = [shape.type() == Qgis.GeometryType.Line for shape in shapes]
     lines = list(compress(shapes, is_line))
+    near = []
     for group in (lines, *([shape] for shape, skip in zip(shapes, is_line, strict=True) if not skip)):
-        boxes = (box_of(shape.boundingBox().buffered(margin)) for shape in group)
-        near = {row.number: row for box in boxes for row in rows.touching(box)}
-        if others := [row for row in near.values() if str(row.feature.id) not in known]:
+        boxes = numpy.array([box_of(shape.boundingBox()) for shape in group]).reshape(-1, 4)
+        near.append((group, rows.touching_any(boxes + [-margin, -margin, margin, margin])))
+    return near
+
+
+def _seen_to_touch(view: View, near: _Near, known: set[str]) -> dict[str, FeatureId]:
+    """But for those that are `known`."""
+    margin, touching = tolerance(view.table), {}
+    for group, rows in near:
+        if others := [row for row in rows if str(row.feature.id) not in known]:
             whole = QgsGeometry.collectGeometry(group)
             engine = QgsGeometry.createGeometryEngine(whole.constGet())
             engine.prepareGeometry()
@@ -94,10 +118,8 @@ def _seen_to_touch(view: View, shapes: list[QgsGeometry], known: set[str]) -> di
     return touching
 
 
-def _differences(
-    view: View, present: dict[str, Feature], own: set[str], shapes: list[QgsGeometry]
-) -> Iterator[Finding]:
-    lost = _seen_to_touch(view, shapes, own | present.keys())
+def _differences(view: View, present: dict[str, Feature], own: set[str], near: _Near) -> Iterator[Finding]:
+    lost = _seen_to_touch(view, near, own | present.keys())
     elsewhere = (feature for batch in view.read(list(lost.values())) for feature in batch)
     for name, now in (present | dict(zip(lost, elsewhere, strict=True))).items():
         seen = view.seen.get(view.numbers.find(name) or 0)

@@ -8,27 +8,32 @@ from collections.abc import Callable, Hashable, Iterator
 from concurrent.futures import Future
 from weakref import WeakValueDictionary
 
-from .client import Features
+from .client import FeatureId, Features
+from .rows import Row
 from .waiting import start
 
 _TOGETHER_SECONDS = 0.5
 
+_Numbering = Callable[[FeatureId], int]
+
 
 class Page:
-    def __init__(self, pages: Iterator[Features]) -> None:
+    def __init__(self, pages: Iterator[Features], number_of: _Numbering) -> None:
         self.made_at = time.monotonic()
-        self._pages, self._lock = pages, threading.Lock()
-        self._contents: Future[tuple[Features, list[bytes | None], Page] | None] | None = None
+        self._pages, self._number_of, self._lock = pages, number_of, threading.Lock()
+        self._contents: Future[tuple[list[Row], Page] | None] | None = None
 
-    def read(self) -> tuple[Features, list[bytes | None], Page] | None:
-        """Its features, their WKB and the next page. None after the last."""
+    def read(self) -> tuple[list[Row], Page] | None:
+        """Its rows and the next page. None after the last."""
         with self._lock:
             self._contents = self._contents or start(self._fetch)
         return self._contents.result()
 
-    def _fetch(self) -> tuple[Features, list[bytes | None], Page] | None:
-        features = next(self._pages, None)
-        return None if features is None else (features, features.to_wkb(), Page(self._pages))
+    def _fetch(self) -> tuple[list[Row], Page] | None:
+        if (features := next(self._pages, None)) is None:
+            return None
+        numbers = [self._number_of(one.id) for one in features]
+        return list(map(Row, numbers, features, features.to_wkb())), Page(self._pages, self._number_of)
 
 
 class Searches:
@@ -38,9 +43,11 @@ class Searches:
         self._firsts: WeakValueDictionary[Hashable, Page] = WeakValueDictionary()
         self._lock = threading.Lock()
 
-    def first_page(self, key: Hashable, search: Callable[[], Iterator[Features]]) -> Page:
+    def first_page(
+        self, key: Hashable, search: Callable[[], Iterator[Features]], number_of: _Numbering
+    ) -> Page:
         with self._lock:
             page = self._firsts.get(key)
             if page is None or time.monotonic() > page.made_at + _TOGETHER_SECONDS:
-                page = self._firsts[key] = Page(search())
+                page = self._firsts[key] = Page(search(), number_of)
             return page

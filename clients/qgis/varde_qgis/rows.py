@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import math
 from dataclasses import dataclass
+from functools import cached_property
 from typing import Any
 
 import numpy
@@ -12,6 +13,7 @@ from qgis.core import QgsGeometry, QgsRectangle
 from .client import BBox, Feature
 from .client.wkb import COLLECTION, POLYGON, WITH_HEIGHTS
 
+_BOXES_AT_ONCE = 64
 _FLAT_LINE = bytes([1, 2, 0, 0, 0])  # How its WKB begins.
 
 
@@ -31,7 +33,8 @@ class Row:
     number: int
     feature: Feature
     wkb: bytes | None
-    values: list[Any] | None = None  # Once QGIS has asked for them.
+    # Once QGIS has asked for them, with the columns that they are for. Layers share a row.
+    values: tuple[object, list[Any]] | None = None
     _shape: QgsGeometry | None = None
 
     @property
@@ -74,11 +77,26 @@ class Rows:
 
     def __init__(self, rows: list[Row]) -> None:
         self.all = rows
-        self._edges: Any = None
+
+    @cached_property
+    def edges(self) -> Any:
+        """West, south, east and north, each for all rows."""
+        return _boxes(self.all).T.copy()
 
     def touching(self, box: BBox) -> list[Row]:
-        if self._edges is None:
-            self._edges = _boxes(self.all).T.copy()
-        west, south, east, north = self._edges
-        hits = (west <= box[2]) & (east >= box[0]) & (south <= box[3]) & (north >= box[1])
-        return [self.all[index] for index in numpy.flatnonzero(hits).tolist()]
+        return self.touching_any(numpy.array([box]))
+
+    def touching_any(self, boxes: Any) -> list[Row]:
+        """Of an array of boxes. Those that lie together are quickest."""
+        places = numpy.arange(len(self.all))
+        hits = numpy.zeros(len(places), bool)
+        for first in range(0, len(boxes), _BOXES_AT_ONCE):
+            some = boxes[first : first + _BOXES_AT_ONCE]
+            whole = numpy.hstack([some[:, :2].min(axis=0), some[:, 2:].max(axis=0)])
+            near = places[_meet(self.edges, whole)]
+            hits[near] |= _meet(self.edges[:, near, None], some.T).any(axis=1)
+        return [self.all[index] for index in places[hits].tolist()]
+
+
+def _meet(one: Any, other: Any) -> Any:
+    return (one[0] <= other[2]) & (one[2] >= other[0]) & (one[1] <= other[3]) & (one[3] >= other[1])

@@ -129,12 +129,13 @@ class View:
         search = partial(
             cache.map.pages, name, bbox, filter=cql or None, limit=limit, track=False, page_size=_PAGE
         )
-        page = self.site.searches.first_page((cache.workspace, name, box, cql, limit), search)
+        page = self.site.searches.first_page(
+            (cache.workspace, name, box, cql, limit), search, self.numbers.of
+        )
         held, count = [page], 0  # So that another layer can begin there too.
         kept: list[Row] = []
         while contents := wait(f"Reading {name}: {count:,} features so far", page.read, feedback):
-            features, wkbs, page = contents
-            rows = [Row(self.numbers.of(one.id), one, wkb) for one, wkb in zip(features, wkbs, strict=True)]
+            rows, page = contents
             count += len(rows)
             self._note(cache, rows, count <= MOST_ROWS)
             if count <= MOST_ROWS:
