@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from functools import partial
 from json import dumps
 from typing import Any, cast
 from urllib.parse import quote
@@ -70,6 +71,8 @@ def _sources(joined_from: Iterable[FeatureId] | None, split_from: FeatureId | No
 
 
 class _Reader:
+    _is_for_a_commit = False
+
     def __init__(self, transport: Transport, root: str, crs: str | None) -> None:
         self._transport = transport
         self._root = root
@@ -180,16 +183,18 @@ class _Reader:
         return feature
 
     def _page(self, collection: str, query: dict[str, object], near: int | None) -> Page:
-        path = self._items(collection)
+        # Later pages and snapshots are the leader's, and so is what a commit will rest on.
+        is_any = not (self._root or self._is_for_a_commit or query["snapshot"] or query.get("cursor"))
+        send = partial(self._transport.send, "GET", self._items(collection), near=near, any_replica=is_any)
         if "near" not in query:  # Only GeoJSON has distances.
             named = query | dict.fromkeys(
                 _CRS_PARAMETERS, self._wire_crs or "OGC:CRS84"
             )  # Or it is as stored.
-            reply = self._transport.send("GET", path, query=named, headers={"Accept": MEDIA_TYPE}, near=near)
+            reply = send(query=named, headers={"Accept": MEDIA_TYPE})
             reply.checked()
             if reply.body.startswith(VERSION):  # Release 0.1.0 has only the version before.
                 return read_page(reply.body)
-        json = self._transport.send("GET", path, query=query, near=near).checked()
+        json = send(query=query).checked()
         features = [Feature.parse(feature) for feature in json["features"]]
         return Page(features, json["snapshot"], json["receipt"], next_cursor(json))
 
@@ -213,6 +218,8 @@ class _Reader:
 
 class Transaction(_Reader):
     """Commits its writes only if everything that it read still stands. Its reads do not see its writes."""
+
+    _is_for_a_commit = True
 
     def __init__(self, transport: Transport, root: str, crs: str | None) -> None:
         super().__init__(transport, root, crs)

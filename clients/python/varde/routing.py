@@ -13,6 +13,9 @@ from .values import Json
 _FIRST_PROBE_SECONDS = 0.25
 _LONGEST_PROBE_SECONDS = 4.0
 _MOST_HOLDERS = 5
+# As in src/base/promptness.cc. Loads are percentages of a processor.
+_LOAD_SECONDS, _HARMLESS_LOAD, _CLEARLY_BUSIER = 3.0, 60, 8
+_SHARE_PER_POINT, _LARGEST_SHARE = 0.02, 0.9
 _SPREAD = [int(format(bits, "b"), 4) for bits in range(2048)]  # A zero before each bit.
 _first_key = operator.itemgetter(0)
 
@@ -32,10 +35,16 @@ def key_of(x: float, y: float) -> int:
     return _spread(x) | _spread(y) << 1
 
 
+class Place(NamedTuple):
+    url: str
+    thread: str  # Empty if it is not known.
+
+
 class _Leader(NamedTuple):
     url: str  # Each is empty if it is not known.
     thread: str
     holders: tuple[str, ...] = ()  # The last few that were said to have a replica.
+    followers: tuple[Place, ...] = ()
 
 
 class Routes:
@@ -48,6 +57,7 @@ class Routes:
         self._leaders: list[tuple[int, _Leader]] = [(0, _Leader("", ""))]  # Each holds until the next key.
         self._failed_at: dict[str, float] = {}  # These get requests only if all have failed.
         self._probe_at: dict[str, float] = {}
+        self._loads: dict[Place, tuple[int, float]] = {}  # As each last stated it, and when.
 
     def learn_nodes(self, table: Json) -> int:
         """From GET /cluster/nodes. Returns how many of them have an address that it can use."""
@@ -56,18 +66,20 @@ class Routes:
         return len(listed)
 
     def learn_leader(self, correction: str, thread: str = "", readers: str = "") -> None:
-        """From a reply's Varde-Route, Varde-Thread and Varde-Readers."""
+        """From a reply's Varde-Route, Varde-Thread, and Varde-Readers or Varde-Followers."""
         first, last, url = correction.split(" ", 2)
         if not self._allows(url):
             return
         begin, end, leaders = int(first, 16), int(last, 16), self._leaders
         low = bisect.bisect_left(leaders, begin, key=_first_key)
         high = bisect.bisect_right(leaders, end, key=_first_key)
-        others = readers.split()[::2] or self._leader_of(begin).holders
+        words = readers.split()
+        followers = tuple(one for one in map(Place, words[::2], words[1::2]) if self._allows(one.url))
+        others = words[::2] or self._leader_of(begin).holders
         holders = (url, *(other for other in others if other != url and self._allows(other)))
         self._leaders = [
             *leaders[:low],
-            (begin, _Leader(url, thread, holders[:_MOST_HOLDERS])),
+            (begin, _Leader(url, thread, holders[:_MOST_HOLDERS], followers)),
             (end, leaders[high - 1][1]),
             *leaders[high:],
         ]
@@ -93,7 +105,7 @@ class Routes:
         return near is not None and self._leader_of(int(near, 16)).url == url
 
     def choose(self, key: int | None) -> str:
-        (leader, _, holders), urls = self._leader_of(key), self._urls
+        (leader, _, holders, _), urls = self._leader_of(key), self._urls
         if leader and leader not in self._failed_at:
             return leader
         # The shard's replicas are the first to know its next leader.
@@ -102,6 +114,29 @@ class Routes:
         # A node that fails slowly must not keep its turn ahead of one that never has.
         sound = [url for url in urls if url not in self._failed_at]
         return random.choice(sound) if sound else min(urls, key=lambda url: self._failed_at.get(url, 0))
+
+    def note_load(self, place: Place, stated: str) -> None:
+        """From Varde-Load, which a host with room leaves out."""
+        self._loads[place] = int(stated) if stated.isdecimal() else 0, time.monotonic()
+
+    def _load(self, place: Place) -> int:
+        load, when = self._loads.get(place, (0, 0.0))
+        return load if time.monotonic() < when + _LOAD_SECONDS else 0
+
+    def is_busy(self, place: Place) -> bool:
+        return self._load(place) > _HARMLESS_LOAD
+
+    def follower_for(self, key: int) -> Place | None:
+        """For a share of a busy leader's searches. The leader keeps a tenth, which brings news of it."""
+        url, thread, _, followers = self._leader_of(key)
+        load, drawn = self._load(Place(url, thread)), random.random()
+        for follower in followers:
+            excess = load - max(self._load(follower) + _CLEARLY_BUSIER, _HARMLESS_LOAD)
+            if excess > 0 and follower.url not in self._failed_at:
+                drawn -= min(_SHARE_PER_POINT * excess, _LARGEST_SHARE / len(followers))
+                if drawn < 0:
+                    return follower
+        return None
 
     def take_due_probes(self) -> list[str]:
         """The failed nodes to ask now whether they are ready. The longer one is away, the rarer that is."""

@@ -23,7 +23,7 @@ from urllib.parse import parse_qs, urlencode, urlsplit
 
 from .errors import OutcomeUnknown, Unavailable, VardeError, error_of
 from .resends import Resends
-from .routing import Routes
+from .routing import Place, Routes
 from .values import Json
 
 _CONNECT_SECONDS = 2.0
@@ -201,6 +201,7 @@ class Transport:
         query: Mapping[str, object] | None = None,
         headers: Mapping[str, str] | None = None,
         near: int | None = None,
+        any_replica: bool = False,
         tries: Tries | None = None,
         patience: float | None = None,
         grows_to: float = 0,
@@ -209,6 +210,7 @@ class Transport:
     ) -> Reply:
         """The first reply that settles the request. Pass the same `tries` to repeat an earlier call.
 
+        With `any_replica`, a follower is asked if the leader of `near` is busy.
         A try that runs out at a living node, and had less than `grows_to`, is repeated whatever the patience.
         """
         if self._process != os.getpid():
@@ -236,9 +238,8 @@ class Transport:
                 threading.Thread(target=self._probe, args=(failed,), daemon=True).start()
             if lists_nodes or attempt:
                 self._refresh_nodes()
-            url = self.routes.choose(near)
-            thread = self.routes.thread_of(near, url)
-            aimed = {**headers, "Varde-Thread": thread} if thread else headers
+            url, aimed = self._aim(near, any_replica and self._route and not attempt)
+            aimed |= headers
             was_in_doubt = tries is not None and tries.in_doubt
             if tries:
                 tries.was_in_doubt = was_in_doubt
@@ -285,6 +286,18 @@ class Transport:
                 back_off(attempt)
             self.resends.take(cause, deadline)
             attempt += 1
+
+    def _aim(self, near: int | None, any_replica: bool) -> tuple[str, dict[str, str]]:
+        """A node, and the headers for it."""
+        follower = self.routes.follower_for(near) if any_replica and near is not None else None
+        url = follower.url if follower else self.routes.choose(near)
+        place = follower or Place(url, self.routes.thread_of(near, url))
+        headers = {"Varde-Thread": place.thread} if place.thread else {}
+        if follower:
+            headers["Varde-Read"] = "here"
+        if follower or (any_replica and self.routes.is_busy(place)):
+            headers["Varde-Readers"] = "?"  # So that a much searched leader names its followers.
+        return url, headers
 
     def _refresh_nodes(self) -> None:
         if not self._route or time.monotonic() < self._nodes_due:
@@ -352,8 +365,11 @@ class Transport:
             self.routes.learn_leader(
                 correction,
                 response.headers.get("Varde-Thread", ""),
-                response.headers.get("Varde-Readers", ""),
+                response.headers.get("Varde-Readers") or response.headers.get("Varde-Followers", ""),
             )
+        if "Varde-Near" in headers:
+            place = Place(url, headers.get("Varde-Thread", ""))
+            self.routes.note_load(place, response.headers.get("Varde-Load", ""))
         if reply.status in (408, 421, 429) or reply.status >= 500:
             if reply.status == 421:  # It is ready, but for another cluster.
                 self.routes.failed(url, rest=_NODES_SECONDS)
