@@ -13,9 +13,14 @@ export function noteAccount(present) {
   if (!("admin" in account)) {
     Object.assign(account, present);
     byId("account").textContent = account.name ?? "";
+    byId("sign-out").hidden = !account.name;
+    document.body.classList.toggle("reader", account.reader);
   }
-  if (present.name === account.name) return;
+  if (present.name !== account.name)
+    closePage(`This browser is now signed in as ${present.name}, so this page has closed. Reload it to go on.`);
+}
+
+export function closePage(news) {
   account.isReplaced = true;
-  const news = `This browser is now signed in as ${present.name}, so this page has closed. Reload it to go on.`;
   document.body.replaceChildren(element("p", { id: "replaced", role: "alert" }, news));
 }

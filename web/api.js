@@ -1,6 +1,6 @@
 // Requests to the node that served the page.
 
-import { account, noteAccount } from "./account.js";
+import { account, closePage, noteAccount } from "./account.js";
 import { parseReply } from "./json.js";
 
 const PATIENCE_MILLISECONDS = 60000;
@@ -36,6 +36,23 @@ const checkAccount = () =>
   (learning ??= exchange("GET", "/map/account.json", {})
     .then(({ json }) => noteAccount(json))
     .finally(() => (learning = undefined)));
+
+// A browser may keep a page that was left, and show it again to whoever has signed in since.
+addEventListener("pagehide", () => (document.body.hidden = Boolean(account.name)));
+addEventListener("pageshow", async () => {
+  if (!document.body.hidden) return;
+  await checkAccount().catch(() => closePage("This page could not tell who is signed in. Reload it to go on."));
+  document.body.hidden = false;
+});
+
+// The refusal makes the browser forget the token, and ask for another.
+export async function signOut() {
+  const headers = { "Varde-Account": encodeURIComponent(account.name) };
+  closePage("Signing out. Cancel if the browser asks for a name.");
+  const { status } = await exchange("GET", "/map/sign-out", { headers }).catch((error) => error);
+  if (status === 403) return location.reload(); // Someone else has signed in.
+  closePage(status === 401 ? "You have signed out." : "The node did not answer. Close the browser to sign out.");
+}
 
 // An error has a `status` and a `problem` only if Varde itself answered. A proxy's says nothing of what Varde did.
 // Whatever changes something has a retry key: the caller's, or the same as before if it repeats the last.

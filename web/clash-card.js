@@ -3,7 +3,7 @@
 import { account } from "./account.js";
 import { idText, same } from "./api.js";
 import { differences } from "./differences.js";
-import { element, swatch } from "./dom.js";
+import { button, element, swatch } from "./dom.js";
 
 // Members of a clash, in painting order. Widths differ, so that all three show where they coincide.
 export const VERSIONS = {
@@ -28,6 +28,31 @@ function pieceTitle({ id, base, mine, authors = [] }) {
   return `${others.length && !base ? `other part by ${others.join(", ")}` : kind}, ${idText(id)}`;
 }
 
+const contestedFields = ({ contested }) => contested.filter((pointer) => pointer.startsWith("/properties/"));
+
+// The merge patch that gives the contested fields of a feature their values.
+export function theirValues(clash) {
+  const patch = Object.create(null);
+  for (const pointer of contestedFields(clash)) {
+    const keys = pointer.split("/").slice(1).map((key) => key.replaceAll("~1", "/").replaceAll("~0", "~"));
+    const inner = keys.slice(0, -1).reduce((object, key) => (object[key] ??= Object.create(null)), patch);
+    inner[keys.at(-1)] = keys.reduce((value, key) => (Object.hasOwn(value ?? {}, key) ? value[key] : null), clash.theirs);
+  }
+  return patch;
+}
+
+// What Keep theirs would cost the co-editors, and the way round that.
+function warning(clash, onTakeValues) {
+  const others = new Set(membersOf(clash).flatMap(({ authors = [] }) => authors));
+  others.delete(account.name);
+  if (others.size === 0) return [];
+  const canTake = !clash.pieces && contestedFields(clash).length > 0;
+  return [
+    element("p", { className: "down" }, `Keep theirs also drops the changes by ${[...others].join(", ")}.`),
+    ...(canTake ? [element("p", {}, button("Take only their red values", onTakeValues, "take"))] : []),
+  ];
+}
+
 function advice(clash) {
   if (membersOf(clash).every(({ merged, theirs }) => same(merged, theirs))) return "Both answers give the same result.";
   return clash.contested.length ? "You both changed what is red." : "Your changes and theirs fit together.";
@@ -37,7 +62,7 @@ export class ClashCard {
   #chooser;
   #cells = [];
 
-  constructor(clash, onLocate) {
+  constructor(clash, onLocate, onTakeValues) {
     this.clash = clash;
     const titles = {
       base: "Before",
@@ -81,6 +106,7 @@ export class ClashCard {
       ),
       element("table", {}, element("tr", {}, element("th", {}), ...heads), ...rows),
       element("p", {}, advice(clash)),
+      ...warning(clash, onTakeValues),
       this.#chooser,
     );
   }

@@ -1,7 +1,7 @@
 // A workspace's clashes, on the map and in a list, and the answers to them.
 
-import { isPassing, pages, request } from "./api.js";
-import { ClashCard, membersOf, VERSIONS } from "./clash-card.js";
+import { isPassing, itemPath, pages, request, same } from "./api.js";
+import { ClashCard, membersOf, theirValues, VERSIONS } from "./clash-card.js";
 import { byId, onClick, reveal, say } from "./dom.js";
 import { styleOf } from "./map.js";
 import { persistent } from "./persistent.js";
@@ -10,6 +10,7 @@ const STYLES = Object.entries(VERSIONS).map(([name, look], zIndex) => [name, sty
 
 export class Clashes {
   onRebase = () => {};
+  onWrite = () => {};
 
   #upTo;
   #cards = [];
@@ -54,6 +55,13 @@ export class Clashes {
     say(reason, true);
   }
 
+  noteOutrun(collections) {
+    const note = collections.length ? `Made anew since this workspace began: ${collections.join(", ")}. Rebase to use it.` : "";
+    if (note === byId("outrun").textContent) return;
+    byId("outrun").textContent = note;
+    reveal("clash-panel", Boolean(note) || this.#cards.length > 0);
+  }
+
   // To be called after a write.
   refresh = persistent("The clashes are not up to date", async () => {
     this.#turn++;
@@ -75,14 +83,14 @@ export class Clashes {
   // An answer stays only with a clash that is exactly as it was.
   #show(clashes) {
     const answers = new Map(this.#cards.map((card) => [JSON.stringify(card.clash), card.answer]));
-    this.#cards = clashes.map((clash) => new ClashCard(clash, () => this.#locate(clash)));
+    this.#cards = clashes.map((clash) => new ClashCard(clash, () => this.#locate(clash), () => this.#takeValues(clash)));
     this.#outdated = false;
     byId("clashes").replaceChildren();
     for (const card of this.#cards) {
       card.choose(answers.get(JSON.stringify(card.clash)) ?? "");
       byId("clashes").append(card.element);
     }
-    reveal("clash-panel", clashes.length > 0);
+    reveal("clash-panel", clashes.length > 0 || Boolean(byId("outrun").textContent));
     const painted = (member) => STYLES.map(([name, style]) => [member[name]?.geometry, style]);
     this.#paint(clashes.flatMap(membersOf).flatMap(painted));
   }
@@ -91,8 +99,21 @@ export class Clashes {
     this.map.show(membersOf(clash).flatMap((member) => Object.keys(VERSIONS).map((name) => member[name]?.geometry)));
   }
 
+  // An ordinary edit, after which those fields no longer clash. "theirs" would drop all changes to the feature.
+  async #takeValues(clash) {
+    const path = `${itemPath(this.layers.root, clash.collection, clash.id)}?track=false`;
+    const { json, etag } = await request("GET", path);
+    const isAsShown = same(json.properties, clash.mine.properties);
+    if (isAsShown) await request("PATCH", path, { body: theirValues(clash), headers: { "If-Match": etag } });
+    await this.onWrite([]);
+    if (!isAsShown) throw new Error("Nothing was changed, since the feature is no longer as it was shown.");
+    say("It now has their values. Choose what to keep, then rebase.");
+  }
+
   async #rebase() {
     if (this.#outdated) throw new Error("Wait until the clashes show your last change.");
+    // A listing from before the collection was made anew would not bring it in.
+    if (byId("outrun").textContent && this.#cards.length === 0 && !(await this.#list())) return;
     const resolve = this.#cards.map((card) => card.resolution);
     if (resolve.some(({ keep }) => !keep)) throw new Error("Choose what to keep for every clash first.");
     const root = this.layers.root;

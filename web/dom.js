@@ -55,4 +55,4 @@ function handle(button, action) {
 export const onClick = (id, action) => handle(byId(id), action);
 
 export const button = (text, action, className = "") =>
-  handle(element("button", { className }, text), action);
+  handle(element("button", { type: "button", className }, text), action);

@@ -10,7 +10,7 @@
 
 import { isPassing, itemPath, itemsPath, newRetryKey, request, same } from "./api.js";
 import { isCollapsed, LEAST_VERTICES, positions } from "./geometry.js";
-import { readShape, receiptsOfSnaps } from "./grounds.js";
+import { hasCollection, readShape, receiptsOfSnaps } from "./grounds.js";
 import { parseTyped } from "./json.js";
 import { difference, isObject } from "./patch.js";
 
@@ -108,13 +108,16 @@ export class Draft {
     if (snap) this.#snaps = [...this.#snaps.filter(({ vertex }) => !same(vertex, snap.vertex)), snap];
   }
 
-  // "changed" or "deleted" if someone else has done that since it was read.
+  // "changed" or "deleted" if someone else has done that since it was read, or "hidden" if its collection is gone.
   async fate() {
     const stored = this.#stored;
     if (!stored) return undefined;
-    const present = await readShape(this.#root, this.collection, stored.id);
+    const read = () => readShape(this.#root, this.collection, stored.id);
+    let present = await read();
+    const isHidden = !present && !(await hasCollection(this.#root, this.collection));
+    if (!isHidden) present ??= await read(); // Its collection may have come back in between.
     if (stored !== this.#stored || this.isUnsettled || present?.etag === stored.etag) return undefined;
-    return present ? "changed" : "deleted";
+    return present ? "changed" : isHidden ? "hidden" : "deleted";
   }
 
   // A double click adds one vertex.
@@ -282,7 +285,8 @@ export class Draft {
   }
 
   async #staleness() {
-    const what = (await this.fate().catch(() => {})) ?? "changed or deleted";
+    const fate = await this.fate().catch(() => {});
+    const what = fate && fate !== "hidden" ? fate : "changed or deleted";
     const remedy = what === "deleted" ? "draw it anew" : "open it again";
     const advice = `Copy what you typed, close it, and ${remedy}.`;
     const error = new Error(`this feature was ${what} after you opened it. ${advice}`);

@@ -10,6 +10,12 @@ import { repeatedly } from "./persistent.js";
 const POLL_MILLISECONDS = 2000;
 const WAIT = "Wait until the workspace has opened.";
 const SAVE_FIRST = "Save or close this feature first.";
+const FATES = {
+  changed: "This feature was changed after you opened it.",
+  deleted: "This feature was deleted after you opened it.",
+  hidden: "Its collection has been deleted, or you may no longer read it.",
+  remade: "Its collection has been made anew since this workspace began.",
+};
 
 export class Editor {
   // Called when a feature has been written.
@@ -68,8 +74,11 @@ export class Editor {
     onClick("close", () => this.askToClose());
     repeatedly(POLL_MILLISECONDS, async () => {
       const draft = this.#draft;
-      const fate = !byId("fate").textContent && (await draft?.fate());
-      if (fate && draft === this.#draft) byId("fate").textContent = `This feature was ${fate} after you opened it.`;
+      const fate = await draft?.fate().catch((error) => {
+        if (error.problem?.code !== "collection-deleted") throw error;
+        return "remade";
+      });
+      if (draft === this.#draft) byId("fate").textContent = FATES[fate] ?? "";
     });
   }
 

@@ -1,7 +1,7 @@
 // The box that finds a place by name or by coordinates, or a feature's history by "collection/id".
 
 import { positionText, readPositions } from "./coordinates.js";
-import { byId, element, reporting, swatch } from "./dom.js";
+import { button, byId, element, reporting, swatch } from "./dom.js";
 import { positions, rounded } from "./geometry.js";
 import { findByIndex } from "./indexed.js";
 import { styleOf } from "./map.js";
@@ -42,7 +42,8 @@ export class Finder {
     this.#show([]);
   }
 
-  async #find(text) {
+  // `breadth` multiplies the number of matches. Above 1, nothing is left to the indexes alone.
+  async #find(text, breadth = 1) {
     this.clear();
     if (!text) return;
     const { signal } = (this.#latest = new AbortController());
@@ -65,27 +66,30 @@ export class Finder {
         root,
         collections.map(({ id }) => id),
         text,
-        { near: centre, bbox, signal },
+        { near: centre, bbox, breadth, signal },
       );
     let places = [];
     try {
       // Without an index, the whole map may take long. What is in view is offered meanwhile.
       const [sure, near] = await Promise.all([
-        findByIndex(root, indexed, text, { signal }),
+        findByIndex(root, indexed, text, { breadth, signal }),
         search(shown, this.map.bbox),
       ]);
       signal.throwIfAborted();
       const early = [...sure.matches, ...near.matches];
       this.#show((places = this.#placesOf(early, shown)), "Searching…");
-      const far = await search(sure.matches.length ? described.filter(({ indexes }) => !indexes) : shown);
+      const isAnswered = ({ id }) => breadth === 1 && sure.matches.some(({ collection }) => collection === id);
+      const far = await search(shown.filter((layer) => !isAnswered(layer)));
       signal.throwIfAborted();
       places = this.#placesOf([...early, ...far.matches], shown);
       const isPartial = sure.isPartial || far.isPartial;
       const hint = readPositions(text) ? " Give coordinates in degrees of latitude and longitude." : "";
       const nothing = `Nothing on the shown layers is called "${text}".${hint}`;
-      const more = isPartial ? "There are more: type more of the name." : sure.matches.length > 0 && ONLY_INDEXED;
+      const more = isPartial ? "There are more." : shown.some(isAnswered) && ONLY_INDEXED;
       const buttons = this.#show(places, places.length ? more : nothing);
-      if (!this.#hasGone) buttons[0]?.click();
+      if (places.length && more)
+        byId("places").lastChild.append(" ", button("Find more", () => this.#find(text, 10 * breadth), "link more"));
+      if (!this.#hasGone && breadth === 1) buttons[0]?.click();
     } catch (error) {
       if (!signal.aborted) this.#show(places, `The search was not finished: ${error.message}`);
     }
@@ -137,14 +141,14 @@ export class Finder {
     const buttons = places.map(({ name, collection, colour, geometry }) => {
       const where = positionText(positions(geometry)[0].slice(0, 2).map((angle) => Number(angle.toFixed(4))));
       const source = collection ? [element("small", {}, swatch(colour), `${collection}, ${where}`)] : [];
-      const button = element("button", { type: "button" }, element("span", {}, name), ...source);
-      button.onclick = () => {
-        for (const one of buttons) one.ariaCurrent = String(one === button);
+      const choice = element("button", { type: "button" }, element("span", {}, name), ...source);
+      choice.onclick = () => {
+        for (const one of buttons) one.ariaCurrent = String(one === choice);
         this.#hasGone = true;
         this.#mark([[geometry, STYLE]]);
         this.map.show([geometry]);
       };
-      return button;
+      return choice;
     });
     byId("places").replaceChildren(...buttons, ...(note ? [element("p", {}, note)] : []));
     byId("places").hidden = false;

@@ -7,6 +7,9 @@ import { coincide, positions } from "./geometry.js";
 export const readShape = (root, collection, id) =>
   request("GET", `${itemPath(root, collection, id)}?properties=&track=false`, { isUrgent: true }).catch(unlessAbsent);
 
+export const hasCollection = (root, collection) =>
+  request("GET", `${root}/collections/${encodeURIComponent(collection)}`, { isUrgent: true }).catch(unlessAbsent);
+
 const hasVertex = (geometry, vertex) => positions(geometry).some((position) => coincide(position, vertex));
 
 // The receipts for the features that a geometry is still snapped to. A snap is {collection, id, vertex}.

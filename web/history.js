@@ -1,12 +1,13 @@
 // A feature's versions on the live map, and undoing the commit that made one.
 
-import { idText, itemPath } from "./api.js";
+import { get, idText, itemPath, unlessAbsent } from "./api.js";
 import { badge, changeShapes, changeTable, kindOf, tiesNote } from "./change.js";
 import { button, byId, counted, element, onClick, reveal, say } from "./dom.js";
 import { Listing } from "./listing.js";
-import { persistent } from "./persistent.js";
+import { persistent, repeatedly } from "./persistent.js";
 
 const PAGE = 50;
+const POLL_MILLISECONDS = 2000;
 const OLDEST_KEPT = { word: "oldest kept", colour: "#5b6875" };
 
 const timeText = (time) => new Date(time).toLocaleString([], { dateStyle: "medium", timeStyle: "medium" });
@@ -28,6 +29,14 @@ export class History {
       const listing = this.#listing;
       await listing.read(listing.entries.length + PAGE);
       if (listing === this.#listing) this.#show(listing);
+    });
+    repeatedly(POLL_MILLISECONDS, async () => {
+      const [subject, shown] = [this.#subject, this.#listing?.entries[0]];
+      if (!subject) return;
+      const page = await get(`${itemPath("", subject.collection, subject.id)}/history?limit=1`).catch(unlessAbsent);
+      const newest = page?.versions[0];
+      if (page && !newest) return; // A page may end early.
+      if (subject === this.#subject && newest?.commit !== shown?.commit) await this.refresh();
     });
   }
 

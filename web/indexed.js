@@ -4,7 +4,7 @@
 import { hasMore, itemsPath, searchFor } from "./api.js";
 import { quoted } from "./names.js";
 
-const MOST_MATCHES = 500; // Of one search.
+const MOST_MATCHES = 500; // Of one search, at a `breadth` of 1.
 
 const loosely = (operand) => `ACCENTI(CASEI(${operand}))`;
 const plain = (text) => text.normalize("NFD").replace(/\p{Mn}/gu, "").toLowerCase();
@@ -24,11 +24,11 @@ function readingsOf(text, fields) {
 }
 
 // Returns {matches, isPartial}, as findByName() does but without distances. `collections` are descriptions.
-export async function findByIndex(root, collections, text, { signal }) {
+export async function findByIndex(root, collections, text, { breadth, signal }) {
   const search = async (collection, fields, values, last) => {
     const terms = values.map((value, i) => (i === values.length - 1 ? last : equals)(fields[i], value));
     const query = `limit=${MOST_MATCHES}&track=false&filter=${encodeURIComponent(terms.join(" AND "))}`;
-    const page = await searchFor(MOST_MATCHES, `${itemsPath(root, collection)}?${query}`, { signal });
+    const page = await searchFor(breadth * MOST_MATCHES, `${itemsPath(root, collection)}?${query}`, { signal });
     const matches = page.features.map(({ id, geometry, properties }) => {
       const shown = fields.map((field) => String(properties[field] ?? ""));
       const isExact = values.every((value, i) => plain(value) === plain(shown[i]));

@@ -33,9 +33,12 @@ export class Layers {
   // Called with {root, collections, bbox, snapshot} when features have been loaded, and with nothing when those
   // are about to be replaced. On the live map, collections that are drawn from tiles are left out.
   onView = () => {};
+  // Called with the collections that have been made anew since the workspace's base, which only a rebase brings in.
+  onOutrun = () => {};
 
   #root = "";
   #layers = [];
+  #outrun = [];
 
   constructor(map) {
     this.map = map;
@@ -56,12 +59,13 @@ export class Layers {
   }
 
   get shown() {
-    return this.#layers.filter((layer) => layer.isShown);
+    return this.#chosen.filter(({ id }) => !this.#outrun.includes(id));
   }
 
   // What was shown of another map goes at once, whether or not this one loads.
   enter(root) {
     this.#root = root;
+    this.onOutrun((this.#outrun = []));
     for (const layer of this.#layers) layer.show([]);
     this.ownEdits.inWorkspace = [];
     this.ownEdits.show([]);
@@ -101,15 +105,21 @@ export class Layers {
     const read = async (layer) => {
       if (layer.crowded && !layer.mayHaveThinned && ol.containsExtent(bbox, layer.crowded)) return { layer };
       const search = `${this.#search(layer.id, LIMIT, bbox)}&properties=name&track=false`;
-      const page = await searchFor(LIMIT, search, { signal });
+      const page = await searchFor(LIMIT, search, { signal }).catch((error) => {
+        if (error.problem?.code !== "collection-deleted") throw error;
+      });
+      if (!page) return { layer, isOutrun: true };
       return { layer, page: hasMore(page) ? undefined : page };
     };
-    const answers = await Promise.all(this.shown.map(read)).catch(async (error) => {
+    const all = await Promise.all(this.#chosen.map(read)).catch(async (error) => {
       if (error.status !== 404) throw error;
       await this.list(signal); // A collection may have been deleted.
-      return Promise.all(this.shown.map(read));
+      return Promise.all(this.#chosen.map(read));
     });
     signal.throwIfAborted();
+    const [outrun, answers] = [all.filter(({ isOutrun }) => isOutrun), all.filter(({ isOutrun }) => !isOutrun)];
+    for (const { layer } of outrun) layer.show([]);
+    this.onOutrun((this.#outrun = outrun.map(({ layer }) => layer.id)));
     for (const { layer, page } of answers) page ? layer.show(page.features) : layer.showTiles(this.root, bbox);
     this.#describe();
     const followed = answers.filter(({ page }) => page || this.root);
@@ -182,6 +192,10 @@ export class Layers {
     };
     const found = await Promise.all(this.shown.map(near));
     return found.flat().sort((a, b) => a.distance - b.distance || a.area - b.area)[0];
+  }
+
+  get #chosen() {
+    return this.#layers.filter((layer) => layer.isShown);
   }
 
   get #tiled() {

@@ -1,6 +1,7 @@
 // Wiring. The address keeps the view and the workspace.
 
 import { account } from "./account.js";
+import { signOut } from "./api.js";
 import { Changes } from "./changes.js";
 import { Clashes } from "./clashes.js";
 import { showCluster } from "./cluster.js";
@@ -79,20 +80,22 @@ onClick("home", async () => {
   await layers.list();
   await showData();
 });
+onClick("sign-out", () => (!workspaces.hasUnsavedWork || confirm("Drop your unsaved work?")) && signOut());
+layers.onOutrun = (collections) => clashes.noteOutrun(collections);
 workspaces.onEnter = remember;
 workspaces.onSwitch = () => [finder, changes, past, refusals].forEach((panel) => panel.clear());
 changes.onShow = () => sharing.show();
 workspaces.onDescribe = () => {
   listColleagues();
   sharing.show();
-  editor.isReadOnly = workspaces.isGuest;
+  editor.isReadOnly = workspaces.isGuest || Boolean(account.reader);
   if (workspaces.isGuest && !changes.isOpen) changes.open();
 };
 // A write or a rebase may end an approval.
 const refreshReview = () =>
   Promise.all([changes.refresh(), workspaces.current?.approvedBy && workspaces.list()]);
 onClick("show-changes", () => Promise.all([changes.open(), workspaces.list()]));
-editor.onWrite = (edits) =>
+editor.onWrite = clashes.onWrite = (edits) =>
   Promise.all([layers.loadAfter(edits), clashes.refresh(), refreshReview(), past.refresh()]);
 editor.onHistory = finder.onHistory = (collection, id) => past.open(collection, id);
 clashes.onRebase = () => {

@@ -4,6 +4,7 @@ import { get, hasMore, itemsPath, searchFor } from "./api.js";
 
 const NAME_LIKE = /name|navn|namn|nimi|naam|^nom|title|label/i;
 const MOST_FIELDS = 24; // A filter may hold 64 properties and patterns in all.
+const LARGEST_PAGE = 10000;
 const MOST_SIMILAR = 20;
 const MOST_EXACT = 500; // Typing more cannot narrow these.
 
@@ -25,12 +26,12 @@ async function textFields(root, collection, signal) {
 
 // Returns {matches, isPartial}, where a match is {collection, id, geometry, distance, name, isExact}. They
 // are the nearest to `near`. Fields that look like names are searched first, and other text only if they
-// hold nothing.
-export async function findByName(root, collections, text, { near, bbox, signal }) {
+// hold nothing, or if `breadth`, which multiplies the limits, is above 1.
+export async function findByName(root, collections, text, { near, bbox, breadth, signal }) {
   const fieldsOf = await Promise.all(collections.map((id) => textFields(root, id, signal)));
   const search = async (collection, fields, condition, most) => {
     const filter = fields.map((field) => `CASEI(${quoted(field, '"')}) ${condition}`).join(" OR ");
-    const query = `near=${near}&limit=${most}&track=false&filter=${encodeURIComponent(filter)}`;
+    const query = `near=${near}&limit=${Math.min(most, LARGEST_PAGE)}&track=false&filter=${encodeURIComponent(filter)}`;
     const path = `${itemsPath(root, collection)}?${query}${bbox ? `&bbox=${bbox}` : ""}`;
     const page = await searchFor(most, path, { signal });
     const matches = page.features.map(({ id, geometry, distance, properties }) => {
@@ -45,19 +46,19 @@ export async function findByName(root, collections, text, { near, bbox, signal }
   const searchBoth = async (collection, fields) => {
     if (fields.length === 0) return { matches: [] };
     const alike = (most) => search(collection, fields, `LIKE CASEI(${pattern(text)})`, most);
-    const similar = await alike(MOST_SIMILAR);
+    const similar = await alike(breadth * MOST_SIMILAR);
     if (!similar.isPartial) return similar;
-    const exact = await search(collection, fields, `= CASEI(${literal(text)})`, MOST_EXACT);
-    const longer = exact.matches.length ? await alike(exact.matches.length + MOST_SIMILAR) : similar;
+    const exact = await search(collection, fields, `= CASEI(${literal(text)})`, breadth * MOST_EXACT);
+    const longer = exact.matches.length ? await alike(exact.matches.length + breadth * MOST_SIMILAR) : similar;
     const matches = [...exact.matches, ...longer.matches.filter(({ isExact }) => !isExact)];
     return { matches, isPartial: exact.isPartial || longer.isPartial };
   };
+  const answers = [];
   for (const nameLike of [true, false]) {
     const chosen = (fields) =>
       fields.filter((name) => NAME_LIKE.test(name) === nameLike).slice(0, MOST_FIELDS);
-    const answers = await Promise.all(collections.map((id, i) => searchBoth(id, chosen(fieldsOf[i]))));
-    const matches = answers.flatMap((answer) => answer.matches);
-    if (matches.length) return { matches, isPartial: answers.some((answer) => answer.isPartial) };
+    answers.push(...(await Promise.all(collections.map((id, i) => searchBoth(id, chosen(fieldsOf[i]))))));
+    if (breadth === 1 && answers.some(({ matches }) => matches.length)) break;
   }
-  return { matches: [] };
+  return { matches: answers.flatMap(({ matches }) => matches), isPartial: answers.some(({ isPartial }) => isPartial) };
 }

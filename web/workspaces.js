@@ -3,11 +3,12 @@
 // Entering one takes no request, so the map that the chooser names is always the one that is read and written.
 
 import { account } from "./account.js";
-import { get, isPassing, newRetryKey, request, unlessAbsent } from "./api.js";
+import { get, isPassing, newRetryKey, request, same, unlessAbsent } from "./api.js";
 import { byId, onClick, reporting, say } from "./dom.js";
 import { OwnEdits } from "./own-edits.js";
-import { persistent } from "./persistent.js";
+import { persistent, repeatedly } from "./persistent.js";
 
+const POLL_MILLISECONDS = 5000;
 const LANDED = "That workspace has been committed.";
 
 async function hasLanded(id, signal) {
@@ -48,6 +49,12 @@ export class Workspaces {
     );
     onClick("commit", () => this.#commit());
     onClick("discard", () => this.#discard());
+    // Listing anew would close the chooser under the user's hand.
+    repeatedly(POLL_MILLISECONDS, async () => {
+      const { workspaces } = await get("/workspaces");
+      const others = (all) => all.filter(({ id }) => id !== this.#id).map(({ id, name }) => `${id} ${name}`).sort();
+      if (!same(others(workspaces), others([...this.#known.values()]))) await this.list();
+    });
     this.#show();
   }
 

@@ -141,6 +141,8 @@ def test_signing_in_on_a_tls_cluster(make_cluster, page):
     page.click("#commit", then="Committed")
     sign_in("ola", "reader", 2)
     page.wait_for("#shown", "1 feature")
+    assert not page.find("[data-draw]").is_displayed()
+    page.browser.execute_script("document.body.className = ''")  # As if the role had been lowered since.
     page.draw("Point", THERE)
     page.click("#save", then="needs the role editor")
     assert properties_in(live) == [{"by": "kari"}]

@@ -30,6 +30,9 @@ Reply get_map_page(Call& call) {
                                              {"reader", reader},
                                              {"readsAll", has_role(call.session, Account::Role::reader)}}));
   }
+  // A browser forgets a password only when it is refused.
+  if (call.id == "sign-out")
+    co_return Error{Errc::unauthenticated, "signed out; the token itself stays valid"};
   const std::string_view name = call.id.empty() ? "index.html" : std::string_view(call.id);
   const auto* file = std::ranges::find(kFiles, name, &WebFile::name);
   if (file == std::end(kFiles)) co_return fail(Errc::not_found, "the map page has no such file");

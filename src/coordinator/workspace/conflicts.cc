@@ -99,8 +99,12 @@ Task<Result<Conflicts>> Lander::describe(const Draft& draft, Timestamp up_to,
     const auto list = [&](const Finding& clash, const Own& mine, const Lookup& theirs) -> Result<bool> {
       if (theirs.unknown) return listing_too_old();
       const Kin* kin = kindred.headed_by(clash);
-      const Conflict& conflict =
+      Conflict& conflict =
           page.list.emplace_back(kin != nullptr ? kin->conflict() : conflict_of(key_of(clash), mine, theirs));
+      if (mine.edit) {
+        for (Edit::Writer& writer : decode_trusted<Edit>(mine.edit->feature().payload()).writers)
+          conflict.authors.push_back(std::move(writer.account));
+      }
       if (kin != nullptr) bytes += encoded_size(conflict.pieces);
       for (const auto* image : {&conflict.mine, &conflict.base, &conflict.theirs})
         bytes += *image ? (*image)->size() : 0;
