@@ -152,8 +152,8 @@ def edits_of(view: View, buffer: Buffer, arrived: Mapping[int, Edit], answers: A
                 ]
             elif edit.number not in buffer.deleted:
                 _update(edit, buffer.values.get(edit.number, {}), shape, question in answers)
-                if shown := buffer.shown.get(edit.number):
-                    _rest_on(edit, shown)
+                if typed_over := buffer.shown.get(edit.number):
+                    _rest_on(edit, typed_over)
         except Unstorable as error:
             can_simplify = isinstance(error, NeedsSimplifying)
             shown = (

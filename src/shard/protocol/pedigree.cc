@@ -17,6 +17,21 @@ uint64_t hash_of_shape(Feature feature) {
   return hash64(packed_geometry_of(feature));
 }
 
+void Ties::add(Step step) {
+  constexpr size_t kMostSteps = 100, kMostBytes = 256 << 10;
+  size_t bytes = encoded_size(steps);
+  charge(per_kilobyte(5us, bytes));
+  auto first = steps.begin();
+  for (; first != steps.end() &&
+         (bytes > kMostBytes || std::cmp_greater_equal(steps.end() - first, kMostSteps));
+       ++first) {
+    bytes -= encoded_size(*first);
+    forgotten = first->at;
+  }
+  steps.erase(steps.begin(), first);
+  steps.push_back(std::move(step));
+}
+
 Bytes ties_note(FeatureId id, const Ties& ties) { return make_note(id, box_of(id.home), encode(ties)); }
 
 void add_to_pedigree(Store& store, CollectionId collection, Feature ties, const Signature* signature,
@@ -26,6 +41,8 @@ void add_to_pedigree(Store& store, CollectionId collection, Feature ties, const 
                         decode_trusted<Ties>(ties.payload())};
   if (event.ties.sources.empty() && event.ties.heirs.empty()) return;
   event.ties.former.reset();
+  event.ties.steps.clear();
+  event.ties.forgotten = kNever;
   if (const std::optional<Version> left = store.find(live_layer(collection), id))
     event.shape = hash_of_shape(left->feature);
   Pedigree pedigree;

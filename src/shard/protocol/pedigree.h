@@ -20,14 +20,29 @@ inline Layer pedigree_layer(CollectionId collection) { return ties_layer(kLiveMa
 using Relations = std::map<FeatureId, Bytes>;  // With their client ids.
 
 struct Ties {
+  // What one write in a workspace did. A version that is older than `at` has not seen it.
+  struct Step {
+    Timestamp at{};
+    Relations sources, heirs;
+    bool is_new = false;
+    bool operator==(const Step&) const = default;
+  };
+
   Relations sources, heirs;  // Those whose ground it has taken, and those that have taken its own.
   bool is_new = false;       // It did not exist before the change.
   bool is_stated = false;    // A client has named its sources, so no others are looked for.
   // In a workspace: its shape before the last write that changed that, unless the base has it.
   std::optional<Bytes> former;
+  // Likewise. The others lead from its base, and so mislead an edit that was made to a version in it.
+  std::vector<Step> steps;
+  Timestamp forgotten{};       // It had too many steps, and has dropped those up to this time.
+  bool is_of_a_place = false;  // Not of a feature. See coordinator/rules/junctions.h.
   bool operator==(const Ties&) const = default;
 
-  [[nodiscard]] bool is_needed() const { return !sources.empty() || !heirs.empty() || is_stated || former; }
+  [[nodiscard]] bool is_needed() const {
+    return !sources.empty() || !heirs.empty() || is_stated || former || !steps.empty();
+  }
+  void add(Step step);
 };
 
 struct Pedigree {
