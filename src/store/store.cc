@@ -1,6 +1,7 @@
 // Reading and changing versions.
 #include <ranges>
 
+#include "store/cells/hot_cells.h"
 #include "store/index/hits.h"
 #include "store/search.h"
 #include "store/store_impl.h"
@@ -134,7 +135,8 @@ void Store::Impl::set_layers(std::map<Layer, LayerInfo> all) {
   }
 }
 
-Store::Store(StoreContext context) : impl_(std::make_shared<Impl>(std::move(context))) {}
+Store::Store(StoreContext context)
+    : impl_(std::make_shared<Impl>(std::move(context))), cells_(std::make_unique<HotCells>(impl_->context)) {}
 Store::~Store() = default;
 
 void Store::put(Layer layer, Feature feature, Timestamp at) {
@@ -143,12 +145,16 @@ void Store::put(Layer layer, Feature feature, Timestamp at) {
 }
 
 void Store::erase(Layer layer, FeatureId id, Timestamp at) {
-  if (const auto found = impl_->live.find(layer, id, kLatest)) impl_->end(layer, *found, at);
+  const auto found = impl_->live.find(layer, id, kLatest);
+  if (!found) return;
+  cells_->end(layer, found->row.version, at);
+  impl_->end(layer, *found, at);
 }
 
 void Store::end(Layer layer, const Version& live, Timestamp at) {
   const auto found = impl_->live.place_of(layer, live);
   VARDE_CHECK(found);
+  cells_->end(layer, live, at);
   impl_->end(layer, *found, at);
 }
 
@@ -156,14 +162,16 @@ void Store::rehearse_end(Layer layer, const Version& live) const {
   std::ignore = impl_->live.place_of(layer, live);
 }
 
-void Store::insert(Layer layer, Feature feature, Timestamp at) { impl_->add(layer, {feature, at, kForever}); }
+void Store::insert(Layer layer, Feature feature, Timestamp at) { insert_until(layer, feature, at, kForever); }
 
 void Store::insert_until(Layer layer, Feature feature, Timestamp at, Timestamp end) {
+  cells_->add(layer, {feature, at, end});
   impl_->add(layer, {feature, at, end});
 }
 
 void Store::insert_next(Layer layer, CodedRowsReader& rows, Timestamp at) {
   const CodedRow row = rows.next();
+  cells_->add(layer, {Feature(row.feature), at, kForever, row.hash, rows.dictionary().get()});
   impl_->live.to_add_to(impl_->context.cache).add(layer, row, rows.dictionary(), at);
   impl_->count_added(layer, {Feature(row.feature), at, kForever});
 }
@@ -175,6 +183,7 @@ void Store::forget(WorkspaceId space) {
 }
 
 void Store::forget(Layer layer) {
+  cells_->forget(layer);
   const auto info = impl_->layers.extract(layer);
   if (!info) return;
   if (is_drafted(layer)) impl_->drafted -= info.mapped().rows;

@@ -122,6 +122,7 @@ struct StoreContext {
 };
 
 class CodedRowsReader;
+class HotCells;
 
 class Store {
  public:
@@ -177,6 +178,9 @@ class Store {
                        size_t batch, FunctionRef<bool(const VersionBatch&)> visit, Form form,
                        const Ranking* ranking = nullptr, const Sought* sought = nullptr) const;
 
+  // Copies of the live map's much searched areas. See store/cells/hot_cells.h.
+  [[nodiscard]] HotCells& cells() const { return *cells_; }
+
   struct LayerInfo {
     uint64_t rows = 0;   // Live, copies included.
     GridBox bounds;      // Around every version; may be too large.
@@ -226,6 +230,7 @@ class Store {
   friend class Sweep;
   struct Impl;
   std::shared_ptr<Impl> impl_;  // Background work holds it weakly.
+  std::unique_ptr<HotCells> cells_;
 };
 
 }  // namespace varde

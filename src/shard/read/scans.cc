@@ -1,8 +1,10 @@
 #include "shard/read/scans.h"
 
+#include "base/thread_stats.h"
 #include "map/feature/compact_rows.h"
 #include "shard/read/lowest.h"
 #include "shard/read/stack.h"
+#include "store/cells/hot_cells.h"
 
 namespace varde {
 namespace {
@@ -70,18 +72,19 @@ size_t room_for(const SearchRequest& request, std::span<const Version> hits) {
   return widens ? bytes : request.max_bytes;
 }
 
+using Visit = FunctionRef<bool(const VersionBatch&)>;
+
 // Nearly every row that it meets is a match, so the page's limit bounds its work, and one pass will do.
-bool search_at_once(const Store& store, const Stack& stack, const SearchRequest& request,
-                    const Predicate& read, Evaluator& evaluator, SearchReply& reply) {
+// `scan` returns false if it has missed something.
+bool search_at_once(FunctionRef<bool(const KeyRange&, size_t batch, Visit)> scan,
+                    const SearchRequest& request, const Predicate& read, SearchReply& reply) {
   Lowest lowest(read, {request.key, request.first_id}, reply.end, request.limit, request.widest());
-  const auto find_hits = [&] {
-    stack.scan_in_batches(lowest.keys(), lowest.batch(), [&](const VersionBatch& found) {
-      charge(kVisit * found.versions.size());
-      lowest.offer(found);
-      return true;
-    });
+  const auto offer = [&](const VersionBatch& found) {
+    charge(kVisit * found.versions.size());
+    lowest.offer(found);
+    return true;
   };
-  if (!evaluator.attempt(store, find_hits)) return false;
+  if (!scan(lowest.keys(), lowest.batch(), offer)) return false;
   bool sorted = request.ordered || !lowest.fits();
   if (sorted) lowest.sort();
   size_t max_bytes = request.max_bytes;
@@ -96,14 +99,41 @@ bool search_at_once(const Store& store, const Stack& stack, const SearchRequest&
 
 }  // namespace
 
+bool suits_cells(const SearchRequest& request, const Predicate& read) {
+  return request.compact && request.kind == Layer::Kind::features && !request.overlay && !request.nearest &&
+         !request.tally && read.is_plain();
+}
+
+void search_cells(const storage::CellSearch& cells, const SearchRequest& request, const Predicate& read,
+                  SearchReply& reply) {
+  const auto scan = [&](const KeyRange& keys, size_t batch, Visit visit) {
+    cells.scan(keys, batch, visit);
+    return true;
+  };
+  search_at_once(scan, request, read, reply);
+  ++thread_stats.cell_searches;
+}
+
 bool search_slice(const ShardState& state, const SearchRequest& request, const Predicate& read,
                   const Sought& sought, Walk& walk, Evaluator& evaluator, SearchReply& reply) {
   const Store& store = state.store();
   std::optional<Stack> stack;
   if (!evaluator.attempt(store, [&] { stack.emplace(state, request, read.area(), reply.at, sought); }))
     return false;
-  if (read.is_plain() && stack->flat() && !walk.begun())
-    return search_at_once(store, *stack, request, read, evaluator, reply);
+  if (read.is_plain() && stack->flat() && !walk.begun()) {
+    if (suits_cells(request, read)) {
+      const storage::CellSearch cells =
+          store.cells().search(store, request.query.collection, read.area(), reply.at, reply.end);
+      if (cells.is_whole()) {
+        search_cells(cells, request, read, reply);
+        return true;
+      }
+    }
+    const auto scan_runs = [&](const KeyRange& keys, size_t batch, Visit visit) {
+      return evaluator.attempt(store, [&] { stack->scan_in_batches(keys, batch, visit); });
+    };
+    return search_at_once(scan_runs, request, read, reply);
+  }
 
   // Leaves that are cached for a search of everything had better stay as small as they are stored.
   const bool takes_coded = stack->form() == Form::coded, sifts = Stride::sifts(read);

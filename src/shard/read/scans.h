@@ -8,6 +8,16 @@
 
 namespace varde {
 
+namespace storage {
+class CellSearch;
+}
+
+// Whether cells can answer it, where no workspace is still to be folded.
+bool suits_cells(const SearchRequest& request, const Predicate& read);
+// As search_slice(), all at once. Any thread may call it.
+void search_cells(const storage::CellSearch& cells, const SearchRequest& request, const Predicate& read,
+                  SearchReply& reply);
+
 // Each of these does a slice of its work, and returns true once it is done. The walk says how far it has
 // come.
 

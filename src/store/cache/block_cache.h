@@ -37,6 +37,13 @@ class BlockCache : public std::enable_shared_from_this<BlockCache> {
   // Attribute indexes take their memory from the budget, and begin no more once they have half.
   void lend(int64_t bytes);
   [[nodiscard]] bool can_lend() const { return lent_bytes_ < budget_bytes_ / 2; }
+  // So do cells (store/cells/hot_cells.h), which give way to them.
+  [[nodiscard]] const std::shared_ptr<std::atomic<int64_t>>& cell_bytes() const { return cell_bytes_; }
+  [[nodiscard]] bool has_room_for_cells() const { return borrowed() < budget_bytes_ / 2; }
+  [[nodiscard]] bool can_keep_cells() const { return borrowed() < most_borrowed(); }
+  [[nodiscard]] bool is_crowded() const {
+    return !has_room_for_cells() || bytes_ + borrowed() > budget_bytes_ / 8 * 7;
+  }
   Bytes& scratch() { return scratch_; }  // For a block on its way in.
   // Of a coded version. It stays as long as a block would.
   Version expanded(Version coded);
@@ -62,11 +69,16 @@ class BlockCache : public std::enable_shared_from_this<BlockCache> {
   void trim_soon();
   void trim();
   [[nodiscard]] std::array<Place, kPlaces> order_of_eviction() const;
-  [[nodiscard]] uint64_t room() const { return budget_bytes_ - std::min(lent_bytes_, budget_bytes_ / 4 * 3); }
+  [[nodiscard]] uint64_t borrowed() const {
+    return lent_bytes_ + cell_bytes_->load(std::memory_order_relaxed);
+  }
+  [[nodiscard]] uint64_t most_borrowed() const { return budget_bytes_ / 4 * 3; }
+  [[nodiscard]] uint64_t room() const { return budget_bytes_ - std::min(borrowed(), most_borrowed()); }
 
   Env& env_;
   uint64_t budget_bytes_;
   uint64_t bytes_ = 0, lent_bytes_ = 0;
+  std::shared_ptr<std::atomic<int64_t>> cell_bytes_ = std::make_shared<std::atomic<int64_t>>(0);
   std::array<Queue, kPlaces> queues_;
   bool trim_posted_ = false;
   Bytes scratch_;

@@ -1,4 +1,5 @@
 // Dividing a store in two, and joining two.
+#include "store/cells/hot_cells.h"
 #include "store/store_impl.h"
 
 namespace varde {
@@ -53,6 +54,7 @@ void Store::sample(size_t count, FunctionRef<void(Feature)> visit) const {
 }
 
 std::unique_ptr<Store> Store::split(KeyRange left, KeyRange right) {
+  cells_->forget_all();
   const auto divide = [&](Tier& ours, Tier& theirs) {
     ours.freeze();
     for (Part& part : ours.parts) {
@@ -104,6 +106,7 @@ void Store::adopt(std::span<const LayerVersion> versions, bool replaces_retries)
     impl_->add(layer, {Feature(bytes), ended.row.version.begin, at});
   };
   for (auto [layer, begin, end, bytes] : versions) {
+    cells_->forget(layer);
     const Feature feature(bytes);
     // A version is taken to last until the next one that is known. So one in between, or its own end, can
     // come later and shorten it.

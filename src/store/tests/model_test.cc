@@ -3,6 +3,7 @@
 
 #include "base/hash.h"
 #include "map/geo/geometry.h"
+#include "store/cells/hot_cells.h"
 #include "store/coded_rows.h"
 #include "store/tests/test_host.h"
 
@@ -36,6 +37,16 @@ constexpr std::array<Layer, 6> kLayers{{{.collection = 1},
                                         {.space = 7, .kind = Layer::Kind::dependencies},
                                         {.space = 8, .collection = 1}}};
 
+constexpr Duration kStep = 1ms;  // Between writes.
+
+// A search of cells that have been shared, and what it found then.
+struct Glimpse {
+  std::shared_ptr<const storage::QuadTree> tree;
+  GridBox area;
+  Timestamp at;
+  std::set<Entry> found;
+};
+
 struct Shard {
   KeyRange keys;
   std::unique_ptr<Store> store;
@@ -58,7 +69,11 @@ class Trial {
     Shard& shard = shards_[place];
     const uint64_t roll = random_.below(100);
     if (roll < 30) {
-      for (uint64_t left = 1 + random_.below(random_.chance(0.1) ? 1500 : 30); left > 0; --left) write();
+      for (uint64_t left = 1 + random_.below(random_.chance(0.1)   ? 1500
+                                             : random_.chance(0.5) ? 30
+                                                                   : 6);
+           left > 0; --left)
+        write();
     } else if (roll < 42) {
       checkpoint(shard);
     } else if (roll < 56) {
@@ -72,16 +87,23 @@ class Trial {
     } else if (roll < 79) {
       absorb(place);
     } else if (roll < 80) {
-      forget_workspace();
+      forget_layers();
     } else if (roll < 83) {
       restart(shard);
     } else {
       check(shard);
     }
+    for (int i = 0; i < 3; ++i) check_cells(*shards_[random_.below(shards_.size())].store);
   }
 
   void check_all() {
     for (Shard& shard : shards_) check(shard);
+    for (const auto& [tree, area, at, found] : glimpses_)
+      ASSERT_TRUE(scan({*tree, area, at, kEndKey}, area, 1000) == found) << "shared cells have changed";
+    if (host_.cache->budget_bytes() > 1 << 20) EXPECT_GT(searches_of_cells_, 100);
+    glimpses_.clear();
+    shards_.clear();
+    EXPECT_EQ(*host_.cache->cell_bytes(), 0);
   }
 
  private:
@@ -91,7 +113,7 @@ class Trial {
     return to_grid(Box{x, y, x + coordinate() / 3, y + coordinate() / 3});
   }
   Form any_form() { return random_.chance(0.5) ? Form::coded : Form::plain; }
-  Timestamp any_time() { return Timestamp{1 + random_.below(raw(now_) + 1)}; }
+  Timestamp any_time() { return kNever + kStep * (1 + random_.below(Duration(raw(now_)) / kStep + 1)); }
 
   Bytes any_feature(FeatureId id) {
     const std::string filler(random_.chance(0.002) ? 9000 : random_.below(200), 'a' + random_.below(26));
@@ -108,7 +130,7 @@ class Trial {
   }
 
   void write() {
-    now_ = now_ + 1ns;
+    now_ = now_ + kStep;
     const Layer layer = kLayers[random_.chance(0.6) ? 0 : random_.below(kLayers.size())];
     const FeatureId id = ids_[random_.below(ids_.size())];
     const bool removes = random_.chance(0.15);
@@ -149,7 +171,11 @@ class Trial {
     store.insert_next(layer, reader, now_);
   }
 
-  void forget_workspace() {
+  void forget_layers() {
+    if (random_.chance(0.1)) {
+      std::erase_if(model_, [](const Entry& entry) { return entry.layer == kLayers[0]; });
+      for (Shard& shard : shards_) shard.store->forget(kLayers[0]);
+    }
     std::erase_if(model_, [](const Entry& entry) { return entry.layer.space == 7; });
     for (Shard& shard : shards_) shard.store->forget(WorkspaceId{7});
   }
@@ -216,19 +242,64 @@ class Trial {
     return found;
   }
 
+  static void check_edge(const VersionBatch& batch, const GridBox& area) {
+    std::vector<uint8_t> on_edge;
+    for (size_t place = 0; place < batch.versions.size(); ++place) {
+      const GridBox box = batch.versions[place].feature.box();
+      if (box.min_x <= area.min_x || box.min_y <= area.min_y || box.max_x >= area.max_x ||
+          box.max_y >= area.max_y)
+        on_edge.push_back(place);
+    }
+    EXPECT_THAT(batch.on_edge, testing::ElementsAreArray(on_edge));
+  }
+
+  static std::set<Entry> scan(const storage::CellSearch& cells, const GridBox& area, size_t size,
+                              const KeyRange& keys = {}) {
+    std::set<Entry> found;
+    Expander expander;
+    cells.scan(keys, size, [&](const VersionBatch& batch) {
+      check_edge(batch, area);
+      for (Version version : batch.versions) {
+        version.feature = expander.expand(version.feature, *version.dictionary);
+        EXPECT_EQ(version.hash, hash64(version.feature.bytes()));
+        EXPECT_TRUE(found.insert(entry_of(kLayers[0], version)).second) << "visited twice";
+      }
+      return true;
+    });
+    return found;
+  }
+
+  // Whenever cells answer, they answer as the runs do.
+  void check_cells(const Store& store) {
+    const GridBox area = any_area();
+    const Timestamp recent = now_ - std::min<Duration>(kStep * random_.below(700), Duration(raw(now_)));
+    const Timestamp at = std::max(random_.chance(0.5) ? now_ : recent, store.cleaned_horizon());
+    const auto any_key = [&] { return first_key(any_area()); };
+    const KeyRange keys{random_.chance(0.7) ? 0 : any_key(), random_.chance(0.7) ? kEndKey : any_key()};
+    const auto search = [&] {
+      return store.cells().search(store, kLayers[0].collection, area, at, keys.end);
+    };
+    for (uint64_t earlier = random_.below(20); earlier > 0; --earlier) std::ignore = search();
+    const storage::CellSearch cells = search();
+    if (!cells.is_whole()) return;
+    ++searches_of_cells_;
+    std::set<Entry> found = scan(cells, area, random_.chance(0.5) ? 1 : 1000, keys);
+    const std::set<Entry> expected = scan(store, kLayers[0], area, Lifetimes::visible_at(at), Form::plain);
+    ASSERT_TRUE(std::ranges::includes(expected, found));
+    for (const Entry& entry : expected) {
+      const GridBox part = Feature(entry.bytes).box().clipped(area);
+      if (last_key(part) >= keys.begin && first_key(part) < keys.end) ASSERT_TRUE(found.contains(entry));
+    }
+    if (keys == KeyRange{} && random_.chance(0.1))
+      glimpses_.push_back({store.cells().share().at(kLayers[0].collection), area, at, std::move(found)});
+  }
+
   // How many versions the batches have.
   static size_t check_batches(const Store& store, const GridBox& area, const Lifetimes& lifetimes,
                               size_t size) {
     size_t count = 0;
     const auto check = [&](const VersionBatch& batch) {
-      std::vector<uint8_t> on_edge;
-      for (size_t place = 0; place < batch.versions.size(); ++place) {
-        const GridBox box = batch.versions[place].feature.box();
-        if (box.min_x <= area.min_x || box.min_y <= area.min_y || box.max_x >= area.max_x ||
-            box.max_y >= area.max_y)
-          on_edge.push_back(place);
-      }
-      EXPECT_THAT(batch.on_edge, testing::ElementsAreArray(on_edge));
+      check_edge(batch, area);
       count += batch.versions.size();
       return true;
     };
@@ -327,10 +398,12 @@ class Trial {
   TestHost host_;
   Random random_;
   std::vector<FeatureId> ids_;
-  Timestamp now_{1};
+  Timestamp now_ = kNever + kStep;
   std::set<Entry> model_;  // Every version, whether clean-up may have taken it or not.
   Retention retention_;
   std::vector<Shard> shards_;
+  std::vector<Glimpse> glimpses_;
+  size_t searches_of_cells_ = 0;
 };
 
 class StoreModel : public testing::TestWithParam<int> {};
