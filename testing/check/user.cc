@@ -158,7 +158,8 @@ Task<Reply> User::insist(HttpRequest request, std::vector<int> expected, Repeat 
   Reply reply{.call = {recorder_.options.seed, id_, !token_.empty(), gateway.now()}};
   if (!account_token.empty()) request.headers.emplace_back("authorization", "Bearer " + account_token);
   if (!token_.empty()) request.headers.emplace_back("varde-session", token_);
-  if (request.method == "GET" && random_.chance(0.4)) request.headers.emplace_back("varde-read", "here");
+  if (request.method == "GET" && find_header(request.headers, "varde-read").empty() && random_.chance(0.4))
+    request.headers.emplace_back("varde-read", "here");
   while (true) {
     reply.last_sent = gateway.now();
     Result<HttpResponse> response = co_await try_once(request, repeat);
@@ -263,13 +264,16 @@ Task<std::optional<Evidence>> User::search(SearchPlan plan) {
   std::vector<int> expected{200, 410};
   if (plan.query.id) expected.push_back(404);
 
-  const bool calm = recorder_.options.calm, binary = random_.chance(0.5) && !plan.query.counted;
+  const bool calm = recorder_.options.calm,
+             binary = plan.by_a_tablet || (random_.chance(0.5) && !plan.query.counted);
   if (!binary && !plan.query.id && plan.query.fields == kAllFields) target += "&etags=true";
   const bool began_without_token = !uses_token_ || token_.empty();
   std::optional<Evidence> evidence;
   for (uint32_t pages = 0; pages < plan.most_pages && !target.empty(); ++pages) {
     if (pages > 0) co_await think(random_.chance(0.02) ? 20 : 0.2);
-    Reply page = co_await ask(binary ? accepting_binary(get(target)) : get(target), expected);
+    HttpRequest request = binary ? accepting_binary(get(target)) : get(target);
+    if (plan.by_a_tablet) request.headers.emplace_back("varde-read", "here");
+    Reply page = co_await ask(std::move(request), expected);
     const Duration then = plan.recent_at.value_or(page.last_sent);
     const bool recent = pages > 1 && !plan.snapshot ? recorder_.is_prompt(then, page.call)
                                                     : recorder_.is_recent(then, page.call);

@@ -86,6 +86,7 @@ struct SearchPlan {
   std::optional<Timestamp> snapshot;
   // 410 is wrong until the recent window after this time. Absent: the sending of the request.
   std::optional<Duration> recent_at;
+  bool by_a_tablet = false;  // In binary, and of the node's own replica.
 };
 inline constexpr Duration kPinned = Duration::max() / 2, kLongAgo = -kPinned;
 

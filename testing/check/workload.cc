@@ -3,6 +3,7 @@
 #include "check/approval.h"
 #include "check/archivist.h"
 #include "check/draw.h"
+#include "check/tablet.h"
 #include "check/team.h"
 #include "check/viewer.h"
 
@@ -92,6 +93,17 @@ void Workload::start_viewer() {
   for (const bool uses_token : {false, true}) {
     User& user = add_user(uses_token);
     busy_.spawn(keep_busy(user, [&user] { return view_a_tile(user); }));
+  }
+}
+
+void Workload::start_tablets() {
+  const auto keep_browsing = [](User& user) -> Task<> {
+    while (!user.recorder().stopping) co_await browse(user);
+  };
+  for (int count = 0; count < 12; ++count) {
+    User& user = add_user(/*uses_token=*/count > 1);
+    user.patience = 0s;
+    busy_.spawn(keep_browsing(user));
   }
 }
 

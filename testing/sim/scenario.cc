@@ -155,6 +155,7 @@ Scenario Scenario::draw(uint64_t seed) {
   scenario.revival = Random(hash64("revival", seed)).chance(0.12);
   scenario.pieces = Random(hash64("pieces", seed)).chance(0.12);
   scenario.projection = Random(hash64("projection", seed)).chance(0.06);
+  scenario.tablets = scenario.cluster.lanes > 1 && Random(hash64("tablets", seed)).chance(0.2);
   return scenario;
 }
 
@@ -198,6 +199,7 @@ std::string Scenario::describe() const {
   if (projection) names.emplace_back("projection");
   if (indexes) names.emplace_back("indexes");
   if (has_a_large_catalogue(*this)) names.emplace_back("large-catalogue");
+  if (tablets) names.emplace_back("tablets");
   if (cluster.accounts) names.emplace_back("approval");
   for (const Fault fault : plan.faults) names.emplace_back(kFaultNames[static_cast<size_t>(fault)]);
   return fmt::format(
@@ -246,6 +248,7 @@ Verdict play(const Scenario& scenario) {
     if (!scenario.plan.loses_data()) copies.start();
     workload.start();
     if (scenario.indexes) workload.start_viewer();
+    if (scenario.tablets) workload.start_tablets();
     for (const auto& show : side_shows) show->start();
     if (scenario.backup_after)
       backup = start(cluster.clients(), scope, back_up_after(cluster, *scenario.backup_after));

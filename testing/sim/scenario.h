@@ -22,6 +22,7 @@ struct Scenario {
   int zone_outages = 0;      // They come before the faults of the plan.
   bool zoning = false, succession = false, indexes = false;  // The workloads of check/side_show.h.
   bool projection = false, pieces = false;                   // Likewise.
+  bool tablets = false;                                      // As in check/tablet.h.
   bool revival = false;                                      // And that of revival.h.
 
   // Each seed leaves out most faults, so that those it has meet each other often.
