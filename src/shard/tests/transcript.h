@@ -108,6 +108,16 @@ class HeldLog : public Group {
   std::function<void(const Command&)> proposed_;
 };
 
+// A mock takes long to compile, which is done where its constructor and destructor are: transcript_test.cc.
+struct NiceCatalog : testing::NiceMock<QuietCatalog> {
+  NiceCatalog();
+  ~NiceCatalog() override;
+};
+struct NiceLog : testing::NiceMock<HeldLog> {
+  NiceLog(Env& env, std::function<void(const Command&)> proposed);
+  ~NiceLog() override;
+};
+
 class Transcript : public testing::Test, protected TestHost {
  protected:
   static constexpr uint64_t kLeap = 1ULL << 40;  // Of the membership, by overrides.
@@ -293,10 +303,10 @@ class Transcript : public testing::Test, protected TestHost {
   StandingGrants standing_grants_{rpc_, router_, [](GroupId) { return nullptr; }};
   TxnResolver resolver_{env, router_};
   Compiler compiler_{env};
-  testing::NiceMock<QuietCatalog> catalog_;
+  NiceCatalog catalog_;
   replica::BulletinRecord posted_;
   HostFence fence_{catalog_, posted_};
-  testing::NiceMock<HeldLog> log_{env, [this](const Command& command) { note(command); }};
+  NiceLog log_{env, [this](const Command& command) { note(command); }};
   ShardState state_ = *ShardState::restore(context(), ShardState::first_checkpoint({0, kOffMap}));
   Timestamp start_ = env.wall_clock();
   std::shared_ptr<Leader> leader_ = lead();
