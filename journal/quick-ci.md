@@ -31,8 +31,6 @@ I had guessed that the builds made the 42 minutes. The mutations' scripts alone 
 | The simulator at idle priority on the tests' cores | Not run. A node reads its processors' idle time, so they would all seem busy to the balancer |
 | Unity builds | Not run. Files' private names would clash, at a distance from whoever adds one |
 
-About a dozen files of the catalogue each compile the codec of its commands or its state, for 30 s or more each. One explicit instantiation would spare most of that.
-
 ## The catalogue's view
 
 `Collection`, `Pin`, `Settings` and `ShardInfo` have headers of their own, and `catalog.h` only declares `CatalogView`. With `shard/protocol/messages.h` on those too, about 350 files include the view, where 431 did.
@@ -50,6 +48,41 @@ The tests of torn features still take another cluster if a bystander notices the
 
 ## A whole run
 
-With every build already made, a run on 32 idle cores took about 13 minutes: 262 s for clang-tidy beside the mutations, and then 441 s for the Python tests beside the simulator. A run from cold caches has not been timed.
+With every build already made, a run on 32 idle cores took about 13 minutes: 262 s for clang-tidy beside the mutations, and then 441 s for the Python tests beside the simulator.
 
 The first whole runs showed what samples had not. Two mutations could be caught only in format 3, and each then searched 20,000 seeds ([loosened-checks.md](loosened-checks.md#changes-for-060)). Rules that few ordinary seeds reach now get seeds with an archive or with pieces.
+
+## A cold run
+
+On a fresh machine the run took 1,927 s, of which some 1,170 were installs and compilers. The samples below are CPU-seconds at a load of 40 to 90, where a figure can be off by a third.
+
+I had expected the codec and the optimiser. But in 15 ordinary files `-ftime-trace` gave 55% of the time to parsing **our own headers**, mostly for the `optional`, `vector` and `map` of each struct's fields.
+The symbols of all 821 object files showed the rest: about a quarter of their 73 MB of code was the listing of formats, which the linker drops.
+
+| Change | Gain |
+| --- | --- |
+| A precompiled header for each of nine folders and four folders of tests | Files that use no codec show it by itself: `placement/cost.cc` 6.9 to 0.9, `slow_searches_test.cc` 17 to 4.4. It costs 10 to 20 for each header, and 1 GB of disk |
+| The codec: a field's format is a constant, where each field had its own `std::apply`; structs share the functions that visit their fields; the listing's logic is out of line; 17 types and fmt's formatter are compiled once | Not timed apart from the headers. Together: `landing.cc` 40 to 15.5, `nearest.cc` 22 to 8.4, `upkeep.cc` 12 to 4.6. The listing is the same to the byte |
+| ccache's depend mode | A miss no longer runs the preprocessor: 0.9 for each of about 1,700 files |
+| Huge pages for the compilers' heaps | 4% and 13% in two trials, and 7% of clang-tidy. jemalloc gave compilers nothing |
+| clang-tidy with the folders' headers | Three files: 19, 8.9 and 8.8 to 9.2, 5.2 and 9.1. About 250 go to building and checking those headers |
+| 0.5.0 with precompiled headers, and without the listing or line tables | `landing.cc` 14 and `nearest.cc` 9, where today's took 40 and 22 with only the libraries precompiled. Its program is still optimised as released |
+| One copy of the shard tests' mocks | 29 once, and not in each of four files |
+| The map page's generated files have a target of their own | No CPU. But no file of the API, the tools or the simulator could start before all the libraries below were finished, `shards.cc` among them |
+| The longest chain of steps has priority, and QGIS comes while packages are installed | Not timed. The mutations' tail now lies beside other compilers |
+| The sanitized and the plain simulated tests run side by side, and so do the last three targets | By a run's log, about 70 s: one sanitized test of 268 s used to start last |
+
+The whole release tree, with its tests and the mutations' programs, then took 6,550 CPU-s, still with ccache's preprocessor.
+By these samples a cold run should take about 1,200 s: 100 for installs, 620 for some 20,000 CPU-s of compilers, clang-tidy and mutations, and 470 for the tests. That is arithmetic, and the sanitized tree's share is a guess.
+
+The server seems no slower. One seed of the simulator took 2,630 million instructions, against 2,708. The mix on crowded cores, in turn, gave 4,157, 4,986 and 5,950 operations per CPU-second, against 5,672, 4,591 and 4,720, which shows only the noise.
+
+**A check nearly lost.** CMake marks a precompiled header as a system header, and with it all that it includes. That silences the compiler's warnings in ours, and clang-tidy's. `CMAKE_PCH_PROLOGUE` is now empty,
+and clang-tidy also reads each such header by itself. Four faults planted in one and in its user were all found: a macro, a template and two dropped errors.
+
+| Tried and left | Result |
+| --- | --- |
+| `-Wreserved-identifier` in place of clang-tidy's dearest check | The same 16 findings, and no gain. The profile charges whichever check first reads the whole precompiled header, and the next one then pays |
+| 0.5.0 at `-O1`, or with little inlining too | 9% and 23% less, for slower nodes in tests with deadlines |
+| The simulator's tests at `-O1` with little inlining and no line tables | A third less, or about 15 s of a run. But the linker would prefer their copies of inline functions to the optimised ones |
+| Installing the linters while the first files compile | Not run. apt may replace the C library's headers under a precompiled header |
