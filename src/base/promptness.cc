@@ -19,6 +19,10 @@ constexpr int kHarmlessLoad = 60, kClearlyBusier = 8;
 // Of a leader's searches, for each point of load. With more, loads that are heard late would swing.
 constexpr double kSharePerPoint = 0.02;
 constexpr double kLargestShare = 0.9;  // The rest bring news of the leader.
+// Each copy in use costs its leader a stream of grants. So a leader under this load has two that help, and
+// one more for each few points beyond.
+constexpr int kPressedLoad = 70;
+constexpr double kPointsForAHelper = 2;
 
 }  // namespace
 
@@ -70,12 +74,24 @@ size_t ReaderChoice::choose(std::span<const Replica> replicas, bool popular, Ran
 size_t ReaderChoice::choose_by_load(std::span<const Replica> replicas, Random& random) const {
   const Replica& leader = replicas.front();
   if (has_room(leader.load)) return 0;
+  const int most_excess = leader.load - kHarmlessLoad;
+  const auto room_of = [&](const Replica& other) {  // Up to one.
+    const int excess = leader.load - std::max(other.load + kClearlyBusier, kHarmlessLoad);
+    const bool is_late = other.delay > kHiccup + std::max(leader.delay, prompt());
+    return excess <= 0 || is_late ? 0.0 : static_cast<double>(excess) / most_excess;
+  };
+  const double wanted = 2 + std::max(leader.load - kPressedLoad, 0) / kPointsForAHelper;
+  double room = 0;
+  size_t end = 1;
+  for (; end < replicas.size() && room < wanted; ++end) room += room_of(replicas[end]);
+  if (room == 0) return 0;
+  const double for_a_helper =
+      std::min(2 * kSharePerPoint * most_excess / std::max(room, 2.0), kLargestShare / room);
+  const double largest =
+      std::max(kLargestShare / 2, kLargestShare / static_cast<double>(replicas.size() - 1));
   double drawn = random.unit();
-  for (size_t i = 1; i < replicas.size(); ++i) {
-    const auto [delay, load] = replicas[i];
-    const int excess = leader.load - std::max(load + kClearlyBusier, kHarmlessLoad);
-    if (excess <= 0 || delay > kHiccup + std::max(leader.delay, prompt())) continue;
-    drawn -= std::min(kSharePerPoint * excess, kLargestShare / static_cast<double>(replicas.size() - 1));
+  for (size_t i = 1; i < end; ++i) {
+    drawn -= std::min(for_a_helper * room_of(replicas[i]), largest);
     if (drawn < 0) return i;
   }
   return 0;

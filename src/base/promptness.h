@@ -55,9 +55,9 @@ class ReaderChoice {
     Duration delay;
     StatedLoad load = 0;
   };
-  // An index into the replicas, of which the leader is the first. Delays move only a popular shard's
-  // searches: where all are slow they would move every shard's, and the grants for those would make all
-  // slower.
+  // An index into the replicas, of which the leader is the first and standing readers are the last. Delays
+  // move only a popular shard's searches: where all are slow they would move every shard's, and the grants
+  // for those would make all slower.
   size_t choose(std::span<const Replica> replicas, bool popular, Random& random) const;
   // How long to wait before also asking a replica with this delay. When all are slow, nobody hedges soon.
   [[nodiscard]] Duration hedge_after(Duration delay) const;

@@ -65,6 +65,22 @@ struct Witness {
   bool operator==(const Witness&) const = default;
 };
 
+// The commands among some committed entries.
+struct Excerpt {
+  struct Command {
+    raft::Index index{};
+    Bytes bytes;
+  };
+  raft::EntryId after, through;
+  std::vector<Command> commands;
+};
+
+// A group's state as of a committed entry, in files of a host that is no member.
+struct Loan {
+  raft::EntryId at;
+  Checkpoint checkpoint;
+};
+
 // One replica's handle on its Raft group. It outlives the machine.
 class Group {
  public:
@@ -111,6 +127,15 @@ class Group {
   [[nodiscard]] virtual bool has_applied(uint64_t index) const = 0;
   // Leader only. Sends a follower what it lacks and the commit index now, and asks for no sync.
   virtual void inform(HostId follower) = 0;
+
+  // For those who follow the log without being members. Applied entries after `index` stay in memory, but
+  // only the last `most_bytes` of them, and only while the host has room.
+  virtual void keep_log_after(uint64_t /*index*/, uint64_t /*most_bytes*/) {}
+  // Nothing unless it has applied this very entry, and still has all that follow.
+  [[nodiscard]] virtual std::optional<uint64_t> applied_bytes_after(raft::EntryId /*entry*/) const {
+    return {};
+  }
+  [[nodiscard]] virtual Excerpt applied_after(raft::EntryId /*entry*/) const { return {}; }  // Requires that.
 
   // Leader only. Moves to these voters one safe step at a time: learners first, and a handover before the
   // leader itself leaves (Errc::moved: ask the next leader to finish). The first voter is its first choice.

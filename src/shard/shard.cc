@@ -12,6 +12,7 @@ namespace varde {
 Shard::Shard(Shards& shards, Group& group, ShardState state)
     : shards_(shards), context_(shards.context_), group_(group), state_(std::move(state)) {
   shards_.add(*this);
+  keep_log_for_readers();
   context_.fence.raise(ledger().fence);
   if (state_.folding()) shards_.fold_soon();
 }
@@ -26,8 +27,7 @@ void Shard::apply(BytesView command) { apply(decode(command)); }
 
 std::optional<Task<Status>> Shard::try_apply(BytesView command) {
   const Command decoded = decode(command);
-  if (!state_.fold_some_for(decoded) || !state_.store().has_at_hand([&] { state_.rehearse(decoded); }))
-    return state_.store().fetched();
+  if (!state_.prepare_for(decoded)) return state_.store().fetched();
   apply(decoded);
   return std::nullopt;
 }
@@ -110,8 +110,19 @@ void Shard::caught_up() {
 const std::shared_ptr<Follower>& Shard::follower() {
   if (!follower_)
     follower_ = std::make_shared<Follower>(context_.rpc, context_.router, context_.catalog, context_.compiler,
-                                           context_.standing_grants, group_, state_, shards_.follower_stats_);
+                                           static_cast<Source&>(*this), state_, shards_.follower_stats_);
   return follower_;
+}
+
+Task<std::optional<Grant>> Shard::ask_for_grant(Instant deadline) {
+  Result<std::optional<Grant>> reply =
+      co_await context_.router.call(GrantRequest{ledger().keys.begin, context_.rpc.self()}, deadline);
+  co_return reply ? *std::move(reply) : std::nullopt;
+}
+
+void Shard::keep_log_for_readers() {
+  const ShardInfo& listed = context_.router.map().at(ledger().keys.begin).shard;
+  log_keeper_.look_at(group_, !listed.readers.empty(), context_.env.now());
 }
 
 Task<> Shard::prepare_handover() {
@@ -132,6 +143,7 @@ Task<> Shard::go_if_replaced() {
 }
 
 void Shard::tick(Timestamp long_ago) {
+  keep_log_for_readers();
   if (group_.is_dismissed() && going_.size() == 0) going_.spawn(go_if_replaced());
   if ((leader_ ? leader_->superseded() : group_.leader() == kNoHost) && going_.size() == 0) {
     const ShardInfo& owner = context_.router.map().at(ledger().keys.begin).shard;

@@ -2,13 +2,14 @@
 
 #include "shard/leader/leader.h"
 #include "shard/read/follower.h"
+#include "shard/readers/log_keeper.h"
 
 namespace varde {
 
 class Shards;
 
 // One replica of one shard: its state, a Leader while it leads, and a Follower once it is searched as one.
-class Shard : public Machine {
+class Shard : public Machine, Follower::Source {
  public:
   Shard(Shards& shards, Group& group, ShardState state);
   ~Shard() override;
@@ -47,7 +48,9 @@ class Shard : public Machine {
   [[nodiscard]] ShardInfo info() const { return describe_shard(group_, ledger()); }
   [[nodiscard]] const std::shared_ptr<Leader>& leader() const { return leader_; }
   const std::shared_ptr<Follower>& follower();
-  [[nodiscard]] GroupId id() const { return id_; }
+  [[nodiscard]] bool may_grant() const { return leader_ && !leader_->superseded() && !awaits_mending(); }
+  [[nodiscard]] GroupId id() const override { return id_; }
+  [[nodiscard]] const Group& group() const { return group_; }
 
  private:
   friend class Shards;
@@ -56,6 +59,12 @@ class Shard : public Machine {
   }
   void apply(const Command& command);
   Task<> go_if_replaced();
+  void keep_log_for_readers();
+
+  [[nodiscard]] bool has_applied(uint64_t index) const override { return group_.has_applied(index); }
+  void report_damage(const std::string& what) override { group_.report_damage(what); }
+  Task<std::optional<Grant>> ask_for_grant(Instant deadline) override;
+  void need_grants(Key key) override { context_.standing_grants.need(id_, key); }
 
   Shards& shards_;
   ShardContext context_;
@@ -64,6 +73,7 @@ class Shard : public Machine {
   ShardState state_;
   std::shared_ptr<Leader> leader_;
   std::shared_ptr<Follower> follower_;
+  LogKeeper log_keeper_;
   Seat seat_;                    // While it leads.
   Timestamp cleaned_horizon_{};  // At the last tick.
   bool damaged_ = false, unreported_ = false;

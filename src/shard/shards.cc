@@ -183,6 +183,12 @@ Result<std::unique_ptr<Machine>> Shards::open(Group& group, const Checkpoint& ch
   return std::make_unique<Shard>(*this, group, TRY(ShardState::restore(stores_, checkpoint)));
 }
 
+FollowerStats Shards::follower_stats() const {
+  FollowerStats stats = follower_stats_;
+  readers_.add_stats_to(stats);
+  return stats;
+}
+
 void Shards::report_later(Shard& shard) {
   if (!std::exchange(shard.unreported_, true)) unreported_.push_back(shard.id());
 }
@@ -321,6 +327,9 @@ Task<Result<typename Request::Reply>> Shards::dispatch(const Request& request) {
 
 Task<Result<SearchReply>> Shards::search(const SearchRequest& request) {
   Shard* shard = request.replica != 0 ? replica_of(request.replica) : nullptr;
+  if (const ReaderCopy* copy = shard == nullptr ? readers_.find(request.replica) : nullptr;
+      copy != nullptr && copy->keys().contains(request.key))
+    return serve(copy->follower(), request);
   // It may have split since the search began, and this host may lead the other half.
   const bool follows = shard != nullptr && !shard->leader() && !shard->ledger().frozen &&
                        shard->ledger().keys.contains(request.key);
@@ -377,6 +386,8 @@ void Shards::tick() {
   for (size_t i = 0; i < woken; ++i)
     wake(*replicas_[next_to_wake_ = (next_to_wake_ + 1) % replicas_.size()], 1);
   measure_load();
+  feeder_.tick();
+  readers_.tick();
   if (const replica::OverridesKnown known = overrides_in(context_.catalog); !known.names.empty())
     context_.rpc.deliver(context_.rpc.self(), context_.rpc.frame_of(known));
   tick_shards();

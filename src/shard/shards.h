@@ -7,6 +7,8 @@
 #include "shard/index/indexer.h"
 #include "shard/overview/overview.h"
 #include "shard/read/standing_grants.h"
+#include "shard/readers/feeder.h"
+#include "shard/readers/readers.h"
 #include "shard/shard.h"
 #include "shard/state/history.h"
 
@@ -24,7 +26,8 @@ class Shards {
   // These two are as in catalog::LedShards.
   std::vector<GroupId> take_unreported(bool all);
   [[nodiscard]] std::optional<ShardReport> report(GroupId group) const;
-  [[nodiscard]] const FollowerStats& follower_stats() const { return follower_stats_; }
+  [[nodiscard]] FollowerStats follower_stats() const;
+  Readers& readers() { return readers_; }
   Task<Status> split_at(Key key, Instant deadline) {
     return context_.router.call(SplitRequest{key}, deadline);
   }
@@ -35,6 +38,8 @@ class Shards {
     overview_.stop();
     indexer_.stop();
     resolver_.stop();
+    feeder_.stop();
+    readers_.stop();
   }
 
  private:
@@ -72,7 +77,11 @@ class Shards {
   Indexer indexer_{context_, [this](GroupId group) { return replica_of(group); },
                    [this] { return served(); }};
   StandingGrants standing_grants_{context_.rpc, context_.router,
-                                  [this](GroupId group) { return replica_of(group); }};
+                                  [this](GroupId group) { return replica_of(group); },
+                                  [this](const CoverRequest& request) {
+                                    ReaderCopy* copy = readers_.find(request.group);
+                                    return copy != nullptr ? copy->cover(request) : kNever;
+                                  }};
   StoreContext stores_;
   FollowerStats follower_stats_;
   std::vector<Shard*> replicas_;
@@ -83,6 +92,8 @@ class Shards {
   std::vector<GroupId> unreported_;
   std::deque<Timestamp> ticks_;  // Cluster time at the recent ticks.
   PinList pins_;
+  Feeder feeder_{context_, [this](GroupId group) { return replica_of(group); }};
+  Readers readers_{context_, stores_, pins_};
   Vitals& vitals_;
   LoadShares shares_;
   Timer timer_, rest_of_round_;

@@ -11,9 +11,12 @@ struct Flag {
   const char *option, *field, *help;
   CLI::Validator (*form)();
   void (*apply)(Settings&, uint64_t);
+  bool may_be_zero = false;
 };
 
-const std::array<Flag, 9> kFlags{{
+CLI::Validator as_readers() { return CLI::Range(uint32_t{0}, kMostReaders); }
+
+const std::array<Flag, 11> kFlags{{
     {"--replicas", "replicas", "Copies of each shard [3]",
      []() -> CLI::Validator { return CLI::IsMember({1, 3, 5}); },
      [](Settings& settings, uint64_t value) { settings.replicas = value; }},
@@ -34,6 +37,10 @@ const std::array<Flag, 9> kFlags{{
      [](Settings& settings, uint64_t value) { settings.undelete_window = std::chrono::seconds(value); }},
     {"--repair-after", "repairSeconds", "Rebuild a silent node's replicas after this long [20s]", as_seconds,
      [](Settings& settings, uint64_t value) { settings.repair_after = std::chrono::seconds(value); }},
+    {"--fewest-readers", "fewestReaders", "Standing readers that each shard of the map has at least [0]",
+     as_readers, [](Settings& settings, uint64_t value) { settings.fewest_readers = value; }, true},
+    {"--most-readers", "mostReaders", "And at most, in a large cluster [9]", as_readers,
+     [](Settings& settings, uint64_t value) { settings.most_readers = value; }, true},
 }};
 
 }  // namespace
@@ -42,7 +49,7 @@ void SettingsFlags::add_options(CLI::App& command) {
   for (size_t i = 0; i < kFlags.size(); ++i) {
     command.add_option(kFlags[i].option, values_[i], kFlags[i].help)
         ->transform(kFlags[i].form())
-        ->check(CLI::PositiveNumber.description(""))
+        ->check((kFlags[i].may_be_zero ? CLI::NonNegativeNumber : CLI::PositiveNumber).description(""))
         ->group("Cluster settings");
   }
   // Off by default, since a new map must open at once. Turn it on for a cluster that a backup goes into, so

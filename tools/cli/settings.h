@@ -16,7 +16,7 @@ class SettingsFlags {
   [[nodiscard]] Bytes json() const;  // For PATCH /cluster/settings.
 
  private:
-  std::array<std::optional<uint64_t>, 9> values_;
+  std::array<std::optional<uint64_t>, 11> values_;
   std::optional<bool> awaits_restore_;
 };
 

@@ -7,6 +7,7 @@
 #include "base/env/meter.h"
 #include "catalog/placement/cut_requests.h"
 #include "catalog/placement/grain.h"
+#include "catalog/placement/reader_plan.h"
 
 namespace varde::catalog {
 namespace {
@@ -28,6 +29,11 @@ Cutter::Cutter(Rpc& rpc, const CatalogState& state, const Census& census)
   scope_.spawn(run());
 }
 
+std::optional<double> Cutter::share_of(KeyRange keys) const {
+  const auto found = shares_.find(keys);
+  return found == shares_.end() ? std::nullopt : std::optional(found->second);
+}
+
 Task<> Cutter::run() {
   for (;;) {
     co_await sleep(env_, std::clamp<Duration>(state_.view.settings.recent_window / 10, 5s, 30s));
@@ -45,7 +51,7 @@ Task<Status> Cutter::make_a_round() {
   }
   const size_t hosts = grain::hosts_to_cut_for(state_.nodes);
   const uint64_t finest = grain::finest(features, hosts);
-  if (largest < 2 * finest) co_return Done{};
+  if (largest < 2 * finest && !placement::has_hosts_for_readers(census_.hosts().size())) co_return Done{};
 
   last_round_ = pieces;
   const uint64_t every = std::bit_ceil(finest / kKeysToTheFinestShard);
@@ -62,7 +68,9 @@ Task<Status> Cutter::make_a_round() {
   if (planned_for_ == hosts) co_return Done{};
 
   auto plan_all = [pieces, hosts] { return plan(*pieces, hosts); };
-  std::map<HostId, std::vector<Key>> cuts = co_await offload(env_, Work::costly, std::move(plan_all));
+  Plan planned = co_await offload(env_, Work::costly, std::move(plan_all));
+  shares_ = std::move(planned.shares);
+  std::map<HostId, std::vector<Key>>& cuts = planned.cuts;
   if (cuts.empty() && std::ranges::none_of(*pieces, &Piece::changed)) planned_for_ = hosts;
   const Duration pause = std::max<Duration>(kPauseOfAHost, kPauseOfTheCluster * std::ssize(cuts));
   std::vector<Task<Status>> cutting;
@@ -103,7 +111,7 @@ Task<Status> Cutter::take_sample(Piece& piece, uint64_t every) {
   co_return Done{};
 }
 
-std::map<HostId, std::vector<Key>> Cutter::plan(const std::vector<Piece>& pieces, size_t hosts) {
+Cutter::Plan Cutter::plan(const std::vector<Piece>& pieces, size_t hosts) {
   std::vector<Key> keys;
   uint64_t features = 0;
   std::vector<KeyRange> still;
@@ -123,7 +131,10 @@ std::map<HostId, std::vector<Key>> Cutter::plan(const std::vector<Piece>& pieces
     cuts[std::ranges::upper_bound(pieces, cut, {}, [](const Piece& piece) { return piece.range.end; })
              ->leader]
         .push_back(cut);
-  return cuts;
+  Plan plan{std::move(cuts)};
+  const std::vector<double> shares = grain::shares_of_places(keys, static_cast<double>(features), still);
+  for (size_t index = 0; index < still.size(); ++index) plan.shares[still[index]] = shares[index];
+  return plan;
 }
 
 // From the top, so that each piece is free to move while the rest is being cut. What is left waits for the

@@ -13,6 +13,9 @@ class Cutter {
  public:
   Cutter(Rpc& rpc, const CatalogState& state, const Census& census);
 
+  // As in grain::shares_of_places(), if the last sample was of a shard with these keys.
+  [[nodiscard]] std::optional<double> share_of(KeyRange keys) const;
+
  private:
   struct Sample {
     uint64_t features = 0, every = 0;
@@ -27,11 +30,16 @@ class Cutter {
     bool changed = false;  // In this round.
   };
 
+  struct Plan {
+    std::map<HostId, std::vector<Key>> cuts;
+    std::map<KeyRange, double> shares;
+  };
+
   Task<> run();
   Task<Status> make_a_round();
   Task<Result<std::vector<Piece>>> list_pieces();
   Task<Status> take_sample(Piece& piece, uint64_t every);
-  static std::map<HostId, std::vector<Key>> plan(const std::vector<Piece>& pieces, size_t hosts);
+  static Plan plan(const std::vector<Piece>& pieces, size_t hosts);
   Task<Status> cut(HostId host, std::vector<Key> cuts, Duration pause);
 
   Rpc& rpc_;
@@ -40,6 +48,7 @@ class Cutter {
   const Census& census_;
   std::shared_ptr<const std::vector<Piece>> last_round_ = std::make_shared<std::vector<Piece>>();
   size_t planned_for_ = 0;  // The number of hosts for which the present samples call for no cut.
+  std::map<KeyRange, double> shares_;
   Scope scope_;
 };
 

@@ -17,6 +17,7 @@ class Dispatcher {
   // Follows up the moves under way, and starts new ones. Cheap if nothing has `changed`.
   Task<> run(bool changed);
   [[nodiscard]] uint32_t moves() const { return static_cast<uint32_t>(under_way_.size()); }
+  [[nodiscard]] const Cutter& cutter() const { return cutter_; }
   // The replicas that the catalogue itself is moving to, if it is.
   [[nodiscard]] std::vector<HostId> catalog_target() const;
 

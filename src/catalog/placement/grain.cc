@@ -136,6 +136,23 @@ std::vector<Key> further_cuts(std::span<const Key> sample, double features, std:
   return cuts;
 }
 
+std::vector<double> shares_of_places(std::span<const Key> sample, double features,
+                                     std::span<const KeyRange> shards) {
+  const std::vector<Place> places = places_of(sample);
+  const double fewest_keys = kFinest * static_cast<double>(sample.size()) / std::max(features, 1.0);
+  std::vector<double> shares;
+  for (const KeyRange keys : shards) {
+    double& largest = shares.emplace_back();
+    std::unordered_map<uint32_t, double> held;
+    for (auto key = std::ranges::lower_bound(sample, keys.begin); key != sample.end() && *key < keys.end;
+         ++key) {
+      if (const Place place = places[key - sample.begin()]; place.keys >= fewest_keys)
+        largest = std::max(largest, ++held[place.id] / place.keys);
+    }
+  }
+  return shares;
+}
+
 std::vector<std::vector<Key>> in_rounds(std::span<const Key> cuts) {
   constexpr size_t kGrowth = 24;
   std::vector<std::vector<Key>> rounds;

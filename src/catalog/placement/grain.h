@@ -54,6 +54,10 @@ std::vector<Key> cuts_for(std::span<const Key> sample, double features, double l
 std::vector<Key> further_cuts(std::span<const Key> sample, double features, std::span<const KeyRange> shards,
                               size_t hosts);
 
+// For each of these shards, the largest share that it has of any place. Scattered features are no place.
+std::vector<double> shares_of_places(std::span<const Key> sample, double features,
+                                     std::span<const KeyRange> shards);
+
 // The cuts in rounds, each of which multiplies the shards. If these spread after each round, no host has to
 // make, and send away, more than a few.
 std::vector<std::vector<Key>> in_rounds(std::span<const Key> cuts);

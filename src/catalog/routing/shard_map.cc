@@ -18,7 +18,8 @@ bool has_newer_leader(const ShardInfo& claim, const ShardInfo& known) {
 
 bool improves(const ShardInfo& claim, const ShardInfo& known) {
   return claim.epoch > known.epoch ||
-         (claim.id == known.id && (has_newer_members(claim, known) || has_newer_leader(claim, known)));
+         (claim.id == known.id && (has_newer_members(claim, known) || has_newer_leader(claim, known) ||
+                                   claim.readers_version > known.readers_version));
 }
 
 // `base`, with whatever `other` knows better about the same group.
@@ -31,6 +32,10 @@ ShardInfo combined(ShardInfo base, const ShardInfo& other) {
   if (has_newer_members(other, base)) {
     base.members_version = other.members_version;
     base.replicas = other.replicas;
+  }
+  if (other.readers_version > base.readers_version) {
+    base.readers_version = other.readers_version;
+    base.readers = other.readers;
   }
   return base;
 }
@@ -65,6 +70,11 @@ bool ShardMap::learn(const ShardInfo& claim) {
   const auto first = cells_.upper_bound(claim.keys.begin);
   ShardInfo best = claim;
   for (auto it = first; it != last; ++it) best = combined(std::move(best), it->second.shard);
+  const ShardInfo& before = first->second.shard;
+  if (best.readers_version == 0 && best.readers.empty()) best.readers = before.readers;
+  if (best.readers_version != 0 && (best.readers_version != before.readers_version || best.id != before.id ||
+                                    best.members_version != before.members_version))
+    ++changes_of_readers_;
   for (auto it = first; it != last; ++it) {
     ShardInfo& known = it->second.shard;
     known = best.epoch > known.epoch ? best : combined(std::move(known), best);

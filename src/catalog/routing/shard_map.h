@@ -6,6 +6,7 @@ namespace varde {
 
 // The newest claim heard for each key. Claims may arrive in any order and any number of times, and the
 // result is the same. A claim that newer ones cover in part stays in force for the rest of its keys.
+// Only the readers that a new shard inherits depend on the order.
 class ShardMap {
  public:
   struct Cell {
@@ -32,11 +33,14 @@ class ShardMap {
   [[nodiscard]] bool is_news(const ShardInfo& claim) const;
   // Returns whether anything changed.
   bool learn(const ShardInfo& claim);
+  // Rises whenever who is to read some shard may have changed.
+  [[nodiscard]] uint64_t changes_of_readers() const { return changes_of_readers_; }
 
  private:
   void cut_at(Key key);
 
   Cells cells_;
+  uint64_t changes_of_readers_ = 0;
 };
 
 }  // namespace varde

@@ -5,6 +5,8 @@
 
 namespace varde {
 
+inline constexpr uint32_t kMostReaders = 24;
+
 struct Settings {
   uint32_t replicas = 3;  // 1, 3 or 5. A cluster with fewer nodes keeps 1 or 3 until it has grown.
   uint64_t shard_features = 250'000;    // A shard splits above this many rows,
@@ -16,7 +18,12 @@ struct Settings {
   Duration undo_window = 30 * 24h;  // A workspace that has landed can be reverted for this long.
   bool awaits_restore = false;      // The map is closed until a backup has been restored.
   Duration undelete_window = 24h;   // A deleted collection can be brought back for this long.
-  static constexpr std::tuple kAdded{Added{2, &Settings::undo_window}, Added{4, &Settings::awaits_restore}};
+  // Bounds on each map shard's standing readers. The first is zero, since readers cost room and packets and a
+  // large cluster adds them where they pay. Raise it to spread the searches of a small map that is hardly
+  // written (journal/readers.md).
+  uint32_t fewest_readers = 0, most_readers = 9;
+  static constexpr std::tuple kAdded{Added{2, &Settings::undo_window}, Added{4, &Settings::awaits_restore},
+                                     Added{6, &Settings::fewest_readers}};
 
   bool operator==(const Settings&) const = default;
 };

@@ -30,6 +30,8 @@ Made run(CatalogState& state, const ChangeSettings& change) {
   if (settings.retry_window < 1s) return refuse("the retry window must be at least a second");
   if (settings.undo_window < 1s) return refuse("the undo window must be at least a second");
   if (settings.repair_after < 1s) return refuse("the wait before repair must be at least a second");
+  if (settings.fewest_readers > settings.most_readers || settings.most_readers > kMostReaders)
+    return refuse("the fewest readers must not be above the most, nor those above 24");
   if (settings.awaits_restore && !change.replaces.awaits_restore &&
       (state.view.restore || state.last_collection != 0))
     return refuse("only a new cluster can await a restore");

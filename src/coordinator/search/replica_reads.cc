@@ -27,7 +27,7 @@ struct ReplicaReads::Race {
 
 // Passing an answer on costs about as much as finding it, so a leader keeps what has reached it.
 bool ReplicaReads::has_choice(const ShardInfo& shard, ReadFrom from) const {
-  return from != ReadFrom::leader && shard.leader != self_ && shard.replicas.size() > 1;
+  return from != ReadFrom::leader && shard.leader != self_ && shard.copies() > 1;
 }
 
 ReaderChoice::Replica ReplicaReads::known_of(HostId host) {
@@ -41,7 +41,7 @@ bool ReplicaReads::may_spill(const ShardInfo& shard, ReadFrom from) {
   const auto [delay, load] = known_of(shard.leader);
   return !ReaderChoice::has_room(load) ||
          (router_.popularity().has(shard.id, env_.now()) && !choice_.is_prompt(delay)) ||
-         (from == ReadFrom::here && std::ranges::count(shard.replicas, self_) > 0);
+         (from == ReadFrom::here && shard.has_a_copy_at(self_));
 }
 
 Task<Timestamp> ReplicaReads::common_time(GridBox area, Timestamp floor, ReadFrom from) {
@@ -56,9 +56,7 @@ Task<Timestamp> ReplicaReads::common_time(GridBox area, Timestamp floor, ReadFro
   for (const Key key : keys) {
     const ShardInfo& shard = router_.map().at(key).shard;
     if (may_spill(shard, from)) at = std::min(at, std::max(floor, now - kGrantAge));
-    if (!has_choice(shard, from) || std::ranges::count(shard.replicas, self_) == 0 ||
-        keys.size() == kFewShards)
-      continue;
+    if (!has_choice(shard, from) || !shard.has_a_copy_at(self_) || keys.size() == kFewShards) continue;
     const CoverRequest request{key, shard.id, area};
     const Result<Timestamp> until = co_await router_.call_at(self_, request, Instant::max());
     if (!until || *until == kNever || *until < floor) continue;
@@ -72,7 +70,7 @@ Task<Timestamp> ReplicaReads::common_time(GridBox area, Timestamp floor, ReadFro
 Task<Result<SearchReply>> ReplicaReads::search(SearchRequest request, ReadFrom from, bool quick,
                                                Instant deadline) {
   const ShardInfo& shard = router_.map().at(request.key).shard;
-  if (shard.leader == self_ && from != ReadFrom::leader && shard.replicas.size() > 1 &&
+  if (shard.leader == self_ && from != ReadFrom::leader && shard.copies() > 1 &&
       (from == ReadFrom::here || router_.popularity().has(shard.id, env_.now())))
     request.replica = shard.id;
   if (!has_choice(shard, from)) return router_.call(std::move(request), deadline);
@@ -84,13 +82,18 @@ Task<Result<SearchReply>> ReplicaReads::search(SearchRequest request, ReadFrom f
 Task<Result<SearchReply>> ReplicaReads::race(SearchRequest request, ReadFrom from, bool quick,
                                              Instant deadline) {
   const ShardInfo& shard = router_.map().at(request.key).shard;
-  boost::container::small_vector<HostId, 6> hosts{shard.leader};
+  const bool popular = router_.popularity().has(shard.id, env_.now());
+  boost::container::small_vector<HostId, 12> hosts{shard.leader};
   std::ranges::remove_copy(shard.replicas, std::back_inserter(hosts), shard.leader);
-  boost::container::small_vector<ReaderChoice::Replica, 6> known;
+  // At a standing reader of any other shard, each search would need a grant of its own.
+  std::ranges::copy_if(shard.readers, std::back_inserter(hosts), [&](HostId host) {
+    return (popular || (host == self_ && from == ReadFrom::here)) &&
+           std::ranges::count(shard.replicas, host) == 0;
+  });
+  boost::container::small_vector<ReaderChoice::Replica, 12> known;
   for (const HostId host : hosts) known.push_back(known_of(host));
   const auto own = static_cast<size_t>(std::ranges::find(hosts, self_) - hosts.begin());
   const bool here = from == ReadFrom::here && own < hosts.size();
-  const bool popular = router_.popularity().has(shard.id, env_.now());
   // A fresh search needs a new grant, and only those of a popular shard can share one.
   const size_t first = here ? own
                        : popular || !request.needs_witness()
@@ -100,16 +103,17 @@ Task<Result<SearchReply>> ReplicaReads::race(SearchRequest request, ReadFrom fro
   if (request.time.mode != ReadTime::Mode::exact && arrears_[hosts[first]].are_too_long(env_.now()))
     co_return fail(Errc::overloaded, "node {} has too many searches waiting", node_of(hosts[first]));
   // A slow follower is usually waiting for its leader, which has then no time for a hedge either.
-  const size_t second = first > 0 ? 0
-                                  : std::ranges::min_element(known.begin() + 1, known.end(), {},
-                                                             &ReaderChoice::Replica::delay) -
-                                        known.begin();
+  const size_t second =
+      first > 0 || known.size() == 1
+          ? 0
+          : std::ranges::min_element(known.begin() + 1, known.end(), {}, &ReaderChoice::Replica::delay) -
+                known.begin();
 
   Race race{std::move(request), quick, deadline, shard.id, shard.leader, Future<Result<SearchReply>>(env_)};
   Scope tries;
   tries.spawn(try_at(hosts[first], race));
   Timer hedge(env_), last_resort(env_);
-  if (!race.first.ready() && hosts[first] != self_ && ((quick && popular) || first > 0)) {
+  if (!race.first.ready() && hosts[first] != self_ && second != first && ((quick && popular) || first > 0)) {
     const Duration patience = choice_.hedge_after(std::min(known[first].delay, known[second].delay));
     hedge.start(quick ? patience : kCostlyHedge, [&] { tries.spawn(try_at(hosts[second], race)); });
     // Another follower may have found out already that the leader is dead.

@@ -134,7 +134,7 @@ Task<Result<Answer>> read_page(Reader& reader, const Predicate& read, View view,
 void choose_source(const Context& context, const Search& search, const GridBox& area, View& view) {
   const auto& [keys, shard] = context.router.map().at(first_key(area));
   const HostId self = context.host_clocks.self();
-  const bool follows = shard.leader != self && std::ranges::count(shard.replicas, self) > 0;
+  const bool follows = shard.leader != self && shard.has_a_copy_at(self);
   // A grant may be older than a collection's deletion, so it will not do for a time that the client names.
   if (search.workspace == kLiveMap && search.cursor.empty() && !search.snapshot) view.from = search.from;
   // Either way it waits for the leader and is as fresh. But searches share a grant, and no rows travel.

@@ -27,17 +27,15 @@ Timestamp covered_by(const Grant& grant, const GridBox& area, Timestamp wanted) 
   return at;
 }
 
-Follower::Follower(Rpc& rpc, Router& router, const Catalog& catalog, Compiler& compiler,
-                   StandingGrants& standing, Group& group, const ShardState& state, FollowerStats& stats)
+Follower::Follower(Rpc& rpc, Router& router, const Catalog& catalog, Compiler& compiler, Source& source,
+                   const ShardState& state, FollowerStats& stats)
     : env_(rpc.env()),
       clock_(rpc.clock()),
       router_(router),
       catalog_(catalog),
       compiler_(compiler),
-      standing_(standing),
-      group_(group),
+      source_(source),
       state_(state),
-      self_(rpc.self()),
       stats_(stats) {}
 
 void Follower::close() {
@@ -46,7 +44,7 @@ void Follower::close() {
 }
 
 void Follower::report_damage(const Damaged& damage) {
-  if (scope_) group_.report_damage(damage.what());
+  if (scope_) source_.report_damage(damage.what());
 }
 
 Status Follower::has(Key key) const {
@@ -72,7 +70,7 @@ Task<Result<SearchReply>> Follower::serve(const SearchRequest& request) {
     return Done{};
   };
   CO_TRY(co_await searcher_.search(request, read, reply, check));
-  reply.popular = router_.popularity().count(group_.id(), tally_, /*follows=*/true, env_.now());
+  reply.popular = router_.popularity().count(source_.id(), tally_, /*follows=*/true, env_.now());
   co_return reply;
 }
 
@@ -88,7 +86,7 @@ Task<Result<Timestamp>> Follower::await_time(const SearchRequest& request, const
     if (const std::optional<Timestamp> at = time_for(request, area, floor)) {
       // A search of several shards has chosen a time that is covered, so few of those need no newer grant.
       const bool was_sent_here = request.time.mode != ReadTime::Mode::exact || answered ||
-                                 router_.popularity().has(group_.id(), env_.now());
+                                 router_.popularity().has(source_.id(), env_.now());
       if (was_sent_here && !fresh) expect_more_searches(request.key);
       ++stats_.searches;
       co_return *at;
@@ -126,7 +124,7 @@ bool Follower::leader_is_silent() const {
 void Follower::expect_more_searches(Key key) {
   const Instant now = env_.now();
   if (now > std::exchange(searched_at_, now) + kLongRest) searched_since_ = now;
-  if (now > searched_since_ + kGrantGap) standing_.need(group_.id(), key);
+  if (now > searched_since_ + kGrantGap) source_.need_grants(key);
 }
 
 void Follower::ask_unless_asking() {
@@ -137,13 +135,12 @@ Task<> Follower::ask() {
   ++asks_;
   ++stats_.grants_asked;
   unanswered_since_ = env_.now();
-  Result<std::optional<Grant>> reply =
-      co_await router_.call(GrantRequest{state_.ledger().keys.begin, self_}, env_.now() + kGrantTime);
+  std::optional<Grant> grant = co_await source_.ask_for_grant(env_.now() + kGrantTime);
   unanswered_since_.reset();
   Timestamp until = kForever;
-  if (reply && *reply && (*reply)->group == group_.id()) {
-    until = (*reply)->until;
-    coming_ = **std::move(reply);
+  if (grant && grant->group == source_.id()) {
+    until = grant->until;
+    coming_ = std::move(grant);
     caught_up();
     const Instant deadline = env_.now() + kCatchUpPatience;
     while (coming_ && co_await changed_.wait_until(deadline)) {
@@ -160,7 +157,7 @@ void Follower::receive(Grant grant) {
 }
 
 void Follower::caught_up() {
-  if (!coming_ || (!group_.has_applied(coming_->index) && enforced("grant-index"))) return;
+  if (!coming_ || (!source_.has_applied(coming_->index) && enforced("grant-index"))) return;
   if (!held_ || held_->until < coming_->until) held_ = std::move(coming_);
   coming_.reset();
   changed_.notify();

@@ -1,4 +1,5 @@
-// Searches at a replica that does not lead, beneath its leader's grants. shard/README.md has the argument.
+// Searches at a replica that does not lead, or at a standing reader, beneath the leader's grants.
+// shard/README.md has the argument.
 //
 // It asks for a grant only when a search needs one, and for standing ones while searches keep coming. So an
 // idle shard costs nothing, and the first search of a rush waits for one round trip.
@@ -16,6 +17,7 @@ namespace varde {
 // Of a host's followers.
 struct FollowerStats {
   uint64_t searches = 0, passed_on = 0, grants_asked = 0;
+  uint64_t readers = 0, reader_searches = 0, reader_copies = 0;  // Standing ones. The first is as of now.
 };
 
 // The newest time, up to `wanted`, at which the grant covers a search of the area.
@@ -24,8 +26,19 @@ Timestamp covered_by(const Grant& grant, const GridBox& area, Timestamp wanted);
 // A search keeps it alive, but not the shard: after close() nothing else may be touched.
 class Follower {
  public:
-  Follower(Rpc& rpc, Router& router, const Catalog& catalog, Compiler& compiler, StandingGrants& standing,
-           Group& group, const ShardState& state, FollowerStats& stats);
+  // Whatever keeps the state up to date.
+  struct Source {
+    virtual ~Source() = default;
+    [[nodiscard]] virtual GroupId id() const = 0;
+    [[nodiscard]] virtual bool has_applied(uint64_t index) const = 0;  // As in Group.
+    virtual void report_damage(const std::string& what) = 0;
+    // As GrantRequest. The log that it calls for is on its way.
+    virtual Task<std::optional<Grant>> ask_for_grant(Instant deadline) = 0;
+    virtual void need_grants(Key key) = 0;  // Standing ones.
+  };
+
+  Follower(Rpc& rpc, Router& router, const Catalog& catalog, Compiler& compiler, Source& source,
+           const ShardState& state, FollowerStats& stats);
   void close();
 
   // Errc::moved if only the leader can answer.
@@ -56,10 +69,8 @@ class Follower {
   Router& router_;
   const Catalog& catalog_;
   Compiler& compiler_;
-  StandingGrants& standing_;
-  Group& group_;
+  Source& source_;
   const ShardState& state_;
-  HostId self_;
   FollowerStats& stats_;
 
   Searcher searcher_{env_, state_};

@@ -25,8 +25,13 @@ void StandingGrants::Subscriptions::expire(Instant now, Duration ask_again_after
   std::erase_if(owed_until, [&](const auto& each) { return each.second < now; });
 }
 
-StandingGrants::StandingGrants(Rpc& rpc, Router& router, Finder find)
-    : rpc_(rpc), env_(rpc.env()), router_(router), find_(std::move(find)), counted_at_(env_.now()) {
+StandingGrants::StandingGrants(Rpc& rpc, Router& router, Finder find, ReaderCover reader_cover)
+    : rpc_(rpc),
+      env_(rpc.env()),
+      router_(router),
+      find_(std::move(find)),
+      reader_cover_(std::move(reader_cover)),
+      counted_at_(env_.now()) {
   router.serve<CoverRequest>([this](const CoverRequest& request) { return serve(request); });
   rpc.on<GrantExchange>([this](HostId from, GrantExchange exchange) { receive(from, std::move(exchange)); });
 }
@@ -40,8 +45,9 @@ bool StandingGrants::count_crossing() {
 
 Task<Result<Timestamp>> StandingGrants::serve(const CoverRequest& request) {
   Shard* shard = find_(request.group);
+  if (shard == nullptr) co_return reader_cover_(request);
   const HostId leader = router_.map().at(request.key).shard.leader;
-  if (shard == nullptr || shard->leader() || leader == kNoHost || !count_crossing()) co_return kNever;
+  if (shard->leader() || leader == kNoHost || !count_crossing()) co_return kNever;
   peers_[leader].slow.ask(request.group, env_.now());
   co_return shard->follower()->covered(request.key, request.area);
 }
@@ -96,8 +102,7 @@ void StandingGrants::beside_a_ping(HostId to) {
 
 void StandingGrants::add_grant(GroupId group, HostId to, GrantExchange& exchange) {
   const Shard* shard = find_(group);
-  if (shard == nullptr || !shard->leader() || shard->leader()->superseded() || shard->awaits_mending())
-    return;
+  if (shard == nullptr || !shard->may_grant()) return;
   if (std::optional<Grant> grant = shard->leader()->grant_to(to)) exchange.given.push_back(*std::move(grant));
 }
 

@@ -14,8 +14,9 @@ class Shard;
 
 class StandingGrants {
  public:
-  using Finder = std::function<Shard*(GroupId)>;  // This host's replica, or null.
-  StandingGrants(Rpc& rpc, Router& router, Finder find);
+  using Finder = std::function<Shard*(GroupId)>;                      // This host's replica, or null.
+  using ReaderCover = std::function<Timestamp(const CoverRequest&)>;  // For a shard without a replica here.
+  StandingGrants(Rpc& rpc, Router& router, Finder find, ReaderCover reader_cover);
 
   void need(GroupId group, Key key);           // This host is answering its searches as a follower.
   void offer(HostId follower, GroupId group);  // One grant, in the next round.
@@ -47,6 +48,7 @@ class StandingGrants {
   Env& env_;
   Router& router_;
   Finder find_;
+  ReaderCover reader_cover_;
   std::map<HostId, Peer> peers_;
   double crossings_ = 0;  // In about the last lifetime of a request.
   Instant counted_at_, next_round_;

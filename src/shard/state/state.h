@@ -58,6 +58,10 @@ class ShardState {
   bool fold_some(bool may_block = false);
   bool deliver_some(WorkspaceId into);
   bool fold_some_for(const Command& command);  // Of what applying it would fold in one go.
+  // That, and whether it can then be applied without waiting for the disk.
+  bool prepare_for(const Command& command) {
+    return fold_some_for(command) && store_->has_at_hand([&] { rehearse(command); });
+  }
 
  private:
   void commit(const Part& part, Timestamp at, const command::AllReplaced& replaced = {},
