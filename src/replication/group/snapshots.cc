@@ -11,11 +11,10 @@ namespace {
 
 constexpr uint64_t kChunkBytes = 256 << 10;
 constexpr uint64_t kChunksPerSync = 16;  // A long sync would hold up the log's.
-constexpr size_t kMostIncoming = 4, kMostOutgoing = 1024, kMostStandIns = 2;
+constexpr size_t kMostIncoming = 4, kMostStandIns = 2;
 constexpr Duration kCallTimeout = 3s;
 constexpr Duration kPoll = 20ms;
 constexpr Duration kTimeToAskForEntries = 200ms;
-constexpr Duration kLease = 10s;
 constexpr Duration kProofTime = 250ms;  // After that, it is quicker to set the old copy aside.
 constexpr int kChunkAttempts = 3;
 constexpr double kShortOfTime = 0.25;  // Of a core. A leader that uses more looks for a stand-in.
@@ -48,6 +47,7 @@ Snapshots::Snapshots(Hub& hub)
   hub.rpc.serve<OpenSnapshot>([this](HostId from, OpenSnapshot request) { return open(from, request); });
   hub.rpc.serve<ReadSnapshot>([this](HostId, ReadSnapshot request) { return read(request); });
   hub.rpc.on<CloseSnapshot>([this](HostId, CloseSnapshot request) { checks_.spawn(close(request)); });
+  serve_loans();
 }
 
 void Snapshots::tick() {

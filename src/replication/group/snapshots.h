@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "base/env/file_pool.h"
+#include "replication/group.h"
 #include "replication/group/copy_pace.h"
 #include "replication/protocol.h"
 
@@ -20,7 +21,8 @@ class Snapshots {
 
   // The group's replica wants a snapshot. One attempt is queued; ask again for as long as it still does.
   void fetch(GroupId group);
-  void forget_copies() { copies_.clear(); }  // One of them may be the damaged file.
+  Task<Result<Loan>> borrow(GroupId group, HostId leader);  // As in Replicas.
+  void forget_copies() { copies_.clear(); }                 // One of them may be the damaged file.
   void checkpointed() { checkpointed_.notify(); }
   void tick();
   // A peer has asked for one, and has been offered no files.
@@ -30,6 +32,8 @@ class Snapshots {
 
  private:
   static constexpr raft::Index kNothingSent{UINT64_MAX};
+  static constexpr size_t kMostOutgoing = 1024;
+  static constexpr Duration kLease = 10s;
 
   struct Outgoing {
     GroupId group;
@@ -60,6 +64,11 @@ class Snapshots {
   Task<Result<FileHandle>> copy(const Source& source, uint64_t file, uint64_t reserve);
   [[nodiscard]] bool frees_room(GroupId group, const OpenSnapshot::Reply& offer) const;
   [[nodiscard]] HostId choose_source(GroupId group) const;
+
+  // loans.cc
+  void serve_loans();
+  Task<Result<OpenSnapshot::Reply>> lend(GroupId group, uint64_t transfer);
+  Task<Result<Loan>> take_loan(GroupId group, HostId leader, uint64_t transfer);
 
   Hub& hub_;
   std::map<uint64_t, Outgoing> outgoing_;
