@@ -54,7 +54,9 @@ Task<Status> Cutter::make_a_round() {
   if (largest < 2 * finest && !placement::has_hosts_for_readers(census_.hosts().size())) co_return Done{};
 
   last_round_ = pieces;
-  const uint64_t every = std::bit_ceil(finest / kKeysToTheFinestShard);
+  const uint64_t thinning = env_.thinning();
+  const uint64_t every =
+      std::max(std::bit_ceil(finest / kKeysToTheFinestShard) / thinning, uint64_t{1}) * thinning;
   std::vector<Task<Status>> samples;
   for (Piece& piece : *pieces) {
     piece.changed =
@@ -94,8 +96,8 @@ Task<Result<std::vector<Cutter::Piece>>> Cutter::list_pieces() {
     const Census::ShardRecord* record = census_.shard(state_.shards.at(key).shard.id);
     if (record == nullptr || record->last.report.info.keys.begin != key) co_return Error{Errc::stale};
     const ShardReport& report = record->last.report;
-    Piece& piece =
-        pieces.emplace_back(Piece{report.info.id, report.info.leader, report.info.keys, report.features});
+    Piece& piece = pieces.emplace_back(
+        Piece{report.info.id, report.info.leader, report.info.keys, report.features * env_.thinning()});
     const auto known = std::ranges::lower_bound(*last_round_, piece.range, {}, &Piece::range);
     if (known != last_round_->end() && known->range == piece.range) piece.sample = known->sample;
   }
@@ -105,7 +107,8 @@ Task<Result<std::vector<Cutter::Piece>>> Cutter::list_pieces() {
 Task<Status> Cutter::take_sample(Piece& piece, uint64_t every) {
   Sample sample{piece.features, every};
   if (piece.features >= every)
-    sample.keys = CO_TRY(co_await rpc_.call(piece.leader, SampleKeys{piece.id, every}, kPatience));
+    sample.keys =
+        CO_TRY(co_await rpc_.call(piece.leader, SampleKeys{piece.id, every / env_.thinning()}, kPatience));
   std::erase_if(sample.keys, [&](Key key) { return !piece.range.contains(key); });
   piece.sample = std::make_shared<const Sample>(std::move(sample));
   co_return Done{};
