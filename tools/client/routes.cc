@@ -56,19 +56,16 @@ Routes::Peer& Routes::peer_at(std::string_view url) {
 }
 
 void Routes::learn(KeyRange keys, Range range) {
-  auto& [leader, followers, popular_at, standing, standing_at] = range;
-  // A copy that has had few of its searches yet does not know that a shard is popular.
-  if (const auto known = ranges_.find(keys.begin); known != ranges_.end()) {
-    standing = std::move(known->second.standing);
-    standing_at = known->second.standing_at;
-  }
-  if (followers.empty()) {
+  auto& [leader, followers, popular_at] = range;
+  const bool guessed = followers.empty();
+  if (guessed) {
     const Range& before = range_of(keys.begin);
     followers = before.followers;
+    if (followers.size() > kMostGuessedFollowers) followers.resize(kMostGuessedFollowers);
     if (before.leader.peer != nullptr) followers.push_back(before.leader);
   }
   std::erase_if(followers, [peer = leader.peer](const Place& follower) { return follower.peer == peer; });
-  if (followers.size() > kMostGuessedFollowers) followers.erase(followers.begin());
+  if (guessed && followers.size() > kMostGuessedFollowers) followers.erase(followers.begin());
   const auto after = ranges_.try_emplace(keys.end, range_of(keys.end)).first;
   ranges_.erase(ranges_.upper_bound(keys.begin), after);
   ranges_[keys.begin] = std::move(range);
@@ -86,23 +83,14 @@ Routes::Peer* Routes::learn(std::string_view correction, std::string_view thread
   const std::optional<KeyRange> keys = take_keys(correction);
   if (!keys || correction.empty()) return nullptr;
   Peer& leader = peer_at(correction);
-  learn(*keys, {{&leader, parse_number<uint8_t>(thread)}, places_in(followers), popular_at});
-  return &leader;
-}
-
-std::vector<Routes::Place> Routes::places_in(std::string_view list) {
-  std::vector<Place> places;
-  while (!list.empty()) {
-    const std::string_view url = take_word(list);
-    if (const auto lane = parse_number<uint8_t>(take_word(list))) places.push_back({&peer_at(url), lane});
+  Range range{{&leader, parse_number<uint8_t>(thread)}, {}, popular_at};
+  while (!followers.empty()) {
+    const std::string_view url = take_word(followers);
+    if (const auto lane = parse_number<uint8_t>(take_word(followers)))
+      range.followers.push_back({&peer_at(url), lane});
   }
-  return places;
-}
-
-void Routes::learn_standing(Key key, std::string_view list, Instant now) {
-  Range& range = std::prev(ranges_.upper_bound(key))->second;
-  range.standing = places_in(list);
-  range.standing_at = now;
+  learn(*keys, std::move(range));
+  return &leader;
 }
 
 void Routes::learn_changes(const Place& from, std::string_view list, Instant now) {
@@ -214,8 +202,6 @@ Routes::Lesson Routes::end(const Trip& trip, const Result<HttpResponse>& reply, 
   Peer* const leader =
       learn(header("varde-route"), header("varde-thread"),
             readers.empty() ? header("varde-followers") : readers, readers.empty() ? Instant() : now);
-  if (leader != nullptr && trip.near && !header("varde-standing").empty())
-    learn_standing(*trip.near, header("varde-standing"), now);
   if (leader != nullptr && trip.near) expect_changes(believed, range_of(*trip.near).leader);
   if (trip.expected == nullptr || trip.expected == leader) return {.deposed = take_deposed(now)};
   const bool deposed = served && trip.expected->silent(now);
@@ -270,18 +256,14 @@ Routes::Peer* Routes::way_round_a_firewall(Instant now) {
 
 std::optional<Routes::Place> Routes::choose_follower(Key key, Instant now) {
   const Range& range = range_of(key);
-  const size_t standing = now <= range.standing_at + kReadersLifetime ? range.standing.size() : 0;
-  if (range.followers.empty() && standing == 0) return std::nullopt;
+  if (range.followers.empty()) return std::nullopt;
   const bool popular = now <= range.popular_at + kReadersLifetime;
   boost::container::small_vector<ReaderChoice::Replica, 12> known{known_of(range.leader, now)};
   if (ReaderChoice::has_room(known[0].load) && (!popular || choice_.is_prompt(known[0].delay)))
     return std::nullopt;
   for (const Place& follower : range.followers) known.push_back(known_of(follower, now));
-  for (size_t i = 0; i < standing; ++i) known.push_back(known_of(range.standing[i], now));
   const size_t chosen = choice_.choose({known.data(), known.size()}, popular, random_);
-  if (chosen == 0) return std::nullopt;
-  return chosen <= range.followers.size() ? range.followers[chosen - 1]
-                                          : range.standing[chosen - 1 - range.followers.size()];
+  return chosen == 0 ? std::nullopt : std::optional(range.followers[chosen - 1]);
 }
 
 std::optional<Routes::Hedge> Routes::hedge_for(const Trip& first, Instant now) const {

@@ -121,12 +121,8 @@ class Routes {
     Place leader;
     std::vector<Place> followers;  // The last few that were said to have a replica, the latest last.
     Instant popular_at;
-    std::vector<Place> standing;  // Its standing readers, which are worth asking only while it is popular.
-    Instant standing_at;
   };
   void learn(KeyRange keys, Range range);
-  std::vector<Place> places_in(std::string_view list);
-  void learn_standing(Key key, std::string_view list, Instant now);
   void learn_changes(const Place& from, std::string_view list, Instant now);
   void expect_changes(const Place& before, const Place& after) const;
   [[nodiscard]] Headers headers_for_readers(const Trip& trip, Instant now) const;
