@@ -31,7 +31,13 @@ groups:
         for: 15m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $value }} replicas have not been rebuilt. Start the nodes that are down, or add one."
+          summary: "{{ $value }} replicas are missing or behind. See `varde status`."
+      - alert: VardeLinkBroken
+        expr: max by (job) (varde_links_broken) > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: A link between running nodes loses packets. `varde status` names it.
       - alert: VardeHistoryLarge
         expr: max by (job) (varde_history_bytes > 1e9 and varde_history_bytes > 2 * varde_live_bytes)
         for: 1h

@@ -3,6 +3,7 @@
 
 #include "base/hash.h"
 #include "catalog/catalog.h"
+#include "replication/reach.h"
 
 namespace varde {
 
@@ -28,10 +29,14 @@ struct NodeStatus {
   uint32_t replicas = 0, leaders = 0;  // Of shards. A draining node with no replicas can be removed.
   uint32_t waiting = 0;                // Replicas that do not count towards a majority yet, after a restart.
   uint64_t free_bytes = 0;
-  double load = 0;      // In cores, of the shards that it leads.
-  std::string trouble;  // Why it takes no more work, such as a full disk; empty if it does.
-  std::string warning;  // What it has found wrong with a disk since it started.
-  static constexpr std::tuple kAdded{Added{3, &NodeStatus::warning}};
+  double load = 0;                       // In cores, of the shards that it leads.
+  std::string trouble;                   // Why it takes no more work, such as a full disk; empty if it does.
+  std::string warning;                   // What it has found wrong with a disk since it started.
+  std::vector<BrokenLink> broken_links;  // By the other node.
+  Arrear behind;                         // As its leaders say.
+  uint32_t cut_off = 0;                  // As in Reach.
+  static constexpr std::tuple kAdded{Added{3, &NodeStatus::warning},
+                                     Added{kReachFormat, &NodeStatus::broken_links}};
 };
 
 struct ClusterStatus {

@@ -31,6 +31,8 @@ struct RollCall {
   struct Entry {
     std::vector<GroupId> waiting;
     std::string warning;
+    Reach reach;
+    static constexpr std::tuple kAdded{Added{kReachFormat, &Entry::reach}};
   };
   struct Reply {
     std::map<HostId, Entry> present;
@@ -41,7 +43,7 @@ struct RollCall {
 Task<RollCall::Reply> answer_the_roll(Rpc& rpc) {
   RollCall::Reply reply;
   if (const auto own = co_await rpc.call(rpc.self(), WhatWaits{}, kRollCallTime))
-    reply.present[rpc.self()] = {own->waiting, own->warning};
+    reply.present[rpc.self()] = {own->waiting, own->warning, own->reach};
   co_return reply;
 }
 
@@ -72,7 +74,8 @@ Task<Census> ClusterAdmin::call_the_roll() {
   for (const HostId host : hosts) {
     const auto entry = roll.present.extract(host);
     const RollCall::Entry told = entry ? entry.mapped() : RollCall::Entry{};
-    census.hear(host, {.edition = 1, .waiting = told.waiting, .warning = told.warning}, rpc_.env().now());
+    census.hear(host, {.edition = 1, .waiting = told.waiting, .warning = told.warning, .reach = told.reach},
+                rpc_.env().now());
     if (!entry) census.lose(host);
   }
   co_return census;
@@ -93,8 +96,9 @@ Task<> ClusterAdmin::ask_the_unheard(ClusterStatus& status) {
   for (const auto& [host, entry] : roll.merged.present) {
     const auto id_of = [](const NodeStatus& node) { return node.info.id; };
     NodeStatus& node = *std::ranges::lower_bound(status.nodes, node_of(host), {}, id_of);
-    if (lane_of(host) == 0) node.waiting = 0;  // Some of its hosts may have been counted.
+    if (lane_of(host) == 0) node.waiting = node.cut_off = 0;  // Some of its hosts may have been counted.
     node.waiting += entry.waiting.size();
+    node.cut_off += entry.reach.cut_off;
     if (node.warning.empty()) node.warning = entry.warning;
   }
 }

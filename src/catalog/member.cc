@@ -65,6 +65,7 @@ Status Member::start(ShardKeeper shards) {
     return group ? group->trouble() : std::string();
   });
   catalog_.start(shards_.led, [this](GroupId shard) { return mover_.regrouping(shard); });
+  relief_.emplace(rpc_, *replicas_, catalog_, shards_.led);
   return Done{};
 }
 
@@ -72,6 +73,7 @@ void Member::stop() {
   if (!replicas_) return;
   rpc_.stop();
   files_.keep_all();
+  relief_.reset();
   replicas_.reset();
 }
 

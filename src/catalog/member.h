@@ -2,6 +2,7 @@
 
 #include "catalog/cluster_admin.h"
 #include "catalog/placement/mover.h"
+#include "catalog/placement/relief.h"
 #include "catalog/routing/known_cluster.h"
 
 namespace varde::catalog {
@@ -61,6 +62,7 @@ class Member {
   CatalogClient catalog_;
   ClusterAdmin admin_;
   Mover mover_;
+  std::optional<Relief> relief_;  // From start() until stop().
 };
 
 }  // namespace varde::catalog

@@ -4,6 +4,7 @@
 
 #include "base/rpc/rpc.h"
 #include "catalog/cache/editions.h"
+#include "replication/reach.h"
 
 namespace varde::catalog {
 
@@ -42,8 +43,9 @@ struct Heartbeat {
   HostReport host;
   std::string warning;  // As in Replicas.
   std::optional<ClockReading> clocks;
+  Reach reach;
   static constexpr std::tuple kAdded{Added{2, &Heartbeat::clock}, Added{3, &Heartbeat::warning},
-                                     Added{4, &Heartbeat::clocks}};
+                                     Added{4, &Heartbeat::clocks}, Added{kReachFormat, &Heartbeat::reach}};
 
   struct Reply {
     uint64_t term = 0;  // Names a roll call. When it changes, the host reports every shard again.
@@ -187,6 +189,8 @@ struct WhatWaits {
     std::vector<GroupId> waiting;
     std::string warning;
     Format format = kFirstFormat;  // The newest that its program knows.
+    Reach reach;
+    static constexpr std::tuple kAdded{Added{kReachFormat, &Reply::reach}};
   };
 };
 

@@ -133,6 +133,10 @@ Task<HttpResponse> Host::handle(const HttpRequest& request) {
     co_return with_blank_session(api::problem(Error{Errc::unavailable, catalog.why_no_view()}));
   }
   if (is_check_of("/ready", request)) {
+    if (parts_->member.replicas().is_walled_in()) {
+      co_return with_blank_session(api::problem(Error{
+          Errc::unavailable, "most of this node's links lose large packets: check its network and its MTU"}));
+    }
     if (co_await parts_->readiness.is_in_touch()) co_return all_is_well();
     co_return with_blank_session(api::problem(Error{
         Errc::unavailable, "this node reaches neither the catalogue nor the leaders of most of its shards"}));

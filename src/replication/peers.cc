@@ -14,6 +14,7 @@ constexpr Duration kSilence = 1s, kBriskSilence = 840ms;
 constexpr uint64_t kFewFollowers = 2, kBatchesToAPing = 8;
 constexpr uint32_t kSilentTicks = 3;
 constexpr Duration kLongestUntoldRest = 400ms;
+constexpr double kPercent = 100;
 
 }  // namespace
 
@@ -23,14 +24,19 @@ void Peers::Peer::hear(Instant now) {
   silent = false;
 }
 
-Peers::Peers(Rpc& rpc, Lives& lives, Ceilings& ceilings, Vitals& vitals, Listener listener)
+Peers::Peers(Rpc& rpc, Lives& lives, Ceilings& ceilings, Vitals& vitals, Links& links, Listener listener)
     : rpc_(rpc),
       env_(rpc.env()),
       lives_(lives),
       ceilings_(ceilings),
       vitals_(vitals),
+      links_(links),
       listener_(std::move(listener)) {
   rpc.on<Ping>([this](HostId from, const Ping& ping) { receive(from, ping); });
+  rpc.on<Condition>([this](HostId from, Condition condition) {
+    if (const auto peer = peers_.find(from); peer != peers_.end())
+      peer->second.condition = std::move(condition);
+  });
   rpc.on_closed([this](HostId host) { closed(host); });
 }
 
@@ -57,6 +63,11 @@ void Peers::tick() {
     if (disagrees && peer.disagreeing_ticks % 2 == 0) listener_.disagrees(host);
   }
   suspect_the_silent();
+  // Where one link is broken, the fault may be at this end.
+  const bool doubts_all = !links_.broken().empty();
+  for (const auto& [host, peer] : peers_) {
+    if (doubts_all || !peer.alive) links_.doubt(host);
+  }
   const auto follows = [](const Peer& peer) { return peer.shared && peer.shared->led != 0; };
   const uint64_t followers = std::ranges::count_if(std::views::values(peers_), follows);
   const BatchNumber batches = durable_ - std::exchange(durable_at_tick_, durable_);
@@ -163,6 +174,41 @@ bool Peers::is_short_of_room(HostId peer) const {
   return ping != nullptr && ping->short_of_room;
 }
 
+const Peers::Condition& Peers::condition_of(HostId peer) const {
+  static const Condition kWell;
+  const Ping* ping = last_ping(peer);
+  return ping != nullptr && ping->sent_at == peers_.at(peer).condition.sent_at ? peers_.at(peer).condition
+                                                                               : kWell;
+}
+
+std::optional<double> Peers::load(HostId peer) const {
+  if (rpc_.cluster_format() < kReachFormat || last_ping(peer) == nullptr) return std::nullopt;
+  return condition_of(peer).load / kPercent;
+}
+
+bool Peers::is_sated(HostId peer) const { return condition_of(peer).sated; }
+
+bool Peers::tells_of_a_break(HostId host, HostId to) const {
+  if (host == rpc_.self()) return links_.is_broken(node_of(to));
+  return alive(host) && std::ranges::count(condition_of(host).broken, node_of(to), &BrokenLink::to) > 0;
+}
+
+size_t Peers::obstacles(HostId host, const std::vector<HostId>& voters) const {
+  return std::ranges::count_if(
+      voters, [&](HostId voter) { return tells_of_a_break(host, voter) || tells_of_a_break(voter, host); });
+}
+
+bool Peers::is_walled_in() const {
+  const auto walls = std::ranges::count(links_.broken(), NodeId{0}, &BrokenLink::via);
+  if (walls < 2) return false;
+  std::set<NodeId> sound;
+  for (const auto& [host, peer] : peers_) {
+    if (peer.alive && node_of(host) != node_of(rpc_.self()) && !links_.is_broken(node_of(host)))
+      sound.insert(node_of(host));
+  }
+  return walls > std::ssize(sound);
+}
+
 void Peers::check_for_an_image(HostId from, const Ping& ping) {
   if (node_of(from) == node_of(rpc_.self()) || !lives_.is_newest(from, ping.self.incarnation) ||
       !sightings_.has_gone_back(from, ping, ping.your_nonce == lives_.current().life.nonce))
@@ -231,6 +277,12 @@ void Peers::send_ping(HostId to, const Peer& peer) {
       .your_earlier_life = peer.earlier_life,
       .short_of_room = short_of_room_};
   ping.clocks = rpc_.clock().reading();
+  if (rpc_.cluster_format() >= kReachFormat &&
+      (vitals_.load() > kIdleHost || vitals_.is_sated() || !links_.broken().empty())) {
+    const auto load = static_cast<uint8_t>(vitals_.load() * kPercent);
+    env_.network().send(to,
+                        rpc_.frame_of(Condition{ping.sent_at, load, vitals_.is_sated(), links_.broken()}));
+  }
   ceilings_.add_to(ping, to);
   rpc_.send(to, ping);
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "replication/links.h"
 #include "replication/restart/lives.h"
 #include "replication/restart/sightings.h"
 #include "replication/time/ceilings.h"
@@ -23,7 +24,7 @@ class Peers {
     std::function<void(HostId)> disagrees;  // About which groups it leads for us.
   };
 
-  Peers(Rpc& rpc, Lives& lives, Ceilings& ceilings, Vitals& vitals, Listener listener);
+  Peers(Rpc& rpc, Lives& lives, Ceilings& ceilings, Vitals& vitals, Links& links, Listener listener);
 
   void watch(const std::map<HostId, Shared>& peers);  // Replaces the earlier set.
   void tick();
@@ -39,6 +40,12 @@ class Peers {
   [[nodiscard]] Fitness fitness(HostId peer) const;
   [[nodiscard]] bool has_retired_within(HostId peer, Duration span) const;  // By its last ping.
   [[nodiscard]] bool is_short_of_room(HostId peer) const;
+  [[nodiscard]] std::optional<double> load(HostId peer) const;  // As in Vitals. Nothing if it has not said.
+  [[nodiscard]] bool is_sated(HostId peer) const;               // Likewise.
+  // How many of the voters that host has a broken link to, by the word of either end. It may be this one.
+  [[nodiscard]] size_t obstacles(HostId host, const std::vector<HostId>& voters) const;
+  // Whether most of its links lose packets, and no other host can make up for that.
+  [[nodiscard]] bool is_walled_in() const;
   [[nodiscard]] std::optional<uint64_t> life_of(HostId peer) const;  // The nonce in its last ping.
   [[nodiscard]] bool has_spoken(HostId peer) const;  // It has told this life what it knows of earlier ones.
   [[nodiscard]] bool knows_run(HostId peer) const;   // It has this host's present incarnation on its disk.
@@ -47,6 +54,14 @@ class Peers {
   [[nodiscard]] uint64_t silences() const { return silences_; }  // How often a peer has fallen silent.
 
  private:
+  // It leaves just before a ping, in the same packet, unless the host is idle and all is well.
+  struct Condition {
+    static constexpr Verb kVerb = 203;
+    Duration sent_at{};  // That ping's.
+    uint8_t load = 0;    // In percent.
+    bool sated = false;
+    std::vector<BrokenLink> broken;
+  };
   struct Peer {
     std::optional<Shared> shared;  // Absent if only the peer watches.
     uint32_t silent_ticks = 0, disagreeing_ticks = 0;
@@ -55,6 +70,7 @@ class Peers {
     Instant heard_at, pinged_at;
     std::optional<Ping> ping;  // The latest.
     std::optional<LifeSeen> last_life, earlier_life;
+    Condition condition;
 
     void hear(Instant now);
     [[nodiscard]] bool audible() const { return !closed && !silent; }
@@ -66,6 +82,8 @@ class Peers {
   void send_ping(HostId to, const Peer& peer);
   void beat(HostId to, const Peer& peer);
   [[nodiscard]] const Ping* last_ping(HostId peer) const;
+  [[nodiscard]] const Condition& condition_of(HostId peer) const;
+  [[nodiscard]] bool tells_of_a_break(HostId host, HostId to) const;
   void ping_briskly();
   void suspect_the_silent();
   void update(HostId host, Peer& peer, bool changed = false);
@@ -75,6 +93,7 @@ class Peers {
   Lives& lives_;
   Ceilings& ceilings_;
   Vitals& vitals_;
+  Links& links_;
   Listener listener_;
   Sightings sightings_{env_};
   std::function<void(HostId)> beat_ = [](HostId /*peer*/) {};

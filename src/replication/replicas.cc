@@ -10,6 +10,12 @@ namespace {
 constexpr Duration kRetireLimit = 4s;
 constexpr Duration kRetirePoll = 10ms;
 
+// It has no leader, but a voter refuses it, and another is out of its reach.
+bool is_cut_off(const replica::Hub& hub, const replica::Replica& replica) {
+  return replica.core().spurned() &&
+         !std::ranges::all_of(replica.members().voters, [&](HostId voter) { return hub.peers.alive(voter); });
+}
+
 }  // namespace
 
 Replicas::Replicas(Rpc& rpc, FilePool& files, ReplicaOptions options, Factory factory)
@@ -33,6 +39,7 @@ std::string Replicas::warning() const {
   if (hub_->stats.damaged > 0)
     findings.emplace_back("its disk has returned errors or bad blocks, and may need replacing");
   if (std::string kept = hub_->aside.warning(); !kept.empty()) findings.push_back(std::move(kept));
+  if (std::string lack = hub_->options.node.shortage(); !lack.empty()) findings.push_back(std::move(lack));
   if (!hub_->lone_voters.report().empty())
     findings.push_back("it has heard that " + hub_->lone_voters.report());
   return fmt::to_string(fmt::join(findings, "; "));
@@ -65,9 +72,7 @@ std::vector<GroupId> Replicas::waiting() const {
     const bool unrecorded =
         members.votes(hub_->self) && members.disk_of(hub_->self) != hub_->lives.current().disk;
     const raft::Core& core = replica->core();
-    const bool cut_off = core.spurned() && !std::ranges::all_of(members.voters, [&](HostId voter) {
-                           return hub_->peers.alive(voter);
-                         });
+    const bool cut_off = is_cut_off(*hub_, *replica);
     const bool left_behind =
         core.leader() == kNoHost && hub_->listed_after(id, replica->claim(), core.log().members().version);
     if (!core.sound() || replica->machine() == nullptr || core.wants_snapshot() || unrecorded || cut_off ||
@@ -75,6 +80,29 @@ std::vector<GroupId> Replicas::waiting() const {
       groups.push_back(id);
   }
   return groups;
+}
+
+Reach Replicas::reach() const {
+  if (hub_->rpc.cluster_format() < kReachFormat) return {};
+  Reach reach{hub_->links.broken(), hub_->laggards.behind()};
+  for (const auto& [id, replica] : hub_->replicas())
+    reach.cut_off += replica->core().sound() && is_cut_off(*hub_, *replica) ? 1 : 0;
+  return reach;
+}
+
+bool Replicas::is_walled_in() const { return hub_->peers.is_walled_in(); }
+
+bool Replicas::would_suit(GroupId group, HostId heir) const {
+  const replica::Replica* replica = hub_->find(group);
+  return replica != nullptr && replica->would_suit(heir);
+}
+
+std::optional<double> Replicas::load_of_heir(GroupId group, HostId voter) const {
+  const replica::Replica* replica = hub_->find(group);
+  if (replica == nullptr || !replica->serving() || !replica->core().lag(voter) ||
+      !replica->would_suit(voter) || hub_->peers.fitness(voter) != replica::Fitness::fit)
+    return std::nullopt;
+  return hub_->peers.load(voter);
 }
 
 Quorums& Replicas::quorums() { return hub_->quorums; }

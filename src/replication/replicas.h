@@ -5,6 +5,7 @@
 #include "base/function_ref.h"
 #include "base/rpc/rpc.h"
 #include "replication/group.h"
+#include "replication/reach.h"
 #include "replication/vitals.h"
 
 namespace varde {
@@ -24,6 +25,8 @@ struct NodeRecords {
   std::string growth_mark;              // The name of the file that says so.
   std::function<void()> on_company;     // Once this host's disk has a record of another node.
   std::function<void()> on_first_sync;  // Once what it wrote in its first turn is durable.
+  // What the process is about to run out of, for a person. This one does not block.
+  std::function<std::string()> shortage = [] { return std::string(); };
   // Whether two URLs lead to one address. Only a start calls it.
   std::function<bool(const std::string&, const std::string&)> is_same_place = std::equal_to<>();
 };
@@ -100,6 +103,12 @@ class Replicas {
   // The groups, in order, whose replicas here lack a state, are in doubt, are cut off or outdated without a
   // leader, or whose vote is still another disk's.
   [[nodiscard]] std::vector<GroupId> waiting() const;
+  [[nodiscard]] Reach reach() const;        // Empty until the cluster has kReachFormat.
+  [[nodiscard]] bool is_walled_in() const;  // As in Peers.
+  // False if that voter has lately been short of time, or has more broken links than this host.
+  [[nodiscard]] bool would_suit(GroupId group, HostId heir) const;
+  // Of a voter that could take over a group that this host leads at once, and is willing to. As in Vitals.
+  [[nodiscard]] std::optional<double> load_of_heir(GroupId group, HostId voter) const;
   [[nodiscard]] ReplicaStats stats() const;
   Vitals& vitals();
   Quorums& quorums();

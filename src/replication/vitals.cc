@@ -57,6 +57,14 @@ void Vitals::tick() {
   if (log_writes_.is_stale(now)) log_writes_ = {};
   std::erase_if(round_trips_, [&](const auto& each) { return each.second.is_stale(now); });
   lag_ = std::max(round_trip(), log_writes_.median());
+  std::exchange(next_tick_, Future<Done>(env_)).set(Done{});
+}
+
+void Vitals::note_shedding() {
+  constexpr Duration kFirst = 10s, kLongest = 160s;
+  const Instant now = env_.now();
+  if (!is_sated()) sated_for_ = now < sated_until_ + sated_for_ ? std::min(2 * sated_for_, kLongest) : kFirst;
+  sated_until_ = now + sated_for_;
 }
 
 }  // namespace varde

@@ -5,7 +5,7 @@
 #include <array>
 #include <map>
 
-#include "base/env/env.h"
+#include "base/env/async.h"
 
 namespace varde {
 
@@ -19,6 +19,8 @@ class Vitals {
   void discount(Duration spare_work) { busy_time_ += spare_work; }  // It only filled idle time.
   void note_round_trip(HostId peer, Duration took);
   void note_log_write(Duration took) { log_write_ = std::min(log_write_.value_or(took), took); }
+  void note_shedding();  // It has given leaderships away for want of time.
+  Future<Done> next_tick() { return next_tick_; }
 
   [[nodiscard]] double busy() const { return busy_; }  // The loop's share of the last half second.
   // The same with all else that its processor does: the kernel's work, a tunnel's, and a virtual machine's
@@ -27,6 +29,9 @@ class Vitals {
   // What its network, its disk or a processor that is often taken away adds to a request. It takes about a
   // second to change. Neither one stall counts, nor a few slow peers, nor the queues of a saturated loop.
   [[nodiscard]] Duration lag() const { return lag_; }
+  // It has lately been short of time, and wants no more to lead. Each relapse makes that last longer, since a
+  // slow host looks well once it has no work.
+  [[nodiscard]] bool is_sated() const { return env_.now() < sated_until_; }
 
  private:
   class Recent {
@@ -53,6 +58,9 @@ class Vitals {
   std::map<HostId, Recent> round_trips_;
   std::optional<Duration> log_write_;  // The quickest since the last tick.
   Recent log_writes_;
+  Instant sated_until_;
+  Duration sated_for_{};
+  Future<Done> next_tick_{env_};
 };
 
 }  // namespace varde

@@ -123,7 +123,7 @@ class Day {
       node.for_each_env([&](SimEnv& env) {
         if (options_.trouble == Trouble::network) env.send_delay = 60ms;
         if (options_.trouble == Trouble::disk) env.job_time = 400ms;
-        if (options_.trouble == Trouble::processor) env.processor.speed *= 0.4;
+        if (options_.trouble == Trouble::processor) env.processor.speed /= options_.slowdown;
       });
     }
   }

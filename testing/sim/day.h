@@ -12,7 +12,7 @@ enum class Trouble : uint8_t {
   none,
   network,    // What it sends takes 60 ms longer.
   disk,       // A sync takes up to 400 ms.
-  processor,  // It loses 60% of its speed.
+  processor,  // It is `slowdown` times as slow.
   kill,
   freeze,
   cut,      // From the other nodes, but not from clients.
@@ -34,6 +34,7 @@ struct DayOptions {
   double speed = 1, spread = 0.2;
   Trouble trouble = Trouble::none;
   std::vector<NodeId> troubled{5, 6};
+  double slowdown = 2.5;
   uint32_t trouble_at = 10;
   uint32_t repair_after = 20;
   std::optional<uint32_t> back_at;  // After a kill, a freeze or a cut.

@@ -185,6 +185,7 @@ void add_options(CLI::App& app, DayOptions& day) {
                  "A slow network, disk or processor, or a kill, freeze, cut, restart or surge")
       ->transform(CLI::CheckedTransformer(troubles).description(""));
   app.add_option("--troubled", day.troubled, "The nodes that have it")->delimiter(',');
+  app.add_option("--slowdown", day.slowdown, "Of a slow processor")->check(CLI::Range(1.0, 1000.0));
   app.add_option("--trouble-at", day.trouble_at, "The second in which it begins");
   app.add_option("--repair-after", day.repair_after, "The setting, in seconds")->check(CLI::PositiveNumber);
   app.add_option("--back-at", day.back_at, "The second in which a kill, freeze or cut ends");

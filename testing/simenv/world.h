@@ -63,11 +63,14 @@ class World {
   uint64_t thinning = 1;          // As in Env. Work on files costs as if they were whole.
   bool addresses_needed = false;  // Drop what is sent to a node whose address the sender has not learned.
   void cut(NodeId from, NodeId to) { cuts_.emplace(from, to); }  // One way.
+  // Both ways, it loses each message that would fill a packet, as where the two ends disagree on the MTU.
+  void narrow(NodeId one, NodeId other) { narrow_.insert(std::minmax(one, other)); }
   void isolate(NodeId node);
   // Isolates it behind a firewall that resets its connections, and refuses every new one, on both sides.
   void wall_off(NodeId node);
   void heal() {
     cuts_.clear();
+    narrow_.clear();
     walled_off_.clear();
   }
   // Tells `to` that its connection to `from` has closed.
@@ -96,7 +99,7 @@ class World {
   Random random_;
   Agenda agenda_;
   std::map<HostId, std::unique_ptr<SimEnv>> hosts_;
-  std::set<std::pair<NodeId, NodeId>> cuts_;
+  std::set<std::pair<NodeId, NodeId>> cuts_, narrow_;
   std::set<NodeId> walled_off_;
   std::map<std::pair<HostId, HostId>, Duration> last_arrival_;
   HostId running_ = kNoHost;

@@ -1,7 +1,6 @@
 // `varde node`.
 #include "runtime/node.h"
 
-#include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
 
 #include <boost/algorithm/string/case_conv.hpp>
@@ -21,6 +20,7 @@
 #include "map/geo/projection.h"
 #include "runtime/disk/posix_disk.h"
 #include "runtime/http/download.h"
+#include "runtime/log_queue.h"
 #include "runtime/net/socket.h"
 
 namespace varde {
@@ -68,8 +68,19 @@ std::string as_origin(std::string site) {
   return site;
 }
 
+// Clients may have three quarters of the open files. The rest is for data files and peers.
+int64_t room_for_clients(int64_t file_limit) { return file_limit * 3 / 4; }
+
+std::string shortage_of_files(int64_t limit, int64_t most_clients) {
+  if (open_data_files() <= limit - std::min(most_clients, room_for_clients(limit)) &&
+      open_data_files() <= limit / 2)
+    return "";
+  return fmt::format(
+      "its data takes much of its limit of {} open files: raise that with LimitNOFILE or ulimit", limit);
+}
+
 HttpLimits lane_limits(const NodeOptions& options, const HostConfig& config) {
-  const int64_t room = raise_file_limit() * 3 / 4;  // The rest is for data files and peers.
+  const int64_t room = room_for_clients(raise_file_limit());
   if (room < options.connections) spdlog::info("the limit on open files allows {} client connections", room);
   HttpLimits limits;
   limits.connections = std::max<int64_t>(1, std::min(options.connections, room));
@@ -126,7 +137,7 @@ Result<Service> open_host(Env& env, HostConfig config) {
 Status run(const NodeOptions& options) {
   // Log rotation and closed terminals send it, and systemd would take the death for a clean stop.
   std::ignore = std::signal(SIGHUP, SIG_IGN);
-  spdlog::set_default_logger(spdlog::stderr_logger_mt("varde"));
+  spdlog::set_default_logger(std::make_shared<spdlog::logger>("varde", make_log_queue(STDERR_FILENO)));
   spdlog::set_pattern("%Y-%m-%dT%H:%M:%S.%eZ %l %v", spdlog::pattern_time_type::utc);
   spdlog::set_level(spdlog::level::from_str(options.log_level));
 
@@ -145,6 +156,7 @@ Status run(const NodeOptions& options) {
   const Identity identity = TRY(identify(options, folder, setup, config));
   config.records.cluster = hash64(identity.cluster);
   config.records.precedence = identity.precedence;
+  config.records.shortage = std::bind_front(shortage_of_files, raise_file_limit(), options.connections);
   // Any other node's first disk already knows of others.
   if (identity.seeds.size() == 1 && identity.seeds.front().id == identity.node) {
     const GrowthMark mark(identity);

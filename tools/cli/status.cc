@@ -167,6 +167,60 @@ size_t count_nodes(const std::vector<uint64_t>& replicas) {
   return std::set(replicas.begin(), replicas.end()).size();
 }
 
+// Earlier releases lack some counts.
+uint64_t count_or_zero(Element node, std::string_view field) {
+  uint64_t count = 0;
+  return node[field].get(count) == simdjson::SUCCESS ? count : 0;
+}
+
+// By the two ends, the lower first: the node that passes requests on, or zero.
+using BrokenLinks = std::map<std::pair<uint64_t, uint64_t>, uint64_t>;
+
+BrokenLinks broken_links(const Json& cluster) {
+  BrokenLinks broken;
+  for (const Element node : cluster["nodes"]) {
+    Array links;
+    if (node["brokenLinks"].get(links) != simdjson::SUCCESS) continue;
+    for (const Element link : links) {
+      uint64_t& via = broken[std::minmax({uint64_t(node["id"]), uint64_t(link["to"])})];
+      via = std::max(via, count_or_zero(link, "via"));
+    }
+  }
+  return broken;
+}
+
+std::vector<uint64_t> badly_linked_to(uint64_t node, const BrokenLinks& broken) {
+  std::vector<uint64_t> others;
+  for (const auto& [ends, via] : broken) {
+    if (ends.first == node || ends.second == node) others.push_back(ends.first + ends.second - node);
+  }
+  return others;
+}
+
+void diagnose_links(const Json& cluster, std::vector<std::string>& problems) {
+  const BrokenLinks broken = broken_links(cluster);
+  std::set<uint64_t> blamed;
+  for (const auto& [ends, via] : broken) {
+    const auto [worse, better] =
+        badly_linked_to(ends.first, broken).size() >= badly_linked_to(ends.second, broken).size()
+            ? ends
+            : std::pair(ends.second, ends.first);
+    if (const std::vector<uint64_t> others = badly_linked_to(worse, broken); others.size() > 1) {
+      if (!blamed.insert(worse).second) continue;
+      problems.push_back(
+          fmt::format("Node {} runs, but its links to nodes {} lose all packets, or the large ones. Check "
+                      "its network, its "
+                      "firewall and its MTU. Stop no other node until then.",
+                      worse, some_of(others)));
+    } else {
+      problems.push_back(fmt::format(
+          "Nodes {} and {} run, but the link between them loses all packets, or the large ones. {}Check the "
+          "network, its firewalls and its MTU. Stop no other node until then.",
+          worse, better, via == 0 ? "" : fmt::format("Requests go through node {}. ", via)));
+    }
+  }
+}
+
 void diagnose_nodes(const Json& cluster, std::set<uint64_t>& up, std::vector<std::string>& problems) {
   size_t staying = 0;
   for (const Element node : cluster["nodes"]) staying += bool(node["draining"]) ? 0 : 1;
@@ -174,8 +228,10 @@ void diagnose_nodes(const Json& cluster, std::set<uint64_t>& up, std::vector<std
     return catalogue_trouble(cluster).empty() &&
            (bool(node["draining"]) || staying > Array(cluster["catalogue"]["replicas"]).size());
   };
+  const BrokenLinks broken = broken_links(cluster);
   for (const Element node : cluster["nodes"]) {
     const uint64_t id = node["id"], free = node["freeBytes"];
+    if (!bool(node["up"]) && !badly_linked_to(id, broken).empty()) continue;  // It runs.
     if (const std::string_view why = text_or_empty(node["trouble"]); !bool(node["up"]) && !why.empty()) {
       problems.push_back(fmt::format("Node {} counts as down, since {}. Ask again in a moment.", id, why));
       continue;
@@ -192,6 +248,12 @@ void diagnose_nodes(const Json& cluster, std::set<uint64_t>& up, std::vector<std
       problems.push_back(fmt::format(
           "Node {} has {} replicas that have yet to catch up. Stop no other node until they have.", id,
           waiting));
+    } else if (const uint64_t behind = count_or_zero(node, "behind"); behind > 0) {
+      problems.push_back(
+          fmt::format("Node {} has {} replicas that are behind their leaders, by at least {}. Stop no other "
+                      "node until they "
+                      "have caught up. If they do not, check its network and its disk.",
+                      id, behind, format_bytes(count_or_zero(node, "behindBytes"))));
     }
     if (text_or_empty(node["warning"]).find(replica::kHasSetAside) != std::string_view::npos) {
       problems.push_back(fmt::format(
@@ -223,11 +285,22 @@ std::vector<uint64_t> awaited_nodes(const Json& cluster) {
 
 // For a group with a majority of its nodes up, and no leader.
 std::string why_no_leader(const Json& cluster, const std::vector<uint64_t>& replicas) {
-  std::vector<uint64_t> down, waiting;
+  for (const auto& [ends, via] : broken_links(cluster)) {
+    if (std::ranges::count(replicas, ends.first) > 0 && std::ranges::count(replicas, ends.second) > 0)
+      return fmt::format("Mend the link between nodes {} and {}.", ends.first, ends.second);
+  }
+  std::vector<uint64_t> down, waiting, cut_off;
   for (const Element node : cluster["nodes"]) {
     if (std::ranges::count(replicas, uint64_t(node["id"])) == 0) continue;
     if (!bool(node["up"])) down.push_back(node["id"]);
-    if (uint64_t(node["waiting"]) > 0) waiting.push_back(node["id"]);
+    if (const uint64_t count = node["waiting"]; count > 0)
+      (count > count_or_zero(node, "cutOff") ? waiting : cut_off).push_back(node["id"]);
+  }
+  if (waiting.empty() && !cut_off.empty() && !down.empty()) {
+    return fmt::format(
+        "Node {} does not reach node {}, which may still lead. If that runs, check the network "
+        "between them.",
+        cut_off.front(), down.front());
   }
   if (const std::vector<uint64_t> awaited = awaited_nodes(cluster); !awaited.empty() && !waiting.empty()) {
     return fmt::format(
@@ -288,6 +361,7 @@ void diagnose_old_disks(const Json& cluster, std::vector<std::string>& problems)
 std::vector<std::string> diagnose(const Json& cluster) {
   std::vector<std::string> problems;
   std::set<uint64_t> up;
+  diagnose_links(cluster, problems);
   diagnose_nodes(cluster, up, problems);
   diagnose_catalogue(cluster, up, problems);
   std::vector<uint64_t> stranded, weakened, growing;

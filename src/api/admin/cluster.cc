@@ -142,11 +142,18 @@ Reply get_cluster(Call& call) {
   const std::set<NodeId> awaited = co_await call.admin.awaited_nodes(status);
   const CatalogView& view = call.catalog.view();
   const Box plane = inhabited_plane(view);
+  const auto describe_link = [](const BrokenLink& link) {
+    return JsonText::object({{"to", link.to}, {"via", link.via == 0 ? JsonText() : JsonText(link.via)}});
+  };
   const JsonText nodes = JsonText::array_of(status.nodes, [&](const NodeStatus& node) {
     return describe(node.info, {{"up", node.up},
                                 {"replicas", node.replicas},
                                 {"leaders", node.leaders},
                                 {"waiting", node.waiting},
+                                {"cutOff", node.cut_off},
+                                {"behind", node.behind.replicas},
+                                {"behindBytes", node.behind.bytes},
+                                {"brokenLinks", JsonText::array_of(node.broken_links, describe_link)},
                                 {"awaited", awaited.contains(node.info.id)},
                                 {"freeBytes", node.free_bytes},
                                 {"load", node.load},

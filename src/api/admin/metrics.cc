@@ -21,7 +21,7 @@ Missing missing_replicas(const ClusterStatus& status) {
   for (const NodeStatus& node : status.nodes) {
     if (!node.up) continue;
     up.insert(node.info.id);
-    const uint64_t waiting = std::min<uint64_t>(node.waiting, node.replicas);
+    const uint64_t waiting = std::min(std::max(node.waiting, node.behind.replicas), node.replicas);
     missing = {missing.replicas + waiting, std::max(missing.shards, waiting)};
   }
   uint64_t incomplete = 0;
@@ -91,8 +91,12 @@ Reply get_metrics(Call& call) {
     add("shards_leaderless", sum(status.shards, leaderless), "Shards without a leader.");
     const Missing missing = missing_replicas(status);
     add("replicas_missing", missing.replicas,
-        "Replicas that are down, wait after a restart, or have yet to be made.");
+        "Replicas that are down, wait after a restart, lag by seconds, or have yet to be made.");
     add("shards_underreplicated", missing.shards, "Shards that lack a replica, at least.");
+    add("replicas_behind", sum(status.nodes, [](const NodeStatus& node) { return node.behind.replicas; }),
+        "Voters that lack what was committed seconds ago.");
+    add("links_broken", sum(status.nodes, [](const NodeStatus& node) { return node.broken_links.size(); }),
+        "Links between running nodes that lose all packets or the large ones, once for each end.");
     add("replica_moves", status.moves, "Replicas being moved or rebuilt.");
     add("features", sum(status.shards, &ShardReport::features),
         "Features, once for each shard that has them.");

@@ -76,6 +76,7 @@ void Rpc::receive(HostId from, BytesView message) {
   if (format > cluster_format_) learn_format(format);
   if (format > own_format_ || !handlers_[verb] || (admits_ && !admits_(from, verb))) return;
   clock_.observe(sent_at);
+  if (paths_ != nullptr) paths_->heard(from);
   handlers_[verb](from, decoder.rest());
 }
 
@@ -90,7 +91,32 @@ void Rpc::refuse(HostId from) {
   spdlog::error("node {} is refused: {}", node_of(from), kNeedsEveryNodeUpgraded);
 }
 
+void Rpc::transmit(HostId to, Bytes frame) {
+  constexpr Verb kLastOfReplication = 31;
+  const auto verb = static_cast<Verb>(frame.front());
+  if (paths_ != nullptr && (verb == kReply || verb > kLastOfReplication) && paths_->goes_round(to))
+    return paths_->send_round(to, std::move(frame));
+  env_.network().send(to, std::move(frame));
+}
+
+void Rpc::cancel(HostId peer, uint64_t errand) {
+  if (scope_) send(peer, Cancel{errand});
+}
+
+void Rpc::doubt_link(HostId peer) {
+  if (paths_ != nullptr) paths_->doubt(peer);
+}
+
+void Rpc::doubt_slow_peers() {
+  for (const auto& [id, pending] : pending_) {
+    if (id >= slow_below_) break;
+    doubt_link(pending->to);
+  }
+  slow_below_ = next_call_;
+}
+
 void Rpc::give_up(HostId peer) {
+  if (paths_ != nullptr && paths_->goes_round(peer)) return;
   for (const auto& [id, pending] : pending_) {
     if (pending->to == peer) pending->finish(std::nullopt);
   }

@@ -25,6 +25,16 @@ struct FrameHead {
 
 class Rpc : Network::Receiver {
  public:
+  // Learns who speaks and who does not answer, and may know a way round a broken link.
+  class Paths {
+   public:
+    virtual ~Paths() = default;
+    virtual void heard(HostId from) = 0;
+    virtual void doubt(HostId peer) = 0;
+    [[nodiscard]] virtual bool goes_round(HostId peer) const = 0;
+    virtual void send_round(HostId to, Bytes frame) = 0;
+  };
+
   Rpc(Env& env, HostId self, Format own_format = kFormat);
   ~Rpc() override;
 
@@ -45,8 +55,10 @@ class Rpc : Network::Receiver {
   // One way. A message's BytesView fields are valid only during the handler.
   template <class Message>
   void send(HostId to, const Message& message) {
-    env_.network().send(to, frame_of(message));
+    transmit(to, frame_of(message));
   }
+  // Replication's own messages never go round a broken link, so that leaders move away from it.
+  void transmit(HostId to, Bytes frame);
 
   template <class Message>
   Bytes frame_of(const Message& message) {
@@ -90,9 +102,12 @@ class Rpc : Network::Receiver {
     Bytes frame = start_frame(std::remove_cvref_t<Request>::kVerb);
     encode_to(frame, Call{pending.id, errand});
     encode_to(frame, request);
-    courier ? (*courier)(std::move(frame)) : env_.network().send(to, std::move(frame));
+    courier ? (*courier)(std::move(frame)) : transmit(to, std::move(frame));
     Timer timer(env_);
-    timer.start(timeout, [&] { pending.finish(std::nullopt); });
+    timer.start(timeout, [&] {
+      doubt_link(to);
+      pending.finish(std::nullopt);
+    });
     co_return co_await reply;
   }
 
@@ -116,11 +131,12 @@ class Rpc : Network::Receiver {
 
   void deliver(HostId caller, BytesView frame) { receive(caller, frame); }
   // Asks the peer to stop serving an errand.
-  void cancel(HostId peer, uint64_t errand) {
-    if (scope_) send(peer, Cancel{errand});
-  }
+  void cancel(HostId peer, uint64_t errand);
   // Ends the calls that are waiting for a peer that seems to be dead.
   void give_up(HostId peer);
+  void set_paths(Paths* paths) { paths_ = paths; }
+  void doubt_link(HostId peer);
+  void doubt_slow_peers();  // Those with a call that has waited since this was last called.
   void on_closed(std::function<void(HostId)> handler) { closed_handlers_.push_back(std::move(handler)); }
   // From now on, a message that `admits` refuses is dropped, as if it were lost.
   void screen(std::function<bool(HostId from, Verb verb)> admits) { admits_ = std::move(admits); }
@@ -155,7 +171,7 @@ class Rpc : Network::Receiver {
     encode_to(frame, call.id);
     encode_to(frame, !reply);  // The index into variant<Reply, Error>.
     reply ? encode_to(frame, *reply) : encode_to(frame, reply.error());
-    env_.network().send(to, std::move(frame));
+    transmit(to, std::move(frame));
   }
 
   // The recent calls of one life of one peer. An older call than these counts as lost.
@@ -180,7 +196,8 @@ class Rpc : Network::Receiver {
   std::string why_too_old_;
   std::map<HostId, Instant> complain_at_;  // Of hosts that have been refused since they were last heard.
   // Starts at random, so that a reply to an earlier life matches nothing, and no call looks like its repeat.
-  uint64_t next_call_;
+  uint64_t next_call_, slow_below_ = 0;
+  Paths* paths_ = nullptr;
   std::map<uint64_t, const Pending*> pending_;
   std::map<std::pair<HostId, uint64_t>, Delivered> delivered_;
   std::map<std::pair<HostId, uint64_t>, std::coroutine_handle<>> errands_;  // That are being served.

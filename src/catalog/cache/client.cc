@@ -89,7 +89,7 @@ CatalogClient::CatalogClient(Rpc& rpc, Router& router, Replicas& replicas, const
 }
 
 Task<Result<WhatWaits::Reply>> CatalogClient::answer(WhatWaits /*request*/) {
-  co_return WhatWaits::Reply{waiting(), warning_of(replicas_), node_.release.format};
+  co_return WhatWaits::Reply{waiting(), warning_of(replicas_), node_.release.format, replicas_.reach()};
 }
 
 Task<Status> CatalogClient::answer(Announce announce) {
@@ -289,15 +289,19 @@ Task<> CatalogClient::beat(bool urgent) {
                       .waiting = waiting(),
                       .clock = rpc_.clock().now(),
                       .host = host_,
-                      .warning = warning_of(replicas_)};
+                      .warning = warning_of(replicas_),
+                      .reach = replicas_.reach()};
+  // Placement must see no room here, nor so much load that it would copy shards away.
+  if (replicas_.vitals().is_sated())
+    heartbeat.host.other += std::max(0.0, std::min(cluster_load_.mean + 0.1, kSaturatedHost) - host_.busy);
   if (!editions_.soundness()) heartbeat.trouble = why_no_view();
   const ClockReading clocks = rpc_.clock().reading();
   heartbeat.clocks = clocks;
   heartbeat.shards = reporter_->take_news(state().nodes.size());
   active_ = !heartbeat.shards.empty();
   const bool quiet = !active_ && heartbeat.trouble.empty() && heartbeat.waiting.empty() &&
-                     host_.busy < kIdleHost && host_.lag < kNoticeableLag && clocks.agreed_lead &&
-                     view().history.last_era().fits(clocks.own_lead);
+                     heartbeat.reach == Reach{} && host_.busy < kIdleHost && host_.lag < kNoticeableLag &&
+                     clocks.agreed_lead && view().history.last_era().fits(clocks.own_lead);
   if (quiet && env_.now() + period_ < rest_until_) co_return;
   rest_until_ = quiet ? env_.now() + rest_ : Instant{};
   Scope meanwhile;

@@ -71,6 +71,7 @@ class CatalogClient final : public Catalog {
     const bool only_nodes_count = nodes.size() >= grain::kHostsOfTheBroadest;
     return grain::breadth(only_nodes_count ? nodes.size() : grain::hosts_to_cut_for(nodes));
   }
+  [[nodiscard]] const HostReport& host_report() const { return host_; }
   void report_soon() override;
   void report(const HostReport& host) override;
   Task<Result<Collection>> create_collection(Collection collection, Errand errand) override;

@@ -34,6 +34,21 @@ bool leaps(double& noted, double load, double leap) {
   return true;
 }
 
+void add_reach(std::map<NodeId, NodeStatus>& nodes, NodeId teller, const Reach& reach) {
+  NodeStatus& node = nodes.at(teller);
+  node.cut_off += reach.cut_off;
+  for (const BrokenLink& link : reach.broken) {
+    const auto place = std::ranges::lower_bound(node.broken_links, link.to, {}, &BrokenLink::to);
+    if (place == node.broken_links.end() || place->to != link.to) node.broken_links.insert(place, link);
+  }
+  for (const auto& [id, arrear] : reach.behind) {
+    const auto laggard = nodes.find(id);
+    if (laggard == nodes.end() || !laggard->second.up) continue;
+    laggard->second.behind.replicas += arrear.replicas;
+    laggard->second.behind.bytes += arrear.bytes;
+  }
+}
+
 }  // namespace
 
 void Census::Probation::extend(Instant now) {
@@ -87,6 +102,7 @@ bool Census::hear(HostId host, const Heartbeat& heartbeat, Instant now) {
             .free_bytes = heartbeat.free_bytes,
             .blank = heartbeat.edition == 0,
             .report = heartbeat.host,
+            .reach = heartbeat.reach,
             .probation = record.probation,
             .noted_load = record.noted_load};
   changed |= leaps(record.noted_load, record.report.busy, kLeapOfAHost) && !heartbeat.shards.empty();
@@ -225,6 +241,9 @@ ClusterStatus describe_cluster(const CatalogState& state, const ShardMap& map, c
       if (node.warning.find(warning) == std::string::npos)
         node.warning += (node.warning.empty() ? "" : "; ") + warning;
     }
+  }
+  for (const auto& [host, record] : census.hosts()) {
+    if (record.up && nodes.contains(node_of(host))) add_reach(nodes, node_of(host), record.reach);
   }
   for (ShardInfo& info : map.shards()) {
     const Census::ShardRecord* record = census.shard(info.id);

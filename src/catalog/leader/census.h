@@ -32,6 +32,7 @@ class Census {
     std::vector<GroupId> waiting;  // Sorted.
     bool blank = false;            // It had no catalogue, so it could not tell what it lacks.
     HostReport report;
+    Reach reach;
     Probation probation;
     double noted_load = 0;
   };

@@ -36,7 +36,7 @@ Task<> Mover::carry_out(Move move) {
     regrouping_.erase(mark);
   }
   group = led_group(move.group);
-  if (status && group && move.leader != rpc_.self()) {
+  if (status && group && move.leader != rpc_.self() && replicas_.would_suit(move.group, move.leader)) {
     (void)co_await within(rpc_.env(), kLongestStep, group->hand_over(move.leader), slow);
   }
   const auto entry = under_way_.find(move.group);

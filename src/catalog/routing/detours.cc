@@ -82,7 +82,7 @@ HostId Detours::follower_for(const ShardInfo& shard) {
 
 void Detours::send(const ShardInfo& shard, Bytes frame, Timer& hedge) {
   const HostId follower = follower_for(shard);
-  if (follower == kNoHost) return rpc_.env().network().send(shard.leader, std::move(frame));
+  if (follower == kNoHost) return rpc_.transmit(shard.leader, std::move(frame));
   rpc_.send(follower, ToFollower{shard.id, shard.leader, frame});
   const Duration delay = hedge_delay();
   hedge.start(std::max(delay, kLeastHedgeDelay), [this, delay, follower, leader = shard.leader,

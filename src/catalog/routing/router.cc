@@ -135,6 +135,7 @@ void Router::locate(Key key, Duration gap) {
   if (!is_first && env_.now() - inquiry.at < gap) return;
   if (env_.now() - inquiry.trouble_heard_at > kTroubleLifetime) inquiry.trouble.clear();
   inquiry.at = env_.now();
+  if (suspects(shard.leader)) rpc_.doubt_link(shard.leader);
   std::set<HostId> hosts(shard.replicas.begin(), shard.replicas.end());
   hosts.insert(shard.leader);
   for (const HostId host : hosts) {

@@ -69,7 +69,7 @@ Hub::Hub(Rpc& rpc, FilePool& files, ReplicaOptions options, Replicas::Factory fa
                  ceilings.log();  // With the format, which the record needs.
                  schedule_flush();
                }),
-      peers(rpc, lives, ceilings, vitals,
+      peers(rpc, lives, ceilings, vitals, links,
             {.changed =
                  [this](HostId peer) {
                    overrides.drop_spent_mandates();
@@ -591,12 +591,10 @@ void Hub::tick() {
     Replica* replica = find(id);
     if (replica != nullptr && std::exchange(replica->deferring, false)) replica->slow_tick();
   }
-  if (fitness_ != Fitness::fit) {
-    for (const auto& [id, replica] : replicas_) {
-      if (replica->core().leading() && !budget.must_keep_leading(replica->members())) replica->abdicate();
-    }
-  }
   const bool inquire = ++ticks_ % kTicksPerInquiry == 0;
+  if (ticks_ % (Laggards::kPeriod / Peers::kTick) == 0) laggards.survey(*this);
+  if (ticks_ % (Links::kRound / Peers::kTick) == 0) links.play_round();
+  step_aside();
   if (inquire) {
     for (const auto& [id, replica] : replicas_) replica->consult_directory();
   }
@@ -615,6 +613,18 @@ void Hub::tick() {
     if (replica->core().wants_snapshot()) snapshots.fetch(id);
     if (replica->machine() == nullptr) replica->abdicate();
     if (inquire && replica->core().leader() == kNoHost) replica->inquire();
+  }
+}
+
+void Hub::step_aside() {
+  if (fitness_ == Fitness::fit && links.broken().empty()) return;
+  for (const auto& [id, replica] : replicas_) {
+    if (!replica->core().leading() || budget.must_keep_leading(replica->members())) continue;
+    if (fitness_ == Fitness::fit) {
+      replica->avoid_broken_links();
+    } else {
+      replica->abdicate();
+    }
   }
 }
 

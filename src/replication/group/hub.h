@@ -2,6 +2,7 @@
 
 #include <span>
 
+#include "replication/group/laggards.h"
 #include "replication/group/replica.h"
 #include "replication/group/snapshots.h"
 #include "replication/log/budget.h"
@@ -75,7 +76,9 @@ class Hub {
   Lives lives;
   Ceilings ceilings;
   Bulletin bulletin;
+  Links links{rpc, [this] { peers.ping_all(); }};
   Peers peers;
+  Laggards laggards;
   Quorums quorums{*this};
   LoneVoters lone_voters;
   Custody custody{*this};
@@ -121,6 +124,7 @@ class Hub {
   void tick_groups();
   void tick();
   void survey();
+  void step_aside();
 
   std::vector<FileHandle> recovered_files_;
   std::map<GroupId, BallotRecord> blank_ballots_;

@@ -111,6 +111,21 @@ void Replica::adopt_members(const Membership& members) {
 
 bool Replica::is_out_of_disk() const { return hub_.budget.must_keep_leading(members_); }
 
+size_t Replica::obstacles(HostId voter) const {
+  return hub_.peers.obstacles(voter, core_.log().members().voters);
+}
+
+bool Replica::is_badly_placed() const {
+  return !hub_.links.broken().empty() && std::ranges::any_of(core_.log().members().voters, [&](HostId voter) {
+    return hub_.peers.alive(voter) && hub_.peers.fitness(voter) == Fitness::fit &&
+           obstacles(voter) < obstacles(hub_.self);
+  });
+}
+
+bool Replica::would_suit(HostId heir) const {
+  return !hub_.peers.is_sated(heir) && obstacles(heir) <= obstacles(hub_.self);
+}
+
 Future<Status> Replica::hand_over(HostId to) {
   Future<Status> done(hub_.env);
   if (!serving()) {
@@ -174,15 +189,21 @@ Task<> Replica::prepare_handover() {
   hub_.advance_soon(*this);
 }
 
-bool Replica::abdicate() {
+void Replica::avoid_broken_links() {
+  if (is_badly_placed()) abdicate(obstacles(hub_.self) - 1);
+}
+
+bool Replica::abdicate(size_t most_obstacles) {
   if (!core_.leading()) return false;
-  std::optional<std::pair<uint64_t, HostId>> best;
+  std::optional<std::pair<std::pair<size_t, uint64_t>, HostId>> best;
   for (const HostId voter : core_.log().members().voters) {
     const std::optional<uint64_t> lag = core_.lag(voter);
     if (!lag || hub_.peers.fitness(voter) != Fitness::fit) continue;
+    if (obstacles(voter) > most_obstacles) continue;
     // Among equals, the groups of one host go to different successors.
     const uint64_t tie = Random(id_ ^ static_cast<uint64_t>(voter)).below(kCaughtUpBytes);
-    if (const std::pair rank(*lag + tie, voter); !best || rank < *best) best = rank;
+    if (const std::pair rank(std::pair(obstacles(voter), *lag + tie), voter); !best || rank < *best)
+      best = rank;
   }
   if (!best) return false;
   if (serving()) {

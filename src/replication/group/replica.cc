@@ -208,7 +208,7 @@ void Replica::report_damage(const std::string& what) {
 void Replica::brief_core() {
   // Relief may take a checkpoint of the parent, which waits for the child's first commit.
   core_.set_congested(hub_.budget.congested() && has_committed());
-  core_.set_reluctant(hub_.fitness() != Fitness::fit);
+  core_.set_reluctant(hub_.fitness() != Fitness::fit || is_badly_placed());
   if (core_.is_heir() && hub_.overrides.heir_of(id_) != hub_.self) core_.disinherit();
   weigh_doubt();
 }

@@ -126,7 +126,9 @@ class Replica final : public Group {
   void consult_directory();
 
   // Hands leadership to the fittest follower, if one is fit. False if none is.
-  bool abdicate();
+  bool abdicate(size_t most_obstacles = SIZE_MAX);
+  void avoid_broken_links();
+  [[nodiscard]] bool would_suit(HostId heir) const;  // As in Replicas.
   // Learns of a committed membership. One that excludes this host dismisses the replica.
   void learn(const Membership& roster);
   void inquire();
@@ -249,6 +251,8 @@ class Replica final : public Group {
   void remember_fork(raft::Index index, GroupId child);
 
   // leadership.cc
+  [[nodiscard]] size_t obstacles(HostId voter) const;  // As in Peers.
+  [[nodiscard]] bool is_badly_placed() const;          // A fit voter within its reach has fewer.
   void steer_move(Leading& leading);
   void take_step(Leading& leading, const Membership& next);
   void begin_handover(HostId to, Future<Status> done);

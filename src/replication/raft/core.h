@@ -160,6 +160,8 @@ class Core {
   // How many bytes of the log a sound and reachable follower lacks or has yet to apply; nothing if it is not
   // keeping up.
   [[nodiscard]] std::optional<uint64_t> lag(HostId follower) const;
+  // If a follower lacks that entry: how many bytes it lacks in all, as far as the log still has them.
+  [[nodiscard]] std::optional<uint64_t> arrear(HostId follower, Index index) const;
   // Dropping entries up to here sends no follower for a snapshot that could have done without one.
   [[nodiscard]] Index held_by_those_in_reach() const;
   // A small lag is not enough for a follower that has just restarted: it counts a backlog only up to the

@@ -177,6 +177,13 @@ std::optional<uint64_t> Core::lag(HostId follower) const {
   return log_.bytes(found->held, log_.last().index) + found->backlog_bytes;
 }
 
+std::optional<uint64_t> Core::arrear(HostId follower, Index index) const {
+  const std::vector<Progress>& followers = as_leader().followers;
+  const auto found = std::ranges::find(followers, follower, &Progress::host);
+  if (found == followers.end() || found->held >= index) return std::nullopt;
+  return log_.bytes(std::max(found->held, log_.start().index), log_.last().index);
+}
+
 Index Core::held_by_those_in_reach() const {
   Index held = log_.last().index;
   for (const Progress& each : as_leader().followers) {

@@ -1,0 +1,11 @@
+// Links and processors that half work, one fault at a time. A majority can always talk meanwhile, so every
+// node that says it is ready must serve.
+#pragma once
+
+#include "sim/cluster.h"
+
+namespace varde::sim {
+
+std::vector<check::Violation> play_half_faults(Cluster& cluster, int faults);
+
+}  // namespace varde::sim
