@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 import sqlite3
 import subprocess
 import sys
@@ -117,8 +118,13 @@ class Tablet:
     def assert_equals(self, service: Service, **search: Any) -> None:
         """As GDAL reads it, through its spatial index too."""
 
+        def as_time(value: Json) -> Json:
+            """GDAL spells a time in UTC otherwise."""
+            time = re.fullmatch(r"(\d{4})/(\d\d)/(\d\d) ([\d:]{8})(\.\d{3})?\+00", str(value))
+            return "{}-{}-{}T{}{}Z".format(*time.groups(".000")) if time else value
+
         def plain(feature: Json) -> Json:
-            values = {key: value for key, value in feature["properties"].items() if value is not None}
+            values = {key: as_time(one) for key, one in feature["properties"].items() if one is not None}
             return str(values.pop("varde_id", feature["id"])), (feature["geometry"], values)
 
         with self.layer() as layer:

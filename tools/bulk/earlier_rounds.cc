@@ -6,6 +6,7 @@
 #include "base/numbers.h"
 #include "bulk/content_ids.h"
 #include "bulk/loader.h"
+#include "bulk/prepare.h"
 #include "bulk/repeats.h"
 #include "map/feature/merge.h"
 
@@ -40,7 +41,9 @@ class LiveMap {
     if (present->feature || !has_unknown_id(added)) co_return present->feature.has_value();
     // If that import had --allow-duplicates, the server has made its id.
     const Bytes bare = with_id(added, {}, {});
-    RepeatFinder finder(client_, {}, collection_);
+    const Result<CollectionShape> shape = co_await describe_collection(client_, collection_);
+    if (!shape) co_return shape.error();
+    RepeatFinder finder(client_, {}, collection_, shape->filler);
     finder.add(1, Feature(bare));
     const Result<RepeatFinder::Found> equal = co_await finder.find();
     co_return CO_TRY(equal).has_value();

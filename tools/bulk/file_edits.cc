@@ -453,17 +453,17 @@ Status FileEdits::note_end(Landed at_most, bool finished, std::string_view works
 }
 
 Result<Bytes> merge_edit(BytesView mine, const EditOrigin& origin, const std::optional<Bytes>& theirs,
-                         OnClash on_clash) {
+                         OnClash on_clash, const rules::Filler& filler) {
   const std::optional<Bytes> edited(mine);
   Merged merged{edited, {""}};
   bool is_in_doubt = origin.takes_back || !origin.feature;
   if (theirs && (origin.feature || !origin.perhaps.empty())) {
-    merged = merge_changes(origin.feature, edited, theirs);
+    merged = filler.merge(origin.feature, edited, theirs);
     // The result must be the same whether an earlier edit has landed or not.
     for (const Bytes& earlier : origin.perhaps) {
-      const Bytes if_landed = *merge_changes(earlier, edited, theirs).feature;
-      is_in_doubt |= !same_feature(Feature(if_landed), Feature(*merged.feature));
-      merged.feature = merge_changes(earlier, edited, merged.feature).feature;
+      const Bytes if_landed = *filler.merge(earlier, edited, theirs).feature;
+      is_in_doubt |= !filler.differ_only_in_generated(Feature(if_landed), Feature(*merged.feature));
+      merged.feature = filler.merge(earlier, edited, merged.feature).feature;
     }
   }
   if ((merged.contested.empty() && !is_in_doubt) || on_clash == OnClash::overwrite)

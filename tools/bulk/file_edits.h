@@ -9,6 +9,7 @@
 #include "bulk/piece_edits.h"
 #include "bulk/renumbering.h"
 #include "bulk/untouched.h"
+#include "map/rules/filler.h"
 
 namespace varde {
 
@@ -137,6 +138,6 @@ class FileEdits {
 enum class OnClash : uint8_t { refuse, overwrite };
 // What to store over `theirs`, which is not the edit's origin. A clash is Errc::conflict.
 Result<Bytes> merge_edit(BytesView mine, const EditOrigin& origin, const std::optional<Bytes>& theirs,
-                         OnClash on_clash);
+                         OnClash on_clash, const rules::Filler& filler);
 
 }  // namespace varde

@@ -271,7 +271,7 @@ class Import {
 
   Status check_not_stored(boost::asio::io_context& io, Client& client) {
     if (collection_.client_ids || !options_.resume.empty() || options_.duplicates) return Done{};
-    RepeatFinder finder(client, workspace_, options_.collection);
+    RepeatFinder finder(client, workspace_, options_.collection, collection_.filler);
     if (TRY(block_on(io, finder.is_collection_empty()))) return Done{};
     const auto add_if_new = [&](uint64_t number, Feature feature, BytesView /*text*/) {
       if (is_new(feature) && !(edits_ && edits_->was_added(number))) finder.add(number, feature);
@@ -353,7 +353,8 @@ class Import {
             batch(),
             logbook_->session(),
             edits_ ? &*edits_ : nullptr,
-            options_.overwrite_all};
+            options_.overwrite_all,
+            collection_.filler};
   }
 
   Status load_splits() {

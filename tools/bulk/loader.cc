@@ -219,9 +219,10 @@ Async<Result<Bytes>> Loader::merge_alone(const LoadRecord& record, const EditOri
     const Result<bool> is_settled = co_await never_landed(origin, theirs, client_, collection_);
     if (CO_TRY(is_settled)) origin.perhaps.clear();
   }
-  if (theirs.feature && same_feature(Feature(*theirs.feature), Feature(record.feature)))
+  if (theirs.feature &&
+      mode_.filler.differ_only_in_generated(Feature(*theirs.feature), Feature(record.feature)))
     co_return record.feature;
-  Result<Bytes> merged = merge_edit(record.feature, origin, theirs.feature, mode_.on_clash);
+  Result<Bytes> merged = merge_edit(record.feature, origin, theirs.feature, mode_.on_clash, mode_.filler);
   if (merged) co_return merged;
   co_return fail(Errc::stale, "{} (id {})", merged.error().detail, name_of(Feature(record.feature)));
 }
@@ -243,7 +244,8 @@ Async<Status> Loader::merge_with_present(std::span<const LoadRecord> edits, int 
     }
     if (!merged) {
       if (Status goes_on = on_refusal_(record.number, merged.error()); !goes_on) co_return goes_on;
-    } else if (theirs->feature && same_feature(Feature(*theirs->feature), Feature(*merged))) {
+    } else if (theirs->feature &&
+               mode_.filler.differ_only_in_generated(Feature(*theirs->feature), Feature(*merged))) {
       note_outcome({&record, 1}, Landed::yes);
       on_stored_(1);
     } else {
@@ -338,7 +340,7 @@ Status Loader::store_splits(std::span<const std::vector<LoadRecord>> splits) {
 }
 
 Async<Result<std::vector<LoadRecord>>> Loader::without_stored(std::span<const LoadRecord> batch) {
-  RepeatFinder finder(client_, mode_.workspace, collection_);
+  RepeatFinder finder(client_, mode_.workspace, collection_, mode_.filler);
   for (const LoadRecord& record : batch) {
     if (has_new_id(record)) finder.add(record.number, Feature(record.feature));
   }
@@ -360,7 +362,8 @@ Async<Status> Loader::pass_over(const LoadRecord& record) {
   const std::string id = format_id(record.new_id);
   const Result<EditOrigin> present = co_await read_present(id);
   if (!present) co_return present.error();
-  if (!present->feature || !same_feature(Feature(*present->feature), Feature(record.feature))) {
+  if (!present->feature || !same_feature(Feature(mode_.filler.without_filled(Feature(*present->feature))),
+                                         Feature(mode_.filler.without_filled(Feature(record.feature))))) {
     co_return on_refusal_(
         record.number,
         fail(Errc::exists,

@@ -11,6 +11,7 @@
 #include "base/function_ref.h"
 #include "bulk/file_edits.h"
 #include "client/client.h"
+#include "map/rules/filler.h"
 
 namespace varde {
 
@@ -40,6 +41,7 @@ struct LoadMode {
   std::string session;         // and a token from its beginning.
   FileEdits* edits = nullptr;  // Is told what becomes of each record.
   bool adds_missing = false;   // An upsert with a FeatureId that no feature has is added with that.
+  rules::Filler filler;        // As in CollectionShape.
 };
 
 std::string name_of(Feature feature);  // Its id, as a URL has it.

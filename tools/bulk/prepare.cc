@@ -109,8 +109,17 @@ Async<Result<CollectionShape>> describe_collection(Client& client, std::string n
     return root[member].get(text) == simdjson::SUCCESS ? text : "";
   };
   if (!text_of("closed").empty()) co_return Error{Errc::unprocessable, std::string(text_of("closed"))};
+  std::vector<Filling> fillings;
+  if (simdjson::dom::object generated; root["generated"].get(generated) == simdjson::SUCCESS) {
+    for (const auto one : generated) fillings.push_back({std::string(one.key), rules::kind_named(one.value)});
+  }
+  if (simdjson::dom::element defaults; root["defaults"].get(defaults) == simdjson::SUCCESS) {
+    const Bytes stored = CO_TRY(make_feature({}, simdjson::minify(defaults)));
+    for (const auto& [key, value] : json::members(Feature(stored).properties()))
+      fillings.push_back({json::unquote(key), Filling::Kind::by_default, Bytes(value)});
+  }
   co_return CollectionShape{std::move(name), text_of("ids") == "client",
-                            short_crs_name(text_of("storageCrs"))};
+                            short_crs_name(text_of("storageCrs")), rules::Filler(std::move(fillings))};
 }
 
 Async<Result<CollectionShape>> ensure_collection(Client& client, CollectionShape wanted) {

@@ -4,13 +4,15 @@
 #include <span>
 
 #include "client/client.h"
+#include "map/rules/filler.h"
 
 namespace varde {
 
 struct CollectionShape {
   std::string name;
   bool client_ids = false;
-  std::string crs;  // Such as "EPSG:3067", or empty for longitude and latitude.
+  std::string crs;       // Such as "EPSG:3067", or empty for longitude and latitude.
+  rules::Filler filler;  // To compare and merge by. It lacks what it would need to fill anything in.
 };
 
 // "EPSG:3067" from any of the usual ways to write it, and empty for longitude and latitude. A system of

@@ -25,8 +25,10 @@ std::string within(const Box& box) {
 
 }  // namespace
 
-RepeatFinder::RepeatFinder(Client& client, const std::string& workspace, const std::string& collection)
+RepeatFinder::RepeatFinder(Client& client, const std::string& workspace, const std::string& collection,
+                           const rules::Filler& filler)
     : client_(client),
+      filler_(filler),
       in_workspace_(!workspace.empty()),
       target_(fmt::format("{}/collections/{}/items?track=false&",
                           workspace.empty() ? "" : "/workspaces/" + workspace,
@@ -41,7 +43,7 @@ Async<Result<bool>> RepeatFinder::is_collection_empty() {
 }
 
 void RepeatFinder::add(uint64_t number, Feature feature) {
-  if (!numbers_.emplace(hash64(feature.bytes()), number).second) return;
+  if (!numbers_.emplace(hash64(filler_.without_filled(feature)), number).second) return;
   const size_t before = places_.size();
   const Geometry geometry = feature.geometry();
   for_each_vertex(geometry, [&](const Vertex& vertex) {
@@ -128,7 +130,7 @@ Async<bool> RepeatFinder::search(std::string condition, size_t rows, bool to_the
 RepeatFinder::Found RepeatFinder::equal_in(BytesView rows) {
   while (!rows.empty()) {
     const Feature feature = take_row(rows).first;
-    const auto equal = numbers_.find(hash64(with_id(feature, {}, {})));
+    const auto equal = numbers_.find(hash64(filler_.without_filled(Feature(with_id(feature, {}, {})))));
     if (equal == numbers_.end()) continue;
     if (!all_) return equal->second;
     all_->insert(feature.id());

@@ -6,6 +6,7 @@
 
 #include "api/read/binary.h"
 #include "client/client.h"
+#include "map/rules/filler.h"
 
 namespace varde {
 
@@ -15,7 +16,8 @@ class RepeatFinder {
   using Found = std::optional<uint64_t>;  // The number of a record that has an equal feature.
 
   // `workspace` is empty for the live map.
-  RepeatFinder(Client& client, const std::string& workspace, const std::string& collection);
+  RepeatFinder(Client& client, const std::string& workspace, const std::string& collection,
+               const rules::Filler& filler);
 
   Async<Result<bool>> is_collection_empty();
   void add(uint64_t number, Feature feature);     // It has no id.
@@ -36,6 +38,7 @@ class RepeatFinder {
   void tell_what_is_left();
 
   Client& client_;
+  const rules::Filler& filler_;
   bool in_workspace_;
   std::string target_;
   std::string session_;                                    // Its own, which starts at the present.

@@ -5,6 +5,7 @@
 #include <cmath>
 #include <fstream>
 #include <iostream>
+#include <map>
 #include <set>
 #include <sstream>
 #include <thread>
@@ -24,6 +25,8 @@ struct Options {
   std::string schema_file;
   std::optional<bool> enforce, no_overlap, approval;
   std::optional<std::vector<std::string>> crossers;
+  std::string refer, key, on_delete = "refuse";  // The first is FIELD=COLLECTION.
+  std::vector<std::string> dropped_references;
   std::optional<uint64_t> history_seconds;
   std::vector<std::string> add, add_unique, drop;  // Indexes, each as its fields with commas between.
   bool wait = false;
@@ -139,7 +142,7 @@ Status undelete(const Options& options) {
   }
   fmt::print(stderr, "'{}' is back as '{}'.\n", options.name, options.new_name);
   if (options.new_name != options.name)
-    fmt::print(stderr, "Under another name, it has no rule notCrossedBy.\n");
+    fmt::print(stderr, "Under another name, it has no rule notCrossedBy, and no reference to others.\n");
   return Done{};
 }
 
@@ -154,6 +157,21 @@ Status purge(const Options& options) {
   return Done{};
 }
 
+Result<Bytes> references_body(const Options& options) {
+  std::map<std::string, Bytes> by_field;
+  for (const std::string& field : options.dropped_references) by_field[field] = "null";
+  if (!options.refer.empty()) {
+    const size_t sign = options.refer.rfind('=');
+    if (sign == std::string::npos) return Error{Errc::invalid, "--refer takes FIELD=COLLECTION"};
+    by_field[options.refer.substr(0, sign)] = fmt::format(
+        R"({{"collection":{},"key":{},"onDelete":{}}})", json::quote(options.refer.substr(sign + 1)),
+        options.key.empty() ? "null" : json::quote(options.key), json::quote(options.on_delete));
+  }
+  json::ObjectWriter references;
+  for (const auto& [field, reference] : by_field) references.add({json::quote(field), reference});
+  return references.finish();
+}
+
 Result<Bytes> rules_body(const Options& options) {
   json::ObjectWriter body;
   if (options.enforce) body.add({R"("enforce")", fmt::to_string(*options.enforce)});
@@ -166,6 +184,8 @@ Result<Bytes> rules_body(const Options& options) {
     }
     body.add({R"("notCrossedBy")", fmt::format("[{}]", fmt::join(names, ","))});
   }
+  if (const Bytes references = TRY(references_body(options)); references != "{}")
+    body.add({R"("references")", references});
   if (!options.schema_file.empty()) {
     std::ostringstream text;
     text << std::ifstream(options.schema_file).rdbuf();
@@ -182,8 +202,32 @@ Error print_violations(simdjson::dom::array violations) {
   return {Errc::unprocessable, "the rules were not changed, because features break them"};
 }
 
+// Whether there are any references.
+bool print_field_rules(simdjson::dom::element rules) {
+  simdjson::dom::object fields;
+  if (rules["defaults"].get(fields) == simdjson::SUCCESS) {
+    for (const auto one : fields)
+      fmt::print("A new feature's {} is {} by default.\n", one.key, simdjson::minify(one.value));
+  }
+  if (rules["generated"].get(fields) == simdjson::SUCCESS) {
+    for (const auto one : fields) {
+      const std::string_view kind = one.value;
+      fmt::print("The server fills in {}: its {}.\n", one.key, kind == "modified" ? "time of edit" : kind);
+    }
+  }
+  if (rules["references"].get(fields) != simdjson::SUCCESS) return false;
+  for (const auto one : fields) {
+    fmt::print("The field {} refers to the {} of '{}'. At a deletion there: {}.\n", one.key,
+               one.value["key"].is_string() ? text_or_empty(one.value["key"]) : "id",
+               text_or_empty(one.value["collection"]), text_or_empty(one.value["onDelete"]));
+  }
+  return true;
+}
+
 void print_rules(simdjson::dom::element rules) {
-  if (!rules["enforce"].is_bool()) return fmt::print("No rules are enforced.\n");
+  const bool has_references = print_field_rules(rules);
+  if (!rules["enforce"].is_bool())
+    return fmt::print("No {}rules are enforced.\n", has_references ? "other " : "");
   fmt::print("Features must fit the schema, and be valid geometries.\n");
   if (rules["noOverlap"].get_bool().value()) fmt::print("Polygons must not overlap.\n");
   for (const std::string_view lines : rules["notCrossedBy"])
@@ -192,7 +236,7 @@ void print_rules(simdjson::dom::element rules) {
 
 std::string rules_in(simdjson::simdjson_result<simdjson::dom::element> proposed) {
   std::string text;
-  for (const char* name : {"noOverlap", "notCrossedBy", "indexes"}) {
+  for (const char* name : {"noOverlap", "notCrossedBy", "indexes", "generated", "references"}) {
     if (simdjson::dom::element member; proposed[name].get(member) == simdjson::SUCCESS)
       text += simdjson::minify(member);
   }
@@ -347,6 +391,16 @@ void add_collection_command(CLI::App& app) {
           "--not-crossed-by", [options](const auto& names) { options->crossers = names; },
           "The collections whose lines must keep out of its polygons, or '' for none")
       ->delimiter(',');
+  CLI::Option* refer = command->add_option("--refer", options->refer,
+                                           "FIELD=COLLECTION: the field must name one of its features");
+  command->add_option("--key", options->key, "By this unique field of theirs, and not by its id")
+      ->needs(refer);
+  command->add_option("--on-delete", options->on_delete, "What deleting one does to those that refer to it")
+      ->check(CLI::IsMember({"refuse", "clear", "cascade"}))
+      ->capture_default_str()
+      ->needs(refer);
+  command->add_option("--drop-reference", options->dropped_references, "A field that is to refer to nothing")
+      ->allow_extra_args(false);
   command = add_named("indexes", "Show or change by which fields a collection is searched quickly", indexes);
   for (const auto& [flag, list, help] :
        {std::tuple{"--add", &options->add, "The fields of an index to add, such as street,number"},

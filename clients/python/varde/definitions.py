@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import time
 from collections.abc import Sequence
+from typing import Literal
 from urllib.parse import quote
 
 from .errors import OutcomeUnknown
@@ -59,6 +60,41 @@ class Definitions:
             "notCrossedBy": None if crossers is None else list(crossers),
         }
         self._propose(collection, body)
+
+    def set_schema(self, collection: str, schema: Json) -> None:
+        """Its `default` and `x-varde-generated` are filled in from now on, whether or not it is enforced.
+
+        It raises RuleBroken, changing nothing, if existing features have values that contradict them.
+        """
+        self._propose(collection, {"schema": schema})
+
+    def filled_fields(self, collection: str) -> Json:
+        """The value of each of its "defaults", and the kind of each field that is "generated"."""
+        described = self._transport.send("GET", _path_of(collection)).checked()
+        return {member: described.get(member, {}) for member in ("defaults", "generated")}
+
+    def references(self, collection: str) -> Json:
+        """By field, each with its `collection`, its `onDelete` and perhaps a `key`."""
+        return self._transport.send("GET", _path_of(collection)).checked().get("references", {})
+
+    def set_reference(
+        self,
+        collection: str,
+        field: str,
+        target: str,
+        *,
+        key: str | None = None,
+        on_delete: Literal["refuse", "clear", "cascade"] = "refuse",
+    ) -> None:
+        """The field must be null or name a feature of `target`, by its id or by the unique field `key`.
+
+        It waits until the features have been checked, and raises RuleBroken, changing nothing, for orphans.
+        """
+        reference = {"collection": target, "key": key, "onDelete": on_delete}
+        self._propose(collection, {"references": {field: reference}})
+
+    def drop_reference(self, collection: str, field: str) -> None:
+        self._propose(collection, {"references": {field: None}})
 
     def indexes(self, collection: str) -> list[Json]:
         """Each with its `fields`, whether it is `unique`, its `state` and its `progress`."""

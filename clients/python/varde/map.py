@@ -8,7 +8,7 @@ from json import dumps
 from typing import Any, cast
 from urllib.parse import quote
 
-from .errors import Conflict, OutcomeUnknown, VardeError
+from .errors import Conflict, NotFound, OutcomeUnknown, VardeError
 from .pages import MEDIA_TYPE, VERSION, Page, read_page
 from .routing import key_of
 from .transport import Transport, Tries, back_off, encoded, next_cursor
@@ -370,6 +370,27 @@ class Map(_Reader):
             except Conflict:
                 back_off(attempt)
         return self._attempt(edit)
+
+    def fill(self, collection: str) -> int:
+        """Gives older features the UUIDs and measures that they lack, and returns how many lacked one."""
+        generated = self._transport.send("GET", self._collection(collection)).checked().get("generated", {})
+        fields = [name for name, kind in generated.items() if kind in ("uuid", "length", "area")]
+        if not fields:
+            return 0
+        lacking = " OR ".join('"{}" IS NULL'.format(name.replace('"', '""')) for name in fields)
+
+        def touch(ids: list[FeatureId]) -> int:
+            transaction = self.begin()
+            for id in ids:
+                transaction.update(collection, id)
+            try:
+                transaction.commit()
+            except NotFound:  # One has been deleted meanwhile.
+                return 0 if len(ids) == 1 else touch(ids[::2]) + touch(ids[1::2])
+            return len(ids)
+
+        pages = self.pages(collection, filter=lacking, properties=fields, track=False, page_size=1000)
+        return sum(touch([feature.id for feature in page]) for page in pages if page)
 
     def _attempt(self, edit: Callable[[Transaction], object]) -> Commit:
         transaction = self.begin()

@@ -269,10 +269,10 @@ Reply list_collections(Call& call) {
 
 Reply create_collection(Call& call) {
   JsonParser parser;
-  const JsonObject body = CO_TRY(
-      JsonObject::parse(parser, call.request.body,
-                        {"id", "ids", "storageCrs", "title", "description", "schema", "enforce", "noOverlap",
-                         "notCrossedBy", "historySeconds", "requireApproval", "tiles", "indexes"}));
+  const JsonObject body = CO_TRY(JsonObject::parse(
+      parser, call.request.body,
+      {"id", "ids", "storageCrs", "title", "description", "schema", "enforce", "noOverlap", "notCrossedBy",
+       "historySeconds", "requireApproval", "tiles", "indexes", "references"}));
   Collection wanted = CO_TRY(parse_collection(body));
   CO_TRY(require_role(call.session, Account::Role::editor, wanted.name));
   // Even without a key it must tell this collection from one that a restore has lost, and that had its
@@ -306,7 +306,7 @@ Reply patch_collection(Call& call) {
   const Result<JsonObject> body = JsonObject::parse(
       parser, call.request.body,
       {"title", "description", "schema", "enforce", "noOverlap", "notCrossedBy", "historySeconds",
-       "requireApproval", "tiles", "indexes", "addIndexes", "dropIndexes", "storageCrs"});
+       "requireApproval", "tiles", "indexes", "addIndexes", "dropIndexes", "storageCrs", "references"});
   std::optional<CollectionId> id;
   if (call.earlier) id = static_cast<CollectionId>(parse_hex(call.earlier->note).value_or(0));
   for (;;) {

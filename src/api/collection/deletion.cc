@@ -35,7 +35,7 @@ Reply delete_collection(Call& call) {
                                                                    call.errand(deadline));
     if (deleted.is(Errc::unprocessable) && !has_role(call.session, Account::Role::reader))
       co_return Error{Errc::unprocessable,
-                      "another collection's rule notCrossedBy names it: remove that first"};
+                      "another collection's rule notCrossedBy, or a reference, names it: remove that first"};
     if (!deleted.is(Errc::stale)) CO_TRY(deleted);  // Or another request has just done it.
     recorded = bool(deleted);
   }

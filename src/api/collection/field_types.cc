@@ -37,6 +37,9 @@ Bytes write(const Type* type, BytesView declared, size_t place) {
         member.key == R"("type")" || member.key == R"("format")" || member.key == R"("items")";
     if (type == nullptr || !of_type) definition.add(member);
   }
+  if (json::find(declared, R"("x-varde-generated")").starts_with('"') &&
+      json::find(declared, R"("readOnly")").empty())
+    definition.add({R"("readOnly")", "true"});
   if (json::find(declared, kPlace).empty()) definition.add({kPlace, std::to_string(place)});
   return definition.finish();
 }

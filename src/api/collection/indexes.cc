@@ -68,6 +68,11 @@ Result<std::vector<Index>> amended_indexes(const JsonObject& body, std::vector<I
   return indexes;
 }
 
+Result<bool> drops_index(const JsonObject& body, const std::vector<std::string>& fields) {
+  return std::ranges::count(TRY(indexes_in(body, "dropIndexes")).value_or(std::vector<Index>()), fields,
+                            &Index::fields) > 0;
+}
+
 JsonText describe_indexes(const std::vector<Index>& indexes) {
   if (indexes.empty()) return {};
   return JsonText::array_of(indexes, [](const Index& index) { return JsonText::object(members_of(index)); });

@@ -1,6 +1,7 @@
 #include "api/collection/rules.h"
 
 #include "api/access.h"
+#include "api/collection/field_rules.h"
 #include "api/collection/indexes.h"
 #include "api/routes.h"
 #include "coordinator/backup/manifest.h"
@@ -23,8 +24,11 @@ Violations as_shown_to(const Session& session, Violations violations) {
     if (!session.may_read(violation.feature.collection)) std::swap(violation.feature, *violation.other);
     if (session.may_read(violation.other->collection)) continue;
     violation.other.reset();
-    violation.detail =
-        varde::describe(violation.feature) + ": its geometry meets a feature that you may not read";
+    const bool refers = violation.rule == Violation::Rule::reference;
+    if (refers) violation.field.clear();
+    violation.detail = varde::describe(violation.feature) +
+                       (refers ? ": a reference ties it to" : ": its geometry meets") +
+                       " a feature that you may not read";
   }
   std::erase_if(violations, [&](const Violation& one) { return !session.may_read(one.feature.collection); });
   return violations;
@@ -45,16 +49,18 @@ JsonText list_of(const Call& call, const Violations& violations) {
   });
 }
 
-std::vector<JsonText::Member> describe(const Call& call, const Rules& rules) {
+std::vector<JsonText::Member> describe(const Call& call, const Collection& collection, const Rules& rules) {
   const auto name_of = [&](CollectionId id) {
     const Collection* lines = call.catalog.view().collection_with(id);
     return lines != nullptr && call.session.may_read(lines->name) ? JsonText(lines->name) : JsonText();
   };
-  if (rules.only_indexes) return {{"indexes", describe_indexes(rules.indexes)}};
-  return {{"indexes", describe_indexes(rules.indexes)},
-          {"enforce", true},
-          {"noOverlap", rules.no_overlap},
-          {"notCrossedBy", JsonText::array_of(rules.not_crossed_by, name_of)}};
+  std::vector<JsonText::Member> members = describe_field_rules(call, collection, rules);
+  members.emplace(members.begin(), "indexes", describe_indexes(rules.indexes));
+  if (rules.only_indexes) return members;
+  members.insert(members.end(), {{"enforce", true},
+                                 {"noOverlap", rules.no_overlap},
+                                 {"notCrossedBy", JsonText::array_of(rules.not_crossed_by, name_of)}});
+  return members;
 }
 
 // Those that stand, or will unless the features are against them.
@@ -90,14 +96,17 @@ Result<std::set<CollectionId>> find_crossers(const Call& call, const std::vector
 Task<Result<std::optional<Rules>>> wanted_rules(Call& call, const JsonObject& body,
                                                 const Collection& collection, Description description) {
   std::optional<Rules> latest = latest_rules(collection);
-  const std::vector<Index> indexes = CO_TRY(amended_indexes(body, latest.value_or(Rules{}).indexes));
+  const Rules known = latest.value_or(Rules{});
+  const std::vector<Index> indexes = CO_TRY(amended_indexes(body, known.indexes));
   if (latest && latest->only_indexes) latest.reset();
   const auto no_overlap = CO_TRY(body.find<bool>("noOverlap"));
   const auto crossers = CO_TRY(body.find<std::vector<std::string>>("notCrossedBy"));
   if (!CO_TRY(body.find<bool>("enforce")).value_or(latest.has_value())) {
     if (no_overlap == true || (crossers && !crossers->empty()))
       co_return Error{Errc::unprocessable, R"("noOverlap" and "notCrossedBy" need "enforce": true)"};
-    co_return indexes.empty() ? std::nullopt : std::optional(Rules{.indexes = indexes, .only_indexes = true});
+    Rules rest{.indexes = indexes, .only_indexes = true};
+    CO_TRY(co_await amend_field_rules(call, body, collection, description, known, rest));
+    co_return rest == Rules{.only_indexes = true} ? std::nullopt : std::optional(std::move(rest));
   }
   Rules rules = latest.value_or(Rules{});
   rules.indexes = indexes;
@@ -115,6 +124,7 @@ Task<Result<std::optional<Rules>>> wanted_rules(Call& call, const JsonObject& bo
   if (crossers)
     rules.not_crossed_by =
         CO_TRY(co_await look_up(call, [&] { return find_crossers(call, *crossers, collection); }));
+  CO_TRY(co_await amend_field_rules(call, body, collection, description, known, rules));
   co_return rules;
 }
 
@@ -123,7 +133,8 @@ bool may_loosen(const std::optional<Rules>& wanted, const Rules& known) {
   const auto is_given_up = [&](const Index& index) {
     return index.unique && (!wanted || std::ranges::count(wanted->indexes, index) == 0);
   };
-  if (std::ranges::any_of(known.indexes, is_given_up)) return true;
+  if (std::ranges::any_of(known.indexes, is_given_up) || ends_field_rules(wanted.value_or(Rules{}), known))
+    return true;
   if (known.only_indexes) return false;
   return !wanted || wanted->only_indexes || wanted->properties != known.properties ||
          wanted->keywords != known.keywords || (known.no_overlap && !wanted->no_overlap) ||
@@ -148,9 +159,9 @@ Task<> withdraw(Call& call, Collection collection, Instant deadline) {
 
 std::vector<JsonText::Member> describe_rules(const Call& call, const Collection& collection) {
   std::vector<JsonText::Member> members;
-  if (collection.rules) members = describe(call, *collection.rules);
+  if (collection.rules) members = describe(call, collection, *collection.rules);
   if (const std::optional<Proposal>& proposal = collection.proposal) {
-    std::vector<JsonText::Member> proposed = describe(call, proposal->rules);
+    std::vector<JsonText::Member> proposed = describe(call, collection, proposal->rules);
     proposed.emplace_back("state", proposal->pending() ? "checking" : "refused");
     if (!proposal->pending()) proposed.emplace_back("violations", list_of(call, proposal->violations));
     members.emplace_back("proposedRules", JsonText::object(proposed));
@@ -172,13 +183,13 @@ Reply list_violations(Call& call) {
 }
 
 Task<Status> add_rules(Call& call, const JsonObject& body, Collection& wanted) {
-  if (CO_TRY(body.find<JsonElement>("notCrossedBy")))
+  if (CO_TRY(body.find<JsonElement>("notCrossedBy")) || CO_TRY(body.find<JsonElement>("references")))
     CO_TRY(harmless(co_await call.catalog.refresh(call.deadline())));
   wanted.rules = CO_TRY(co_await wanted_rules(call, body, wanted, Description::of(wanted)));
-  // The writers of the lines must first hear of it.
-  if (wanted.rules && !wanted.rules->not_crossed_by.empty()) {
+  // The writers of the other collections must first hear of it.
+  if (wanted.rules && !wanted.rules->others().empty()) {
     wanted.proposal = proposal_of(call, *wanted.rules);
-    wanted.rules->not_crossed_by.clear();
+    wanted.rules->forget_others();
   }
   co_return Done{};
 }
@@ -193,6 +204,7 @@ Task<Result<Asked>> change_rules(Call& call, const JsonObject& body, Collection&
                                  Description description, Instant deadline) {
   const bool is_asked = CO_TRY(body.find<bool>("enforce")) || CO_TRY(body.find<bool>("noOverlap")) ||
                         CO_TRY(body.find<JsonElement>("notCrossedBy")) ||
+                        CO_TRY(body.find<JsonElement>("references")) ||
                         CO_TRY(body.find<JsonElement>("schema")) || concerns_indexes(body);
   if (!is_asked) co_return Asked{};
   const std::optional<Rules> rules = CO_TRY(co_await wanted_rules(call, body, collection, description));
@@ -271,7 +283,8 @@ bool has_sound_rules(const Collection& collection) {
            rules::Schema::compile(rules.properties, rules.keywords);
   };
   const auto binds = [&](const Rules* rules) {
-    return is_sound(*rules) && rules->not_crossed_by.size() <= kMostCrossers && check_indexes(rules->indexes);
+    return is_sound(*rules) && rules->not_crossed_by.size() <= kMostCrossers &&
+           check_indexes(rules->indexes) && has_sound_field_rules(*rules);
   };
   return std::ranges::all_of(collection.binding_rules(), binds) &&
          (!collection.proposal || are_sound(collection.proposal->violations));

@@ -154,7 +154,8 @@ class Families {
         const Feature present(*step.theirs), piece(*one.mine);
         for (const std::string& name : changed_fields(present, piece).properties) {
           charge(1us);
-          if (!same_field(present, piece, name)) contested.insert(pointer_to_property(name));
+          if (!same_field(present, piece, name) && !step.edit.filler->generated().properties.contains(name))
+            contested.insert(pointer_to_property(name));
         }
       }
     }
@@ -169,7 +170,7 @@ class Families {
         head = std::min(head.value_or(place->second), place->second);
     }
     if (!head) co_return;
-    FamilyMerge merge = co_await merge_without_stalling(call_.env, family);
+    FamilyMerge merge = co_await merge_without_stalling(call_.env, family, steps_[*head].edit.filler);
     std::set<std::string> contested = merge.contested();
     doubt_unknown_bases(collection, *family, contested);
     const std::string name = steps_[*head].edit.collection;

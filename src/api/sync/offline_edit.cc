@@ -67,10 +67,10 @@ Result<OfflineEdit> parse_sides(const JsonObject& object, OfflineEdit edit) {
 }  // namespace
 
 Merged OfflineEdit::laid_over(const std::optional<Bytes>& theirs) const {
-  if (!base) return merge_changes(base, mine, theirs);
+  if (!base) return filler->merge(base, mine, theirs);
   if (!theirs) return mine ? Merged{std::nullopt, {""}} : Merged{};
   const auto [before, after] = sides_beside(Feature(*theirs));
-  return merge_changes(before, after, theirs);
+  return filler->merge(before, after, theirs);
 }
 
 std::pair<Bytes, std::optional<Bytes>> OfflineEdit::sides_beside(Feature present) const {

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "api/collection/dataset.h"
-#include "map/feature/merge.h"
+#include "map/rules/filler.h"
 
 namespace varde::api {
 
@@ -16,7 +16,8 @@ struct OfflineEdit {
   std::optional<Timestamp> since;            // Without an ETag: a time at which the map had its base.
   // The base and `mine` with all their parts, if the client has sent them so.
   std::optional<std::pair<Bytes, std::optional<Bytes>>> whole;
-  std::optional<std::vector<Bytes>> sources;  // As in Stated.
+  std::optional<std::vector<Bytes>> sources;    // As in Stated.
+  std::shared_ptr<const rules::Filler> filler;  // Of its collection, once that has been found.
 
   [[nodiscard]] size_t bytes() const {
     return (base ? base->size() : 0) + (mine ? mine->size() : 0) + (whole ? 2 * whole->first.size() : 0);

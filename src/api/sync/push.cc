@@ -101,11 +101,15 @@ class Push {
   }
 
   Task<Status> name_features() {
-    for (const Step& step : steps_) {
+    std::map<CollectionId, SharedFiller> fillers;
+    for (Step& step : steps_) {
       if (meter_.spent()) co_await meter_.refill();
       charge(1us);
       const auto find = [&] { return find_synced_dataset(call_, step.edit.collection); };
       const Dataset dataset = CO_TRY(co_await look_up(call_, find));
+      SharedFiller& filler = fillers[dataset.id];
+      if (!filler) filler = filler_of(CO_TRY(find_collection(call_, dataset.id)));
+      step.edit.filler = filler;
       names_.emplace_back(dataset.id, dataset.feature_id(name_of_client_id(step.edit.id)));
     }
     co_return Done{};

@@ -4,6 +4,7 @@
 #include "api/collection/rules.h"
 #include "api/http/json_stream.h"
 #include "api/read/ties.h"
+#include "coordinator/rules/completion.h"
 #include "map/feature/geojson.h"
 #include "map/feature/merge.h"
 
@@ -46,8 +47,9 @@ Result<JsonText> describe(const Conflict& conflict, const Collection& collection
   const Conversion conversion = TRY(Conversion::between(Dataset::of(collection).storage.as_stored(), crs));
   Merged merged;
   if (shown == Features::all) {
-    merged = conflict.pieces.empty() ? merge_changes(conflict.base, conflict.mine, conflict.theirs)
-                                     : Merged{conflict.pieces[0].merged, conflict.pieces[0].contested};
+    merged = conflict.pieces.empty()
+                 ? filler_of(collection)->merge(conflict.base, conflict.mine, conflict.theirs)
+                 : Merged{conflict.pieces[0].merged, conflict.pieces[0].contested};
     members.emplace_back("contested", merged.contested);
   }
   TRY(add_versions(members, {{"base", &conflict.base}, {"mine", &conflict.mine}}, conversion));

@@ -51,7 +51,7 @@ Task<Status> StagedWrites::add_to(Plan& plan) {
     ++setbacks_;
     staging_->revise();
     CO_TRY(co_await rewriter_.run_again({ReadTime::exactly(read_at_)}, changed, take));
-    CO_TRY(co_await stage_ties());
+    CO_TRY(co_await (rewriter_.is_outdated() ? stage_all() : stage_ties()));
   }
   plan.landing = Landing{staging_->space(), read_at_};
   // Or else any collection's new definition would refuse it, and its hold would keep others waiting

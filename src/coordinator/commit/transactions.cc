@@ -73,8 +73,13 @@ class ShortTransaction {
     };
     Inspection& inspection = rewriter_.inspection();
     Result<Timestamp> at = co_await commit();
-    while (at.is(Errc::unprocessable) && !inspection.violations().empty()) {
-      const Result<bool> outdated = co_await inspection.is_outdated(deadline_);
+    for (Violations last; at.is(Errc::unprocessable) && !inspection.violations().empty();) {
+      // A rival may have taken a UUID, or have referred to what is deleted, between a search and the check.
+      const bool may_pass = rewriter_.has_searched() && transaction_.workspace == kLiveMap &&
+                            std::exchange(last, inspection.violations()) != inspection.violations();
+      Result<bool> outdated = true;
+      if (!may_pass) outdated = co_await inspection.is_outdated(deadline_);
+      if (may_pass && context_.env.now() >= deadline_) outdated = too_slow_to_commit();
       if (!outdated) at = outdated.error();
       if (outdated && !*outdated) outcome_.refused = Conflicts{.violations = inspection.violations()};
       if (!outdated || !*outdated) break;
@@ -411,6 +416,8 @@ class ShortTransaction {
 
     Plan plan{.author = session_.user, .credits = {.batch = session_.batch}};
     Status added = co_await add_writes(plan);
+    if (added && rewriter_.has_searched() && guard.guards_any())
+      CO_TRY(co_await guard.check_direct_writes(rewriter_.collections()));
     const bool has_neighbours = added && rewriter_.inspection().has_neighbours();
     if (has_neighbours) added = co_await check_neighbours(plan);
     // If the client had seen the feature that is now missing, taken or in the way, the cause is a conflict.
@@ -478,19 +485,21 @@ class ShortTransaction {
     staged_edition_ = draft.record.edition;
     const auto write = [&](std::vector<Rewrite> rewrites) -> Task<Status> {
       for (Rewrite& feature : rewrites) {
-        const Authorship authorship(draft.record, session_.user, feature.was, feature.image);
+        const Authorship authorship(draft.record, session_.user, feature.was, feature.image,
+                                    feature.filler.get());
         if (const Status spares = authorship.check_spares_colleagues();
             !spares && !feature.deliberate && !CO_TRY(co_await has_receipt_for(feature)))
           co_return fail(Errc::stale, "write {}: {}", feature.write, spares.error().detail);
         // Then any change to the feature clashes, as after a replacement.
         if (feature.conditional && transaction_.conditions.tracked) feature.fields = {.all = true};
         draft.write(feature.key, feature.was, feature.was.base, std::move(feature.image), feature.fields,
-                    feature.new_id, authorship.writers());
+                    feature.new_id, authorship.writers(), generated_in(feature.filler.get(), feature.fields));
       }
       co_return co_await draft.unload(context_, committer_, deadline_);
     };
     const std::map<CollectionId, uint8_t> reshapings = draft.record.reshapings;
-    CO_TRY(co_await rewriter_.run(draft.view(), write, /*follows_cuts=*/!reshapings.empty()));
+    const auto find_heirs = [&] { return heirs_after(reader_, draft, rewriter_.cuts(), reshapings); };
+    CO_TRY(co_await rewriter_.run(draft.view(), write, /*follows_cuts=*/!reshapings.empty(), find_heirs));
     if (rewriter_.cuts().is_watching()) {
       CO_TRY(co_await tie_writes(reader_, draft, rewriter_.cuts(), reshapings));
       CO_TRY(co_await draft.unload(context_, committer_, deadline_));

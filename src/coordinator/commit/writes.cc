@@ -164,7 +164,7 @@ Task<std::array<uint64_t, 2>> fingerprint(Env& env, const Transaction& transacti
 }
 
 Task<std::vector<FeatureId>> Rewriter::identify(uint64_t seed) {
-  Random tags(seed);
+  Random tags(seed_ = seed);
   std::vector<FeatureId> ids;
   ids.reserve(transaction_.size());
   steps_.reserve(transaction_.size());
@@ -177,6 +177,7 @@ Task<std::vector<FeatureId>> Rewriter::identify(uint64_t seed) {
     ids.push_back(write.id ? *write.id : FeatureId{home_of(write).value_or(off_map_key(tag)), tag});
     steps_.push_back({{write.collection, ids.back()}, index, !write.id});
     cuts_.foresee(write, ids.back(), index);
+    if (write.op == Write::Op::erase) deleted_in_.insert(write.collection);
     if (write.converted.geometry && !write.id) converted_inserts_.push_back(index);
     if (write.converted.geometry)
       showings_.try_emplace(write.collection, write.converted.geometry->showing());
@@ -204,13 +205,22 @@ Task<std::vector<GridBox>> Rewriter::homes() {
   co_return homes;
 }
 
-Task<Status> Rewriter::run(View view, Take take, bool follows_cuts) {
+void Rewriter::restart(bool follows_cuts) {
   cuts_.restart(context_.catalog.format(), follows_cuts);
   shown_.clear();
   inspection_.restart();
   for (const auto& [collection, showing] : showings_)
     shown_[collection] = std::make_shared<ShownVertices>(showing);
-  return run(view, steps_, take);
+}
+
+Task<Status> Rewriter::run(View view, Take take, bool follows_cuts, std::optional<FindHeirs> find_heirs) {
+  restart(follows_cuts);
+  if (std::exchange(consequences_, nullptr))
+    std::erase_if(steps_, [](const Step& step) { return step.write == kConsequence; });
+  has_other_consequences_ = false;
+  uuids_ = {};
+  if (!inspection_.is_needed()) return run(view, steps_, take);
+  return run_under_rules(view, take, follows_cuts, find_heirs);
 }
 
 Task<Status> Rewriter::run_again(View view, std::span<const FeatureKey> features, Take take) {
@@ -255,6 +265,7 @@ Task<Status> Rewriter::run(View view, Steps steps, Take take) {
 }
 
 bool Rewriter::is_outdated() const {
+  if (has_other_consequences_) return true;
   const Definitions& definitions = context_.catalog.view().definitions;
   const auto collection_of = [](const Step& step) { return step.key.collection; };
   for (auto step = steps_.begin(); step != steps_.end();
@@ -273,7 +284,11 @@ Task<Status> Rewriter::check_rights(const Rewrite& one) {
   const Status allowed = co_await check_write(context_.env, context_.catalog, session_, one.key.collection,
                                               before, after, one.new_id);
   if (!allowed.is(Errc::forbidden)) co_return allowed;
-  failure_ = {one.write, fail(Errc::forbidden, "write {}: {}", one.write, allowed.error().detail)};
+  const bool follows = consequences_ && consequences_->all().contains(one.key);
+  failure_ = {one.write,
+              fail(Errc::forbidden, "write {}: {}", one.write,
+                   follows ? "the deletion would change a feature that refers to it, which you may not write"
+                           : allowed.error().detail)};
   co_return Done{};
 }
 
@@ -352,7 +367,12 @@ Task<Status> Rewriter::rewrite(Steps batch, std::vector<Lookup> found, Take take
     state.new_id = batch.front().new_id;
     if (!state.new_id) CO_TRY(start_from(std::move(*lookup++), state));
     if (transaction_.workspace == kLiveMap) state.fields.all = true;
+    if (consequences_ && !consequences_->hold_for(key, state.was)) has_other_consequences_ = true;
     for (; !batch.empty() && batch.front().key == key; batch = batch.subspan(1)) {
+      if (batch.front().write == kConsequence) {
+        if (!failure_) follow_deletion(state);
+        continue;
+      }
       const uint32_t index = state.write = batch.front().write;
       if (failure_ && failure_->first < index) continue;
       if (meter_.spent()) CO_TRY(co_await pace());
@@ -372,9 +392,18 @@ Task<Status> Rewriter::rewrite(Steps batch, std::vector<Lookup> found, Take take
       done.clear();
       continue;
     }
+    if (inspection_.is_needed()) {
+      const std::shared_ptr<const Ruling> ruling =
+          context_.rule_book.of(context_.catalog.view(), key.collection);
+      if (ruling) state.filler = ruling->filler;
+    }
     if (cuts_.is_watching()) {
-      cuts_.note(key, state.was, state.image, state.deliberate);
+      note_cut(state);
       CO_TRY(co_await session_.hold(Session::Need::pieces, cuts_.bytes(), deadline_));
+    }
+    if (state.filler && state.image) {
+      CO_TRY(co_await pace());
+      CO_TRY(co_await complete(state));
     }
     bytes += state.image ? state.image->size() : 0;
     if (batch.empty() || done.size() == kRewritesAtOnce || bytes > kBytesAtOnce) {

@@ -4,6 +4,8 @@
 #include "base/env/meter.h"
 #include "base/hash.h"
 #include "coordinator/pieces/cuts.h"
+#include "coordinator/rules/completion.h"
+#include "coordinator/rules/consequences.h"
 #include "coordinator/rules/inspection.h"
 
 namespace varde {
@@ -30,11 +32,13 @@ struct Rewrite {
   uint32_t write = 0;        // The last one to it.
   bool conditional = false;  // One of them names the version that it rests on.
   bool deliberate = false;   // Or says that any will do.
+  SharedFiller filler;       // That has completed it, if any.
 };
 
 class Rewriter {
  public:
   using Take = FunctionRef<Task<Status>(std::vector<Rewrite>)>;
+  using FindHeirs = FunctionRef<Task<Result<Consequences::Heirs>>()>;  // By cuts().
 
   Rewriter(const Context& context, const Session& session, const Transaction& transaction, Instant deadline)
       : context_(context),
@@ -58,16 +62,20 @@ class Rewriter {
 
   // Applies the writes to the features in `view`, and gives `take` the results in the order of their keys.
   // It fails if one breaks a rule of its own, which inspection() then tells.
-  // `follows_cuts` is for a workspace that has moved ground before.
-  Task<Status> run(View view, Take take, bool follows_cuts = false);
+  // The results include what its deletions do to the features that refer to them.
+  // The last two are for a workspace: `follows_cuts` if that has moved ground before.
+  Task<Status> run(View view, Take take, bool follows_cuts = false, std::optional<FindHeirs> find_heirs = {});
   // Likewise for some features only, which are sorted.
   Task<Status> run_again(View view, std::span<const FeatureKey> features, Take take);
   [[nodiscard]] Timestamp read_at() const { return read_at_; }  // The latest time of the last run's reads.
   [[nodiscard]] const Cuts& cuts() const { return cuts_; }
   Inspection& inspection() { return inspection_; }
   // Whether a collection that it writes has been deleted, or may have other rules, since the last whole run
-  // began.
+  // began. Or a later run has shown that its deletions have other consequences.
   [[nodiscard]] bool is_outdated() const;
+  // Whether the last run rested on searches that another commit may since have outdated, so that the next
+  // may not break the same rule.
+  [[nodiscard]] bool has_searched() const { return consequences_ != nullptr || !uuids_.empty(); }
 
  private:
   struct Step {
@@ -80,6 +88,19 @@ class Rewriter {
   // The halves of a split road share its vertices, so each write looks among all the features that the
   // transaction names.
   using Shown = std::map<CollectionId, std::shared_ptr<ShownVertices>>;
+
+  static constexpr uint32_t kConsequence = UINT32_MAX;  // A step that is none of the writes.
+
+  void restart(bool follows_cuts);
+  // filled_writes.cc
+  Task<Status> run_under_rules(View view, Take take, bool follows_cuts, std::optional<FindHeirs> find_heirs);
+  [[nodiscard]] bool may_have_consequences() const;
+  Task<Status> claim_uuids();
+  Task<Status> add_consequences(View view, std::optional<FindHeirs> find_heirs);
+  Task<Result<Consequences::Heirs>> heirs_on_the_map();
+  void follow_deletion(Rewrite& state);
+  Task<Status> complete(Rewrite& state);
+  void note_cut(const Rewrite& state);
 
   Task<Status> run(View view, Steps steps, Take take);
   Steps next_batch(Steps& steps) const;
@@ -101,6 +122,11 @@ class Rewriter {
   Meter meter_;
   Inspection inspection_;
   Cuts cuts_;
+  uint64_t seed_ = 0;
+  std::set<CollectionId> deleted_in_;
+  UuidClaims uuids_;
+  std::unique_ptr<Consequences> consequences_;
+  bool has_other_consequences_ = false;
   std::vector<Step> steps_;                      // Sorted.
   std::map<CollectionId, Projection> showings_;  // Of the collections whose geometries came in another CRS.
   std::vector<uint32_t> converted_inserts_;

@@ -5,6 +5,7 @@
 #include "coordinator/commit/retries.h"
 #include "coordinator/pieces/descent.h"
 #include "coordinator/rights.h"
+#include "coordinator/rules/completion.h"
 #include "coordinator/search/canvass.h"
 #include "coordinator/search/cells.h"
 #include "coordinator/search/searches.h"
@@ -257,7 +258,7 @@ class Reverter {
           draft.tie(keys[i], std::nullopt, ties);
         }
         if (session_.rights) CO_TRY(co_await check_rights(batch[i]));
-        write_back(draft, std::move(batch[i]), present.found[i], has_passed_on);
+        CO_TRY(co_await write_back(draft, std::move(batch[i]), present.found[i], has_passed_on));
       }
       CO_TRY(co_await draft.unload(context_, committer_, deadline_));
       if (!draft.staging()) co_return true;
@@ -305,19 +306,32 @@ class Reverter {
                        std::optional<Feature>(change.after), std::optional<Feature>(change.before));
   }
 
-  void write_back(Draft& draft, PastChange change, const Lookup& present, bool has_passed_on) {
+  // It is an edit of its own, with its own time and author.
+  Task<Status> write_back(Draft& draft, PastChange change, const Lookup& present, bool has_passed_on) {
+    const SharedFiller filler = context_.rule_book.filler(context_.catalog.view(), change.collection);
+    const bool generates = !filler->generated().empty();
     const auto holds = [&](const std::optional<Bytes>& feature) {
-      return present.base ? feature && is_unchanged(Feature(*feature), present.base->feature()) : !feature;
+      if (!present.base || !feature) return !present.base && !feature;
+      if (!generates) return is_unchanged(Feature(*feature), present.base->feature());
+      return is_unchanged(Feature(filler->without_generated(Feature(*feature))),
+                          Feature(filler->without_generated(present.base->feature())));
     };
     charge(500ns + per_kilobyte(300ns, present.base ? present.base->bytes.size() : 0));
-    if (holds(change.before) && !has_passed_on) return;
+    if (holds(change.before) && !has_passed_on) co_return Done{};
     const FeatureKey key{change.collection, change.id};
     if (!present.base) extend(revived_[key.collection], box_of(key.id.home));
     std::optional<Edit::Older> older;
     if (change.interrupted || !holds(change.after)) older = Edit::Older{std::move(change.after)};
-    const Authorship authorship(draft.record, session_.user, present, change.before);
+    if (generates && change.before) {
+      change.before = CO_TRY(
+          co_await fill_without_stalling(context_.env, filler, present, *std::move(change.before),
+                                         occasion_of(context_, session_, context_.env.random().next())));
+    }
+    const Authorship authorship(draft.record, session_.user, present, change.before, filler.get());
     if (!authorship.writers().empty()) draft.record.about.authors.insert(session_.user);
-    draft.write_back(key, present, std::move(change.before), std::move(older), authorship.writers());
+    draft.write_back(key, present, std::move(change.before), std::move(older), authorship.writers(),
+                     generated_in(filler.get(), {.all = true}));
+    co_return Done{};
   }
 
   const Context& context_;

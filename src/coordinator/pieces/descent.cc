@@ -2,6 +2,7 @@
 
 #include <ranges>
 
+#include "map/rules/filler.h"
 #include "shard/protocol/overlay.h"
 
 namespace varde {
@@ -158,6 +159,27 @@ class Tracer {
   Descents descents_;
 };
 
+// Each piece keeps its own UUID and measures. One that my changes reach gets my time and name.
+FamilyMerge merge_around_generated(const Family& family, const rules::Filler& filler) {
+  Family bare = family;
+  std::optional<Feature> edited;
+  for (size_t i = 0; i < bare.size(); ++i) {
+    for (std::optional<Bytes>* side : {&bare[i].base, &bare[i].mine, &bare[i].theirs}) {
+      if (*side) *side = filler.without_generated(Feature(**side));
+    }
+    if (!edited && family[i].mine && bare[i].mine != bare[i].base) edited.emplace(*family[i].mine);
+  }
+  FamilyMerge merge = merge_family(bare);
+  for (size_t i = 0; i < bare.size(); ++i) {
+    std::optional<Bytes>& merged = merge.members[i].feature;
+    const std::optional<Feature> mine(family[i].mine), theirs(family[i].theirs);
+    const std::optional<Feature> writer = mine && bare[i].mine != bare[i].base ? mine : edited;
+    if (merged)
+      merged = filler.restore(Feature(*merged), mine, theirs, writer ? writer : theirs ? theirs : mine);
+  }
+  return merge;
+}
+
 }  // namespace
 
 Task<Result<std::map<FeatureKey, Pedigree>>> read_pedigrees(Reader& reader,
@@ -182,10 +204,13 @@ Task<std::vector<Family>> families_without_stalling(Env& env, std::vector<Relati
   co_return co_await run_whole(env, cost, std::move(group));
 }
 
-Task<FamilyMerge> merge_without_stalling(Env& env, std::shared_ptr<const Family> family) {
+Task<FamilyMerge> merge_without_stalling(Env& env, std::shared_ptr<const Family> family,
+                                         std::shared_ptr<const rules::Filler> filler) {
   const Duration cost = cost_to_merge(*family);
   if (!is_too_long(env, cost)) charge(cost);
-  auto merge = [family = std::move(family)] { return merge_family(*family); };
+  auto merge = [family = std::move(family), filler = std::move(filler)] {
+    return filler->generated().empty() ? merge_family(*family) : merge_around_generated(*family, *filler);
+  };
   co_return co_await run_whole(env, cost, std::move(merge));
 }
 

@@ -50,6 +50,7 @@ struct Tracing {
 Task<Result<Descents>> trace_descents(Reader& reader, Tracing tracing);
 
 Task<std::vector<Family>> families_without_stalling(Env& env, std::vector<Relative> relatives);
-Task<FamilyMerge> merge_without_stalling(Env& env, std::shared_ptr<const Family> family);
+Task<FamilyMerge> merge_without_stalling(Env& env, std::shared_ptr<const Family> family,
+                                         std::shared_ptr<const rules::Filler> filler);
 
 }  // namespace varde

@@ -54,6 +54,17 @@ class Tier {
     co_return Done{};
   }
 
+  // After run().
+  Task<> add_heirs_of_the_deleted(std::map<FeatureKey, std::set<FeatureId>>& heirs) {
+    for (const auto& [id, one] : moved_) {
+      if (meter_.spent()) co_await meter_.refill();
+      charge(100ns);
+      if (one.change->after) continue;
+      for (const FeatureId heir : std::views::keys(known_.at(id).ties.heirs))
+        heirs[{collection_, id}].insert(heir);
+    }
+  }
+
  private:
   struct Known {
     Bytes client_id;
@@ -267,6 +278,21 @@ Task<Status> tie_writes(Reader& reader, Draft& draft, const Cuts& cuts,
     CO_TRY(co_await tier.run(std::move(links), kinds == earlier.end() ? 0 : kinds->second));
   }
   co_return Done{};
+}
+
+Task<Result<std::map<FeatureKey, std::set<FeatureId>>>> heirs_after(
+    Reader& reader, Draft draft, const Cuts& cuts, const std::map<CollectionId, uint8_t>& earlier) {
+  std::map<FeatureKey, std::set<FeatureId>> heirs;
+  auto all = CO_TRY(co_await cuts.links(reader.env()));
+  for (auto& [collection, links] : all) {
+    // Also those of a feature that the workspace has made, which has no ties.
+    for (const auto& [source, heir] : links) heirs[{collection, source}].insert(heir);
+    const auto kinds = earlier.find(collection);
+    Tier tier(reader, draft, cuts, collection);
+    CO_TRY(co_await tier.run(std::move(links), kinds == earlier.end() ? 0 : kinds->second));
+    co_await tier.add_heirs_of_the_deleted(heirs);
+  }
+  co_return heirs;
 }
 
 }  // namespace varde

@@ -2,6 +2,7 @@
 
 #include "base/rules.h"
 #include "coordinator/commit/stranded.h"
+#include "coordinator/rules/completion.h"
 #include "coordinator/search/cells.h"
 #include "coordinator/workspace/review.h"
 #include "map/feature/geometry_traits.h"
@@ -32,6 +33,7 @@ void Inspection::restart() {
   violations_.clear();
   neighbourhood_.reset();
   keys_.reset();
+  references_.reset();
   kept_bytes_ = memory_ = 0;
   edits_added_ = kNever;
   rulings_.clear();
@@ -43,6 +45,21 @@ bool Inspection::has_old_rules() const {
   return edits_added_ == kNever || std::ranges::any_of(rulings_, [&](const auto& known) {
            return context_.rule_book.of(view, known.first) != known.second;
          });
+}
+
+// A landing writes what was reviewed, so it cannot fill in what a workspace's edit lacks.
+void Inspection::check_filled(const Item& item, const Suspect& written) {
+  const rules::Filler& filler = *written.ruling->filler;
+  if (is_filled(*item.edit, filler) || (item.before && item.before->bytes() == item.after->bytes())) return;
+  Violation::Culprit culprit = culprit_of(context_.catalog.view(), written);
+  std::string detail = fmt::format(
+      "{}: it was written before the collection had its generated fields; an empty update fills them in",
+      describe(culprit));
+  violations_.push_back({Violation::Rule::generated,
+                         std::move(culprit),
+                         fmt::to_string(fmt::join(filler.generated().properties, ",")),
+                         {},
+                         std::move(detail)});
 }
 
 Task<Status> Inspection::add(std::span<const Item> items, Instant deadline) {
@@ -61,6 +78,12 @@ Task<Status> Inspection::add(std::span<const Item> items, Instant deadline) {
           Suspect{item.key, Bytes(item.after->bytes()), ruling, item.write, item.new_id,
                   Bytes(former.size() > rules::kTextForAnyPattern ? former : BytesView())});
       if (!ruling->schemas.empty()) suspects.push_back(written);
+      if (item.edit && ruling->filler) check_filled(item, *written);
+    }
+    if (reach_ == Reach::neighbours && !ruling->referrals.empty()) {
+      if (!references_) references_ = std::make_unique<References>(context_);
+      references_->replace(item.key, *ruling, item.before, written, item.write);
+      memory_ += kMemoryPerFeature;
     }
     if (written &&
         (!ruling->unique_keys.empty() || (reach_ == Reach::neighbours && ruling->concerns_neighbours())))
@@ -106,8 +129,12 @@ Task<Status> Inspection::add_edits_of(const Draft& draft, std::span<const Item> 
       const Reader::Lookups lookups =
           CO_TRY(co_await reader.look_up(std::span(keys).subspan(first, count), draft.view()));
       std::vector<Item> items;
-      for (const Lookup& lookup : lookups.found)
-        items.push_back({keys[first + items.size()], feature_in(lookup.base), feature_in(lookup.image)});
+      for (const Lookup& lookup : lookups.found) {
+        items.push_back({.key = keys[first + items.size()],
+                         .before = feature_in(lookup.base),
+                         .after = feature_in(lookup.image),
+                         .edit = feature_in(lookup.edit)});
+      }
       CO_TRY(co_await add(items, deadline));
       co_return violations_.size() < kMostViolations;
     };
@@ -157,17 +184,25 @@ Task<Status> Inspection::hold(Duration lease, Instant deadline) {
   co_return Done{};
 }
 
+Task<Result<Violations>> Inspection::look_for_keys(Timestamp at, Leeway leeway) {
+  Violations found;
+  if (keys_ && keys_->takes_any()) found = CO_TRY(co_await keys_->check(at, leeway));
+  if (references_ && found.empty()) found = CO_TRY(co_await references_->check(at, leeway));
+  co_return found;
+}
+
 // As with neighbours, a reading that leads to a refusal has to be fresh.
 Task<Status> Inspection::check_keys(Plan& plan, Leeway leeway) {
   context_.clock.observe(plan.after);
   Timestamp at = context_.clock.now();
-  Result<Violations> found = co_await keys_->check(at, leeway);
+  Result<Violations> found = co_await look_for_keys(at, leeway);
   if (found ? !found->empty() : found.is(Errc::history_gone)) {
     at = CO_TRY(co_await Reader(context_, leeway).fresh_time({kEverywhere}));
-    found = co_await keys_->check(at, leeway);
+    found = co_await look_for_keys(at, leeway);
   }
   violations_ = CO_TRY(std::move(found));
-  if (enforced("keys-are-premises")) keys_->add_premises(at, plan.premises);
+  if (keys_ && keys_->takes_any() && enforced("keys-are-premises")) keys_->add_premises(at, plan.premises);
+  if (references_) references_->add_premises(at, plan.premises);
   plan.after = std::max(plan.after, at);
   co_return Done{};
 }
@@ -177,7 +212,7 @@ Task<Status> Inspection::check_neighbours(Plan& plan, Leeway leeway, bool is_lar
   const auto watched = [&](std::vector<GridBox> areas, Task<Status> read) {
     return is_large ? unless_stranded(context_, std::move(areas), std::move(read)) : std::move(read);
   };
-  if (reach_ == Reach::neighbours && keys_ && keys_->takes_any() && violations_.empty())
+  if (reach_ == Reach::neighbours && has_keys() && violations_.empty())
     CO_TRY(co_await watched({kEverywhere}, check_keys(plan, leeway)));
   if (!neighbourhood_ || !violations_.empty()) co_return verdict();
   co_await neighbourhood_->prepare();
@@ -203,7 +238,9 @@ Task<Result<bool>> Inspection::is_outdated(Instant deadline) {
     co_return fail(Errc::unavailable, "it breaks a rule, unless that has ended, and {}. The rule: {}",
                    refreshed.error().detail,
                    violations_.front().other && violations_.front().rule != Violation::Rule::unique
-                       ? "features may not overlap or cross"
+                       ? violations_.front().rule == Violation::Rule::reference
+                             ? "a reference must name a feature"
+                             : "features may not overlap or cross"
                        : refusal_of(violations_).detail);
   }
   if (std::exchange(has_refreshed_, true)) co_return has_old_rules();

@@ -3,6 +3,7 @@
 
 #include "coordinator/commit/plan.h"
 #include "coordinator/rules/neighbourhood.h"
+#include "coordinator/rules/references.h"
 #include "coordinator/rules/unique_keys.h"
 #include "shard/protocol/zone_holds.h"
 
@@ -17,6 +18,7 @@ class Inspection {
     std::optional<Feature> before, after;
     std::optional<uint32_t> write;
     bool new_id = false;
+    std::optional<Feature> edit;  // A workspace's note of it, which may be older than the rules.
   };
   // Within a workspace, features may be in each other's way until it lands.
   enum class Reach : uint8_t { features, neighbours };
@@ -39,9 +41,7 @@ class Inspection {
   // Restarts, and adds everything that a workspace has written, unless it has just that already. The items
   // of `merged`, which are in order, take the place of its own. For one revision they must only grow.
   Task<Status> add_edits_of(const Draft& draft, std::span<const Item> merged, Instant deadline);
-  [[nodiscard]] bool has_neighbours() const {
-    return neighbourhood_ != nullptr || (keys_ && keys_->takes_any());
-  }
+  [[nodiscard]] bool has_neighbours() const { return neighbourhood_ != nullptr || has_keys(); }
   // Once all are added and obey. If their neighbours, and those with the same keys, allow them, the plan is
   // made to rest on that.
   Task<Status> check_neighbours(Plan& plan, Leeway leeway, bool is_large = false);  // As in stranded.h.
@@ -59,6 +59,11 @@ class Inspection {
     uint64_t edition = 0, digest = 0;
     Timestamp at{};
   };
+  [[nodiscard]] bool has_keys() const {
+    return (keys_ && keys_->takes_any()) || (references_ && references_->needs_check());
+  }
+  void check_filled(const Item& item, const Suspect& written);
+  Task<Result<Violations>> look_for_keys(Timestamp at, Leeway leeway);
   Task<Result<Violations>> look_around(bool fresh, Leeway leeway);
   Task<Status> look_until_current(Leeway leeway);
   Task<Status> check_keys(Plan& plan, Leeway leeway);
@@ -73,6 +78,7 @@ class Inspection {
   Violations violations_;
   std::unique_ptr<Neighbourhood> neighbourhood_;
   std::unique_ptr<UniqueKeys> keys_;
+  std::unique_ptr<References> references_;
   size_t kept_bytes_ = 0, memory_ = 0;
   std::optional<Cleared> cleared_;  // The last check that found nothing.
   Timestamp edits_added_{};         // The revision of the workspace whose edits it has, all of them.

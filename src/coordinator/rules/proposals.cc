@@ -4,7 +4,9 @@
 
 #include "coordinator/rules/fence.h"
 #include "coordinator/rules/neighbourhood.h"
+#include "coordinator/rules/references.h"
 #include "coordinator/rules/unique_keys.h"
+#include "map/rules/filler.h"
 
 namespace varde {
 namespace {
@@ -32,7 +34,7 @@ Timestamp last_renewal(const CatalogView& view, uint64_t proposal) {
 }
 
 // What the proposal demands beyond the rules that the features obey already.
-Ruling novelty_of(const Collection& collection) {
+Ruling novelty_of(const Context& context, const Collection& collection) {
   const Rules& wanted = collection.proposal->rules;
   const Rules known = collection.rules.value_or(Rules{.only_indexes = true});
   Ruling ruling{.no_overlap = wanted.no_overlap && !known.no_overlap};
@@ -45,6 +47,16 @@ Ruling novelty_of(const Collection& collection) {
   }
   std::ranges::set_difference(wanted.not_crossed_by, known.not_crossed_by,
                               std::inserter(ruling.crossers, ruling.crossers.end()));
+  std::vector<Filling> checked;
+  std::ranges::copy_if(wanted.fillings, std::back_inserter(checked), [&](const Filling& one) {
+    return rules::can_be_checked(one) && std::ranges::count(known.fillings, one) == 0;
+  });
+  if (!checked.empty()) ruling.filler = std::make_shared<const rules::Filler>(std::move(checked));
+  if (const std::shared_ptr<const Ruling> binding =
+          context.rule_book.of(context.catalog.view(), collection.id)) {
+    std::ranges::copy_if(binding->referrals, std::back_inserter(ruling.referrals),
+                         [&](const Referral& one) { return one.from == collection.id && !one.stands; });
+  }
   return ruling;
 }
 
@@ -54,9 +66,8 @@ class Audit {
   Audit(const Context& context, const Collection& collection)
       : context_(context),
         everything_(*Predicate::compile({.collection = collection.id})),
-        ruling_(std::make_shared<const Ruling>(novelty_of(collection))) {
-    if (ruling_->schemas.empty() && !ruling_->concerns_neighbours() && ruling_->unique_keys.empty())
-      from_.reset();
+        ruling_(std::make_shared<const Ruling>(novelty_of(context, collection))) {
+    if (!concerns_each() && ruling_->unique_keys.empty()) from_.reset();
   }
 
   [[nodiscard]] bool is_done() const { return !from_ || violations.size() == kMostViolations; }
@@ -71,6 +82,11 @@ class Audit {
   Violations violations;
 
  private:
+  [[nodiscard]] bool concerns_each() const {
+    return !ruling_->schemas.empty() || ruling_->concerns_neighbours() || ruling_->filler ||
+           !ruling_->referrals.empty();
+  }
+
   Task<Status> check_page(Instant deadline) {
     constexpr size_t kAtOnce = 256;
     PageRoom room;
@@ -80,19 +96,21 @@ class Audit {
     Violations found;
     Neighbourhood around(context_);
     UniqueKeys keys(context_);
+    References references(context_);
     for (BytesView rows = page.rows; !rows.empty();) {
       co_await give_way(context_.env);
       std::vector<SharedSuspect> suspects;
       for (size_t count = 0; !rows.empty() && count < kAtOnce; ++count) {
         const Feature feature = take_row(rows).first;
         const bool may_repeat = keys_met_.may_repeat(*ruling_, feature);
-        if (!may_repeat && ruling_->schemas.empty() && !ruling_->concerns_neighbours()) continue;
+        if (!may_repeat && !concerns_each()) continue;
         const FeatureKey key{everything_.query().collection, feature.id()};
         suspects.push_back(std::make_shared<const Suspect>(Suspect{key, Bytes(feature.bytes()), ruling_}));
         if (ruling_->concerns_neighbours() && feature.has_geometry()) around.replace(key, suspects.back());
         if (may_repeat) keys.replace(key, *ruling_, std::nullopt, suspects.back(), found);
+        if (!ruling_->referrals.empty()) references.replace(key, *ruling_, std::nullopt, suspects.back(), {});
       }
-      CO_TRY(co_await check_each(context_, std::move(suspects), deadline, found));
+      CO_TRY(co_await check_each(context_, std::move(suspects), deadline, found, /*are_unfilled=*/true));
     }
     // What an invalid geometry overlaps is undefined, so those come first.
     all_valid_ &= std::ranges::count(found, Violation::Rule::validity, &Violation::rule) == 0;
@@ -101,6 +119,7 @@ class Audit {
       std::ranges::move(CO_TRY(co_await around.check(at, deadline)), std::back_inserter(found));
     }
     std::ranges::move(CO_TRY(co_await keys.check(at, deadline)), std::back_inserter(found));
+    std::ranges::move(CO_TRY(co_await references.check(at, deadline)), std::back_inserter(found));
     for (Violation& violation : found) add(std::move(violation));
     from_ = page.next;
     co_return Done{};

@@ -3,7 +3,7 @@
 #include <ranges>
 
 #include "base/effort.h"
-#include "map/rules/filler.h"
+#include "coordinator/rules/completion.h"
 
 namespace varde {
 namespace {
@@ -22,7 +22,6 @@ void add(Referral referral, std::vector<Referral>& referrals) {
 std::shared_ptr<const Ruling> RuleBook::compile(const CatalogView& view, CollectionId id) const {
   charge(20ns * binding_.size());
   Ruling ruling;
-  std::vector<Filling> fillings;
   for (const auto& [collection, rules, stands] : binding_) {
     if (rules.not_crossed_by.contains(id)) ruling.obstacles.insert(collection);
     for (const auto& [field, target, key, on_delete] : rules.references) {
@@ -33,10 +32,6 @@ std::shared_ptr<const Ruling> RuleBook::compile(const CatalogView& view, Collect
             ruling.referrals);
     }
     if (collection != id) continue;
-    // A field that has a filling keeps it until the proposal stands.
-    for (const Filling& filling : rules.fillings) {
-      if (std::ranges::count(fillings, filling.field, &Filling::field) == 0) fillings.push_back(filling);
-    }
     if (!rules.only_indexes) ruling.schemas.push_back(schema_of(rules));
     for (const Index& index : rules.indexes) {
       if (index.unique) ruling.unique_keys[index.fields] |= stands;
@@ -44,7 +39,8 @@ std::shared_ptr<const Ruling> RuleBook::compile(const CatalogView& view, Collect
     ruling.no_overlap |= rules.no_overlap;
     ruling.crossers.insert(rules.not_crossed_by.begin(), rules.not_crossed_by.end());
   }
-  if (!fillings.empty()) ruling.filler = std::make_shared<const rules::Filler>(std::move(fillings));
+  if (const Collection* collection = view.collection_with(id)) ruling.filler = filler_of(*collection);
+  if (ruling.filler && ruling.filler->fillings().empty()) ruling.filler.reset();
   if (ruling.schemas.empty() && ruling.obstacles.empty() && ruling.unique_keys.empty() && !ruling.filler &&
       ruling.referrals.empty())
     return nullptr;

@@ -1,22 +1,24 @@
 #include "coordinator/rules/suspect.h"
 
 #include "map/feature/json.h"
+#include "map/rules/filler.h"
 
 namespace varde {
 namespace {
 
 using Faults = std::vector<std::pair<SharedSuspect, rules::Fault>>;
 
-Faults find_faults(std::span<const SharedSuspect> suspects) {
+Faults find_faults(std::span<const SharedSuspect> suspects, bool are_unfilled) {
   Faults faults;
   for (const SharedSuspect& suspect : suspects) {
     spend({});
+    std::optional<rules::Fault> fault;
     for (const rules::Schema& schema : suspect->ruling->schemas) {
-      std::optional<rules::Fault> fault = schema.check(suspect->feature(), suspect->former_properties);
-      if (!fault) continue;
-      faults.emplace_back(suspect, *std::move(fault));
-      break;
+      if (!fault) fault = schema.check(suspect->feature(), suspect->former_properties);
     }
+    if (!fault && are_unfilled && suspect->ruling->filler)
+      fault = suspect->ruling->filler->check(suspect->feature());
+    if (fault) faults.emplace_back(suspect, *std::move(fault));
   }
   return faults;
 }
@@ -24,6 +26,7 @@ Faults find_faults(std::span<const SharedSuspect> suspects) {
 Violation::Rule rule_of(rules::Fault::Kind kind) {
   using enum Violation::Rule;
   if (kind == rules::Fault::Kind::schema) return schema;
+  if (kind == rules::Fault::Kind::generated) return generated;
   return kind == rules::Fault::Kind::geometry_type ? geometry_type : validity;
 }
 
@@ -53,13 +56,16 @@ Error refusal_of(const Violations& violations) {
 }
 
 Task<Status> check_each(const Context& context, std::vector<SharedSuspect> suspects, Instant deadline,
-                        Violations& violations) {
+                        Violations& violations, bool are_unfilled) {
   Duration cost{};
   for (const SharedSuspect& suspect : suspects) {
     for (const rules::Schema& schema : suspect->ruling->schemas) cost += schema.cost(suspect->feature());
+    if (are_unfilled && suspect->ruling->filler) cost += suspect->ruling->filler->cost(suspect->feature());
   }
   if (!is_too_long(context.env, cost)) charge(cost);
-  auto job = [suspects = std::move(suspects)]() -> Result<Faults> { return find_faults(suspects); };
+  auto job = [suspects = std::move(suspects), are_unfilled]() -> Result<Faults> {
+    return find_faults(suspects, are_unfilled);
+  };
   Faults faults =
       CO_TRY(co_await Reader(context, deadline).while_wanted(run_whole(context.env, cost, std::move(job))));
   for (auto& [suspect, fault] : faults) {

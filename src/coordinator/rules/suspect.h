@@ -23,8 +23,9 @@ std::string describe(const Violation::Culprit& culprit);
 // Errc::unprocessable. Requires that there are some.
 Error refusal_of(const Violations& violations);
 
-// Holds each against its schemas, and adds to the list until that is full.
+// Holds each against its schemas, and adds to the list until that is full. If they `are_unfilled`, their
+// generated fields may be from before the rules, and are checked too.
 Task<Status> check_each(const Context& context, std::vector<SharedSuspect> suspects, Instant deadline,
-                        Violations& violations);
+                        Violations& violations, bool are_unfilled = false);
 
 }  // namespace varde

@@ -1,5 +1,7 @@
 #include "coordinator/workspace/authorship.h"
 
+#include "map/rules/filler.h"
+
 namespace varde {
 namespace {
 
@@ -19,7 +21,7 @@ void remove(FieldSet& fields, const FieldSet& taken) {
 }  // namespace
 
 Authorship::Authorship(const WorkspaceRecord& workspace, const std::string& account, const Lookup& was,
-                       const std::optional<Bytes>& image) {
+                       const std::optional<Bytes>& image, const rules::Filler* filler) {
   if (was.edit) writers_ = decode_trusted<Edit>(was.edit->feature().payload()).writers;
   if (account.empty()) return;
   if (was.edit && writers_.empty() && !workspace.unnamed_writer().empty()) {
@@ -28,7 +30,8 @@ Authorship::Authorship(const WorkspaceRecord& workspace, const std::string& acco
       writers_.push_back({workspace.unnamed_writer(), std::move(fields)});
   }
 
-  const FieldSet changed = difference(was.visible(), image);
+  FieldSet changed = difference(was.visible(), image);
+  if (filler != nullptr) remove(changed, filler->generated());
   // A save that changes nothing still lands as a version. It is the saver's, until someone makes a change.
   if (changed.empty()) {
     if (writers_.empty()) writers_.push_back({account});

@@ -7,9 +7,9 @@ namespace varde {
 
 class Authorship {
  public:
-  // `image` is absent for a deletion.
+  // `image` is absent for a deletion. What `filler`, if any, generates is nobody's.
   Authorship(const WorkspaceRecord& workspace, const std::string& account, const Lookup& was,
-             const std::optional<Bytes>& image);
+             const std::optional<Bytes>& image, const rules::Filler* filler);
 
   // Errc::stale if the workspace has editors, and the write replaces what another of them wrote.
   [[nodiscard]] Status check_spares_colleagues() const;

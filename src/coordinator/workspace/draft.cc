@@ -174,23 +174,28 @@ Task<Status> Draft::for_each_edit(const Context& context, Instant deadline,
 
 void Draft::write(const FeatureKey& key, const Lookup& was, const std::optional<Row>& base,
                   std::optional<Bytes> image, const FieldSet& fields, bool new_id,
-                  std::optional<std::vector<Edit::Writer>> writers) {
+                  std::optional<std::vector<Edit::Writer>> writers,
+                  std::optional<GeneratedFields> generated) {
   Edit edit = next_edit(was, fields, image);
   if (record.older_edits && was.edit) edit.older = decode_trusted<Edit>(was.edit->feature().payload()).older;
   if (!writers && was.edit) writers = decode_trusted<Edit>(was.edit->feature().payload()).writers;
   if (writers) edit.writers = *std::move(writers);
+  if (!generated && was.edit) generated = decode_trusted<Edit>(was.edit->feature().payload()).generated;
+  if (generated) edit.generated = *std::move(generated);
   put(key, was, base, std::move(image), std::move(edit), new_id);
 }
 
 void Draft::write_back(const FeatureKey& key, const Lookup& was, std::optional<Bytes> image,
-                       std::optional<Edit::Older> older, std::vector<Edit::Writer> writers) {
+                       std::optional<Edit::Older> older, std::vector<Edit::Writer> writers,
+                       GeneratedFields generated) {
   record.older_edits |= older.has_value();
   put(key, was, was.base, std::move(image),
       {.fields = {.all = true},
        .mergeable = false,
        .older = std::move(older),
        .restores = true,
-       .writers = std::move(writers)},
+       .writers = std::move(writers),
+       .generated = std::move(generated)},
       false);
 }
 

@@ -91,12 +91,15 @@ class Draft {
                              bool with_void = false) const;
 
   // Makes `image` the workspace's version of a feature whose base is `base`; `was` is from this draft's view.
+  // Without `writers` or `generated`, those stay as they were.
   void write(const FeatureKey& key, const Lookup& was, const std::optional<Row>& base,
              std::optional<Bytes> image, const FieldSet& fields, bool new_id = false,
-             std::optional<std::vector<Edit::Writer>> writers = {});
+             std::optional<std::vector<Edit::Writer>> writers = {},
+             std::optional<GeneratedFields> generated = {});
   // A revert's write, which is the feature's first. It may be made from another version than its base.
   void write_back(const FeatureKey& key, const Lookup& was, std::optional<Bytes> image,
-                  std::optional<Edit::Older> older, std::vector<Edit::Writer> writers);
+                  std::optional<Edit::Older> older, std::vector<Edit::Writer> writers,
+                  GeneratedFields generated);
   void unwrite(const FeatureKey& key, const Lookup& was);
   void tie(const FeatureKey& key, std::optional<Row> was, const Ties& ties);
   // The workspace keeps features with these homes that its base no longer has.

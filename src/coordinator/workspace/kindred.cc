@@ -5,6 +5,7 @@
 #include "base/rules.h"
 #include "coordinator/pieces/descent.h"
 #include "coordinator/rights.h"
+#include "coordinator/rules/completion.h"
 #include "coordinator/workspace/landing.h"
 #include "coordinator/workspace/merging.h"
 
@@ -158,8 +159,12 @@ Status carry_over(Draft& draft, const Kin& kin, bool give_up) {
       fields = changed_fields(live.base->feature(), Feature(*image));
       if (own.edit) fields.add(edit_in(own).fields);
     }
+    GeneratedFields generated = generated_in(kin.filler.get(), fields);
+    if (!fields.all) fields.properties.insert(generated.merged.begin(), generated.merged.end());
+    generated.rules = edit_in(own.edit ? own : kin.rows[kin.head].own).generated.rules;
     if (image && !live.base && own.base) draft.revive(key.collection, box_of(key.id.home));
-    draft.write(key, own, live.base, image, fields, false, own.edit ? edit_in(own).writers : writers);
+    draft.write(key, own, live.base, image, fields, false, own.edit ? edit_in(own).writers : writers,
+                std::move(generated));
   }
   retie(draft, kin, give_up);
   return Done{};
@@ -217,7 +222,8 @@ Task<Result<Kindred>> Lander::kindred_of(const Draft& draft, Timestamp up_to,
       const std::optional<size_t> head = head_of(kin);
       if (!head) continue;
       kin.head = *head;
-      kin.merge = co_await merge_without_stalling(context_.env, kin.family);
+      kin.filler = filler_of(kin.collection);
+      kin.merge = co_await merge_without_stalling(context_.env, kin.family, kin.filler);
       kindred.add(std::move(kin));
     }
   }

@@ -17,7 +17,8 @@ struct Kin {
   std::shared_ptr<const Family> family;
   FamilyMerge merge;
   std::vector<Rows> rows;  // Of each member.
-  size_t head = 0;         // The member that names the clash. Both sides have changed it.
+  std::shared_ptr<const rules::Filler> filler;
+  size_t head = 0;  // The member that names the clash. Both sides have changed it.
 
   [[nodiscard]] FeatureKey key_of(size_t member) const { return {collection, (*family)[member].id}; }
   [[nodiscard]] bool was_written_after(Timestamp at) const;  // In the workspace.

@@ -54,7 +54,8 @@ Task<Result<std::vector<Lander::Merge>>> Lander::work_out_merges(const Draft& dr
   std::vector<Merge> merges;
   const auto add = [&](const Finding& finding, const Lookup& mine, const Lookup& theirs) -> Result<bool> {
     if (!mine.base || !mine.image || !theirs.base) return Error{Errc::history_gone};
-    merges.push_back({key_of(finding), mine, *theirs.base, TRY(merged_image(mine, theirs))});
+    merges.push_back({key_of(finding), mine, *theirs.base,
+                      TRY(merged_image(*filler_of(finding.collection), mine, theirs))});
     return true;
   };
   CO_TRY(co_await compare(draft, reviewed_, to_merge_, add));
@@ -78,7 +79,10 @@ Task<Status> Lander::inspect(const Draft& draft, std::span<const Merge> merges, 
   std::vector<Inspection::Item> merged;
   merged.reserve(merges.size());
   for (const Merge& merge : merges)
-    merged.push_back({merge.key, merge.theirs.feature(), std::optional<Feature>(merge.image)});
+    merged.push_back({.key = merge.key,
+                      .before = merge.theirs.feature(),
+                      .after = std::optional<Feature>(merge.image),
+                      .edit = merge.mine.edit ? std::optional(merge.mine.edit->feature()) : std::nullopt});
   CO_TRY(co_await inspection_.add_edits_of(draft, merged, deadline_));
   co_return co_await inspection_.check_neighbours(plan, leeway());
 }

@@ -45,6 +45,10 @@ class Lander {
 
   Leeway leeway() { return Leeway(headway_); }  // For a step that begins now.
 
+  [[nodiscard]] std::shared_ptr<const rules::Filler> filler_of(CollectionId collection) const {
+    return context_.rule_book.filler(context_.catalog.view(), collection);
+  }
+
   // conflicts.cc
   void count_attempt();  // Only the first few earn time, or a commit that is always outrun would never end.
   void allow_time_for(const WorkspaceRecord& record);  // For its rows and its shards, once.

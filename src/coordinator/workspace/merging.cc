@@ -8,8 +8,8 @@ std::optional<Bytes> bytes_of(const std::optional<Row>& row) {
   return row ? std::optional(row->bytes) : std::nullopt;
 }
 
-Merged merge_of(const Lookup& mine, const Lookup& theirs) {
-  return merge_changes(bytes_of(mine.base), bytes_of(mine.visible()), bytes_of(theirs.base));
+Merged merge_of(const rules::Filler& filler, const Lookup& mine, const Lookup& theirs) {
+  return filler.merge(bytes_of(mine.base), bytes_of(mine.visible()), bytes_of(theirs.base));
 }
 
 Status check_merged_size(const std::optional<Bytes>& image) {
@@ -18,8 +18,9 @@ Status check_merged_size(const std::optional<Bytes>& image) {
               image->size(), kMaxFeatureBytes);
 }
 
-Result<std::optional<Bytes>> merged_image(const Lookup& mine, const Lookup& theirs) {
-  std::optional<Bytes> image = merge_of(mine, theirs).feature;
+Result<std::optional<Bytes>> merged_image(const rules::Filler& filler, const Lookup& mine,
+                                          const Lookup& theirs) {
+  std::optional<Bytes> image = merge_of(filler, mine, theirs).feature;
   TRY(check_merged_size(image));
   return image;
 }

@@ -34,21 +34,21 @@ uint64_t digest_of(const Rebase& rebase) {
   return hash64(text);
 }
 
-std::set<std::string> contested_in(const Kindred& kindred, const Finding& clash, const Lookup& mine,
-                                   const Lookup& theirs) {
+std::set<std::string> contested_in(const rules::Filler& filler, const Kindred& kindred, const Finding& clash,
+                                   const Lookup& mine, const Lookup& theirs) {
   if (const Kin* kin = kindred.headed_by(clash)) return kin->merge.contested();
-  const std::vector<std::string> places = merge_of(mine, theirs).contested;
+  const std::vector<std::string> places = merge_of(filler, mine, theirs).contested;
   return {places.begin(), places.end()};
 }
 
 // Lays the draft's edit of a feature, if it has one, over the new base.
-Status carry_over(Draft& draft, const FeatureKey& key, const Lookup& mine, const Lookup& theirs,
-                  bool give_up) {
+Status carry_over(Draft& draft, const rules::Filler& filler, const FeatureKey& key, const Lookup& mine,
+                  const Lookup& theirs, bool give_up) {
   if (theirs.base) draft.keep_history_of(key.id, theirs.base);
   if (!mine.edit) return Done{};
   if (theirs.unknown) return listing_too_old();
   std::optional<Bytes> image;
-  if (!give_up) image = TRY(merged_image(mine, theirs));
+  if (!give_up) image = TRY(merged_image(filler, mine, theirs));
   if (give_up || (!mine.image && !(mine.base && theirs.base))) {
     draft.unwrite(key, mine);
     return Done{};
@@ -96,7 +96,8 @@ Task<Status> Lander::move_base(Draft& draft, Timestamp up_to, const Findings& fi
   bool idle = !std::exchange(draft.record.older_edits, false);
   const auto carry = [&](const Finding& finding, const Lookup& mine, const Lookup& theirs) -> Result<bool> {
     if (kindred.headed_by(finding) != nullptr) return true;
-    TRY(carry_over(draft, key_of(finding), mine, theirs, given_up.contains(key_of(finding))));
+    TRY(carry_over(draft, *filler_of(finding.collection), key_of(finding), mine, theirs,
+                   given_up.contains(key_of(finding))));
     // A write that changed nothing becomes their version, and so stays unlisted.
     idle &= !mine.edit || bytes_of(mine.base) == bytes_of(mine.image);
     return true;
@@ -128,7 +129,7 @@ Task<Result<bool>> Lander::contests_more(const Draft& then, const Draft& now, Ti
   std::map<FeatureKey, std::set<std::string>> shown;
   Kindred kindred = CO_TRY(co_await kindred_of(then, up_to, clashes));
   const auto note = [&](const Finding& clash, const Own& own, const Lookup& live) -> Result<bool> {
-    if (auto places = contested_in(kindred, clash, own, live); !places.empty())
+    if (auto places = contested_in(*filler_of(clash.collection), kindred, clash, own, live); !places.empty())
       shown[key_of(clash)] = std::move(places);
     return true;
   };
@@ -138,7 +139,8 @@ Task<Result<bool>> Lander::contests_more(const Draft& then, const Draft& now, Ti
   const auto check = [&](const Finding& clash, const Own& own, const Lookup& live) -> Result<bool> {
     const auto places = shown.find(key_of(clash));
     if (places == shown.end()) return true;
-    more = !std::ranges::includes(places->second, contested_in(kindred, clash, own, live));
+    more = !std::ranges::includes(places->second,
+                                  contested_in(*filler_of(clash.collection), kindred, clash, own, live));
     return !more;
   };
   CO_TRY(co_await compare(now, up_to, clashes, check));
@@ -231,7 +233,8 @@ Task<Status> Lander::answer(Draft& draft, Timestamp up_to, const Rebase& rebase,
         kin != nullptr ? kin->was_written_after(up_to) : own.edit && own.edit->version > up_to;
     if (answer_to(clash) == theirs || rebase.exact) unseen |= is_new;
     if (answer_to(clash) == mine && is_new) rewritten.push_back(clash);
-    if (answer_to(clash) == merge && !contested_in(kindred, clash, own, live).empty())
+    if (answer_to(clash) == merge &&
+        !contested_in(*filler_of(clash.collection), kindred, clash, own, live).empty())
       unanswered.push_back(clash);
     return !unseen;
   };

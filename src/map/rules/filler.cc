@@ -69,8 +69,7 @@ Bytes measured(Feature feature, const Filling& filling) {
 
 // Version 4 of RFC 9562.
 Bytes new_uuid(const Filler::Occasion& occasion, FeatureId id, const std::string& field) {
-  const auto [high, low] =
-      hash128(fmt::format("{} {} {} {} {}", occasion.seed[0], occasion.seed[1], id.home, id.tag, field));
+  const auto [high, low] = hash128(fmt::format("{} {} {} {}", occasion.seed, id.home, id.tag, field));
   return fmt::format(R"("{:08x}-{:04x}-4{:03x}-{:04x}-{:012x}")", high >> 32, high >> 16 & 0xffff,
                      high & 0xfff, (low >> 48 & 0x3fff) | 0x8000, low & 0xffff'ffff'ffff);
 }
@@ -102,13 +101,12 @@ Result<std::optional<Filling>> filling_in(std::string field, BytesView definitio
   const auto refusal = [&](std::string_view complaint) {
     return fail(Errc::unprocessable, "schema.properties.{} {}", field, complaint);
   };
-  const auto* const name = std::ranges::find(kNames, named.starts_with('"') ? json::unquote(named) : "");
-  if (name == kNames.begin() || name == kNames.end())
+  Filling filling{field, kind_named(named.starts_with('"') ? json::unquote(named) : "")};
+  if (filling.kind == by_default)
     return refusal(
         R"(has an "x-varde-generated" that is not "uuid", "modified", "author", "length" or "area")");
   if (field == "geometry" || !is_null(value))
     return refusal("cannot be generated, since it is the geometry or has a default");
-  Filling filling{field, static_cast<Filling::Kind>(name - kNames.begin())};
   const bool has_no_type = json::find(definition, R"("type")").empty();
   if (!is_measure(filling)) {
     if (!has_no_type && !allows(definition, R"("string")"))
@@ -125,6 +123,13 @@ Result<std::optional<Filling>> filling_in(std::string field, BytesView definitio
 }  // namespace
 
 std::string_view name_of(Filling::Kind kind) { return kNames.at(static_cast<size_t>(kind)); }
+
+Filling::Kind kind_named(std::string_view name) {
+  const auto* const found = std::ranges::find(kNames, name);
+  return found == kNames.end() ? by_default : static_cast<Filling::Kind>(found - kNames.begin());
+}
+
+bool can_be_checked(const Filling& filling) { return filling.kind == uuid || is_measure(filling); }
 
 BytesView uuid_in(Feature feature, const std::string& field) {
   const BytesView value = value_in(feature, field);
@@ -147,8 +152,10 @@ Filler::Filler(std::vector<Filling> fillings) : fillings_(std::move(fillings)) {
   for (const Filling& one : fillings_) {
     if (one.kind == by_default) continue;
     generated_.properties.insert(one.field);
-    digest_ += hash64(fmt::format("{} {} {}", name_of(one.kind), one.is_whole, one.field));
+    marks_.push_back(
+        static_cast<uint32_t>(hash64(fmt::format("{} {} {}", name_of(one.kind), one.is_whole, one.field))));
   }
+  std::ranges::sort(marks_);
 }
 
 std::vector<std::string> Filler::decided_by(const FieldSet& written) const {
@@ -177,7 +184,7 @@ Bytes Filler::fill(std::optional<Feature> base, std::optional<Feature> before, F
   if (std::ranges::any_of(fillings_, is_stamp)) {
     if (base && differ_only_in_generated(*base, after))
       unedited = base;
-    else if (before && differ_only_in_generated(*before, after))
+    else if (before && !occasion.is_overdue && differ_only_in_generated(*before, after))
       unedited = before;
   }
   std::vector<std::pair<Bytes, Bytes>> values;
@@ -213,7 +220,7 @@ Duration Filler::cost(Feature feature) const {
 std::optional<Fault> Filler::check(Feature feature) const {
   for (const Filling& one : fillings_) {
     const BytesView value = value_in(feature, one.field);
-    if (one.kind == by_default || is_stamp(one) || is_null(value)) continue;
+    if (!can_be_checked(one) || is_null(value)) continue;
     const auto fault = [&](std::string complaint) {
       return Fault{Fault::Kind::generated, one.field,
                    fmt::format("{} {}", json::quote(one.field), complaint)};
@@ -235,6 +242,17 @@ std::optional<Fault> Filler::check(Feature feature) const {
 Bytes Filler::without_generated(Feature feature) const {
   std::vector<std::pair<Bytes, Bytes>> values;
   for (const std::string& field : generated_.properties) values.emplace_back(json::quote(field), Bytes());
+  return with_values(feature, std::move(values));
+}
+
+Bytes Filler::without_filled(Feature feature) const {
+  if (!fillings_.empty() && feature.properties() == "null") return with_properties(feature, "{}");
+  std::vector<std::pair<Bytes, Bytes>> values;
+  for (const Filling& one : fillings_) {
+    const BytesView value = value_in(feature, one.field);
+    if (one.kind != by_default || is_null(value) || value == one.value)
+      values.emplace_back(json::quote(one.field), Bytes());
+  }
   return with_values(feature, std::move(values));
 }
 

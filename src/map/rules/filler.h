@@ -13,7 +13,9 @@ namespace varde::rules {
 
 // Those that the "properties" of a JSON Schema ask for. `in_degrees` is of the collection's coordinates.
 Result<std::vector<Filling>> fillings_in(BytesView properties, bool in_degrees);
-std::string_view name_of(Filling::Kind kind);  // As "x-varde-generated" has it.
+std::string_view name_of(Filling::Kind kind);     // As "x-varde-generated" has it.
+Filling::Kind kind_named(std::string_view name);  // Or by_default.
+bool can_be_checked(const Filling& filling);      // Whether Filler::check() can find a fault with it.
 
 // Immutable, so any thread may use it.
 class Filler {
@@ -22,8 +24,9 @@ class Filler {
   struct Occasion {
     std::string author;  // Empty in a cluster without accounts.
     Timestamp date{};
-    std::array<uint64_t, 2> seed{};  // With the feature's id and the field's name, it decides a new UUID.
-    std::set<std::string> taken;     // The fields in which a new feature has another's UUID.
+    uint64_t seed = 0;            // With the feature's id and the field's name, it decides a new UUID.
+    std::set<std::string> taken;  // The fields in which a new feature has another's UUID.
+    bool is_overdue = false;      // What it replaces is a workspace's edit from before the rules.
   };
 
   Filler() = default;
@@ -31,7 +34,8 @@ class Filler {
 
   [[nodiscard]] const std::vector<Filling>& fillings() const { return fillings_; }
   [[nodiscard]] const FieldSet& generated() const { return generated_; }
-  [[nodiscard]] uint64_t digest() const { return digest_; }  // Of the generated ones. Zero if there are none.
+  // A hash of each generated one, in order.
+  [[nodiscard]] const std::vector<uint32_t>& marks() const { return marks_; }
   // The generated fields that a write of `written` decides, whatever another writer has made of them.
   [[nodiscard]] std::vector<std::string> decided_by(const FieldSet& written) const;
 
@@ -45,6 +49,8 @@ class Filler {
   [[nodiscard]] std::optional<Fault> check(Feature feature) const;
 
   [[nodiscard]] Bytes without_generated(Feature feature) const;
+  // Without the defaults that it has too, so that it is the same as it is sent and as it is stored.
+  [[nodiscard]] Bytes without_filled(Feature feature) const;
   // Completes the result of merging features without their generated fields. It is my edit, unless it leaves
   // theirs as it is. `writer` is the feature with my time and name: `mine`, or what this is a piece of.
   [[nodiscard]] Bytes restore(Feature merged, std::optional<Feature> mine, std::optional<Feature> theirs,
@@ -57,7 +63,7 @@ class Filler {
  private:
   std::vector<Filling> fillings_;
   FieldSet generated_;
-  uint64_t digest_ = 0;
+  std::vector<uint32_t> marks_;
 };
 
 // As stored JSON. Empty unless the feature has a text there that can serve as one.

@@ -71,6 +71,24 @@ Result<std::vector<BytesView>> strings_in(BytesView list) {
   return strings;
 }
 
+// A code list with labels, as a plain list.
+Result<Bytes> codes_in(BytesView options) {
+  const Error refusal = must_be(R"(a list of codes, like [{"const": 1, "title": "Paved"}], to be enforced)");
+  if (options.front() != '[' || options == "[]") return refusal;
+  std::vector<BytesView> codes;
+  for (const BytesView option : elements_of(options)) {
+    const auto constrains = [](const json::Member& one) {
+      return one.key != R"("const")" && !is_annotation(json::unquote(one.key));
+    };
+    if (codes.emplace_back(json::find(option, R"("const")")).empty() ||
+        std::ranges::any_of(json::members(option), constrains))
+      return refusal;
+  }
+  if (std::set(codes.begin(), codes.end()).size() < codes.size())
+    return must_be("a list without a repeated code");
+  return fmt::format("[{}]", fmt::join(codes, ","));
+}
+
 Status read_count(BytesView value, uint64_t& count) {
   const std::optional<uint64_t> read = parse_number<uint64_t>(value);
   if (!read) return must_be("a whole number from 0");
@@ -117,6 +135,7 @@ Status Constraint::add(std::string_view keyword, BytesView value, const std::str
   if (keyword == "type") return add_types(value);
   if (keyword == "enum") return add_choices(value);
   if (keyword == "const") return add_choices(fmt::format("[{}]", value));
+  if (keyword == "oneOf") return add_choices(TRY(codes_in(value)));
   if (keyword == "pattern") return add_pattern(value, program_size);
   if (keyword == "minLength") return read_count(value, length_.least);
   if (keyword == "maxLength") return read_count(value, length_.most);

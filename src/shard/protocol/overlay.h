@@ -13,6 +13,7 @@
 #include <set>
 
 #include "map/feature/patch.h"
+#include "shard/protocol/generated.h"
 #include "shard/protocol/messages.h"
 
 namespace varde {
@@ -49,6 +50,7 @@ struct Edit {
   std::vector<Writer> writers;
   // If it changes a line or polygon: the time of the map on which that was begun. No rebase moves it.
   Timestamp since{};
+  GeneratedFields generated;
   static constexpr std::tuple kAdded{Added{2, &Edit::older}, Added{3, &Edit::forgotten},
                                      Added{4, &Edit::writers}, Added{6, &Edit::since}};
 };

@@ -100,7 +100,10 @@ Effect Effects::of_change(CollectionId collection, FeatureId id, std::optional<F
   if (!at_home || !enforced("workspace-writes")) return Effect::none;
   const std::optional<Version> edit = tools_.store.find(edit_layer(space_, collection), id, at_);
   if (!edit) return Effect::none;
-  const auto written = decode_trusted<Edit>(edit->feature.payload());
+  auto written = decode_trusted<Edit>(edit->feature.payload());
+  for (const std::string& name : written.generated.merged) {
+    if (enforced("generated-never-clash")) written.fields.properties.erase(name);
+  }
   const bool merges =
       before && after && written.mergeable && !written.fields.overlaps(changed_fields(*before, *after));
   return merges ? Effect::merge : Effect::clash;

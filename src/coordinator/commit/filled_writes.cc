@@ -1,0 +1,155 @@
+// What rules add to a request's writes: values, and the consequences of deletions.
+#include <ranges>
+
+#include "base/env/sort.h"
+#include "coordinator/commit/writes.h"
+
+namespace varde {
+
+// The searches and both runs have one time, so that they agree. The votes check all of it.
+Task<Status> Rewriter::run_under_rules(View view, Take take, bool follows_cuts,
+                                       std::optional<FindHeirs> find_heirs) {
+  CO_TRY(co_await claim_uuids());
+  const bool has_consequences = may_have_consequences();
+  if (uuids_.empty() && !has_consequences) co_return co_await run(view, steps_, take);
+  Reader reader(context_, deadline_);
+  if (view.time.mode == ReadTime::Mode::peek) {
+    view.time = ReadTime::exactly(context_.clock.now());
+  } else if (view.time.mode != ReadTime::Mode::exact) {
+    view.time = ReadTime::exactly(CO_TRY(co_await reader.fresh_time({kEverywhere})));
+  }
+  const auto is_deleted = [&](const FeatureKey& key) {
+    const auto own = std::ranges::equal_range(steps_, key, {}, &Step::key);
+    Write scratch;
+    return !own.empty() && transaction_.at(own.back().write, scratch).op == Write::Op::erase;
+  };
+  CO_TRY(co_await uuids_.find_holders(reader, view, is_deleted));
+  if (has_consequences) {
+    CO_TRY(co_await add_consequences(view, find_heirs));
+    const uint64_t revision = inspection_.revision();
+    restart(follows_cuts);
+    if (inspection_.revision() != revision) co_return co_await run(view, take, follows_cuts, find_heirs);
+  }
+  co_return co_await run(view, steps_, take);
+}
+
+bool Rewriter::may_have_consequences() const {
+  return std::ranges::any_of(deleted_in_, [&](CollectionId collection) {
+    const std::shared_ptr<const Ruling> ruling = context_.rule_book.of(context_.catalog.view(), collection);
+    return ruling && std::ranges::any_of(ruling->referrals, [&](const Referral& one) {
+             return one.to == collection && one.stands &&
+                    (one.on_delete != Reference::OnDelete::refuse || cuts_.is_watching());
+           });
+  });
+}
+
+Task<Status> Rewriter::claim_uuids() {
+  std::map<CollectionId, SharedFiller> fillers;
+  for (const CollectionId collection : collections()) {
+    SharedFiller filler = context_.rule_book.filler(context_.catalog.view(), collection);
+    if (std::ranges::count(filler->fillings(), Filling::Kind::uuid, &Filling::kind) > 0)
+      fillers[collection] = std::move(filler);
+  }
+  if (fillers.empty()) co_return Done{};
+  std::vector<const Step*> in_order(transaction_.size());
+  for (const Step& step : steps_) in_order[step.write] = &step;
+  Write scratch;
+  for (const Step* step : in_order) {
+    if (meter_.spent()) CO_TRY(co_await pace());
+    charge(100ns);
+    const auto filler = fillers.find(step->key.collection);
+    if (filler == fillers.end()) continue;
+    const Write& write = transaction_.at(step->write, scratch);
+    if (write.op == Write::Op::insert || write.op == Write::Op::upsert)
+      uuids_.claim(step->key, Feature(write.feature), *filler->second);
+  }
+  co_return co_await session_.hold(Session::Need::kept, uuids_.bytes(), deadline_);
+}
+
+Task<Result<Consequences::Heirs>> Rewriter::heirs_on_the_map() {
+  Consequences::Heirs heirs;
+  const auto all = CO_TRY(co_await cuts_.links(context_.env));
+  for (const auto& [collection, links] : all) {
+    for (const auto& [source, heir] : links) {
+      if (meter_.spent()) CO_TRY(co_await pace());
+      charge(200ns);
+      heirs[{collection, source}].insert(heir);
+    }
+  }
+  co_return heirs;
+}
+
+// A first run, whose results are only noted, shows what the writes themselves leave.
+Task<Status> Rewriter::add_consequences(View view, std::optional<FindHeirs> find_heirs) {
+  auto consequences = std::make_unique<Consequences>(context_, session_);
+  const auto note = [&](std::vector<Rewrite> rewrites) -> Task<Status> {
+    for (const Rewrite& one : rewrites) consequences->note(one.key, one.was, one.image, one.write);
+    co_return Done{};
+  };
+  CO_TRY(co_await run(view, steps_, note));
+  Consequences::Heirs heirs;
+  if (cuts_.is_watching()) heirs = CO_TRY(co_await (find_heirs ? (*find_heirs)() : heirs_on_the_map()));
+  CO_TRY(co_await consequences->work_out(view, cuts_, heirs, deadline_));
+  consequences_ = std::move(consequences);
+  if (consequences_->all().empty()) co_return Done{};
+  for (const FeatureKey& key : std::views::keys(consequences_->all())) {
+    if (meter_.spent()) co_await meter_.refill();
+    charge(30ns);
+    steps_.push_back({key, kConsequence});
+  }
+  co_await sort_in_slices(meter_, steps_);
+  co_return Done{};
+}
+
+void Rewriter::follow_deletion(Rewrite& state) {
+  if (!state.image) return;
+  const Consequence& consequence = consequences_->all().at(state.key);
+  charge(1us + per_kilobyte(2us, state.image->size()));
+  Result<std::optional<Bytes>> image = consequence.applied_to(Feature(*state.image));
+  state.write = consequence.write;
+  if (!image) {
+    failure_ = {consequence.write, image.error()};
+    return;
+  }
+  state.image = *std::move(image);
+  if (consequence.erases) state.fields = {.all = true};
+  if (state.fields.all) return;
+  for (const std::string& field : std::views::keys(consequence.values)) state.fields.properties.insert(field);
+}
+
+// What the server has filled in is no value that two features have in common.
+void Rewriter::note_cut(const Rewrite& state) {
+  if (!state.filler) return cuts_.note(state.key, state.was, state.image, state.deliberate);
+  Lookup was = state.was;
+  std::optional<Bytes> image = state.image;
+  for (std::optional<Row>* row : {&was.base, &was.image}) {
+    if (*row) (*row)->bytes = state.filler->without_generated((*row)->feature());
+  }
+  if (image) image = state.filler->without_generated(Feature(*image));
+  charge(1us + per_kilobyte(5us, image ? image->size() : 0));
+  cuts_.note(state.key, was, image, state.deliberate);
+}
+
+Task<Status> Rewriter::complete(Rewrite& state) {
+  const rules::Filler& filler = *state.filler;
+  rules::Filler::Occasion occasion = occasion_of(context_, session_, seed_);
+  if (state.was.edit) occasion.is_overdue = !is_filled(state.was.edit->feature(), filler);
+  if (!state.was.visible()) {
+    state.image = filler.with_defaults(Feature(*state.image));
+    occasion.taken = uuids_.taken_in(state.key, Feature(*state.image));
+  }
+  if (filler.generated().empty() && state.image->size() <= kMaxFeatureBytes) co_return Done{};
+  state.image = CO_TRY(co_await fill_without_stalling(context_.env, state.filler, state.was,
+                                                      *std::move(state.image), std::move(occasion)));
+  if (state.fields.all || !state.was.base) co_return Done{};
+  // A workspace's edit has just those that it decides, or has had to add.
+  for (const std::string& name : filler.generated().properties) {
+    state.fields.properties.erase(name);
+    if (!same_field(state.was.base->feature(), Feature(*state.image), name))
+      state.fields.properties.insert(name);
+  }
+  for (std::string& name : filler.decided_by(state.fields)) state.fields.properties.insert(std::move(name));
+  co_return Done{};
+}
+
+}  // namespace varde

@@ -1,0 +1,41 @@
+// Gives one request's writes their defaults and generated fields.
+#pragma once
+
+#include "coordinator/search/reader.h"
+#include "map/rules/filler.h"
+#include "shard/protocol/generated.h"
+
+namespace varde {
+
+using SharedFiller = std::shared_ptr<const rules::Filler>;
+
+// By the rules that stand, and those that are being checked.
+SharedFiller filler_of(const Collection& collection);
+// For an edit that is made now. A request's attempts share their seed, and so their new UUIDs.
+rules::Filler::Occasion occasion_of(const Context& context, const Session& session, uint64_t seed);
+// For a workspace's note of an edit that `filler`, if any, has completed.
+GeneratedFields generated_in(const rules::Filler* filler, const FieldSet& written);
+bool is_filled(Feature edit, const rules::Filler& filler);  // By such a note.
+// As Filler::fill(), off the loop if need be. Errc::too_large if the result could not be stored.
+Task<Result<Bytes>> fill_without_stalling(Env& env, SharedFiller filler, const Lookup& was, Bytes after,
+                                          rules::Filler::Occasion occasion);
+
+// The UUIDs that new features are sent with. A GIS copies a feature's fields to its pieces, so a UUID stays
+// with the feature that has it, or else goes to the first that asks for it. The unique key checks the result.
+class UuidClaims {
+ public:
+  // In the order of the writes.
+  void claim(const FeatureKey& key, Feature sent, const rules::Filler& filler);
+  [[nodiscard]] bool empty() const { return claimants_.empty(); }
+  [[nodiscard]] size_t bytes() const { return bytes_; }
+  // The view's time must be exact. A feature that the request deletes has none to keep.
+  Task<Status> find_holders(Reader& reader, View view, FunctionRef<bool(const FeatureKey&)> is_deleted);
+  // The fields in which this new feature has another's.
+  [[nodiscard]] std::set<std::string> taken_in(const FeatureKey& key, Feature sent) const;
+
+ private:
+  std::map<std::pair<CollectionId, std::string>, std::map<Bytes, FeatureId, std::less<>>> claimants_;
+  size_t bytes_ = 0;
+};
+
+}  // namespace varde

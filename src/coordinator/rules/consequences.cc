@@ -1,0 +1,196 @@
+#include "coordinator/rules/consequences.h"
+
+#include <ranges>
+
+#include "base/rules.h"
+#include "map/feature/json.h"
+#include "map/geo/measures.h"
+
+namespace varde {
+namespace {
+
+constexpr size_t kBytesPerFeature = 512, kMostReferrers = 1'000'000;
+
+std::optional<Feature> feature_in(const Lookup& lookup) {
+  return lookup.visible() ? std::optional(lookup.visible()->feature()) : std::nullopt;
+}
+
+template <class Map>
+auto in_collection(Map& by_key, CollectionId collection) {
+  return std::ranges::subrange(by_key.lower_bound({collection}), by_key.lower_bound({collection + 1}));
+}
+
+// It has the type of the value that it replaces, where an id can have both.
+Bytes value_for(const Referral& referral, const Referable& heir, const Referable& referrer) {
+  const bool was_text = json::find(referrer.properties, json::quote(referral.field)).starts_with('"');
+  return referral.key.empty() && !was_text ? heir.id : heir.own_name(referral);
+}
+
+}  // namespace
+
+Result<std::optional<Bytes>> Consequence::applied_to(Feature feature) const {
+  if (erases) return std::optional<Bytes>();
+  json::ObjectWriter patch;
+  for (const auto& [field, value] : values) patch.add({json::quote(field), value});
+  return std::optional(TRY(apply_patch(feature, {.properties = patch.finish()})));
+}
+
+std::shared_ptr<const Ruling> Consequences::ruling_of(CollectionId collection) const {
+  const std::shared_ptr<const Ruling> ruling = context_.rule_book.of(context_.catalog.view(), collection);
+  return ruling && !ruling->referrals.empty() ? ruling : nullptr;
+}
+
+std::optional<Referable> Consequences::names_in(const FeatureKey& key, std::optional<Feature> feature) const {
+  const std::shared_ptr<const Ruling> ruling = ruling_of(key.collection);
+  return feature && ruling ? std::optional(Referable::of(*feature, key.collection, *ruling)) : std::nullopt;
+}
+
+void Consequences::note(const FeatureKey& key, const Lookup& was, const std::optional<Bytes>& image,
+                        uint32_t write) {
+  if (!ruling_of(key.collection)) return;
+  const Known& one =
+      known_[key] = {names_in(key, feature_in(was)), names_in(key, std::optional<Feature>(image)), write};
+  bytes_ += kBytesPerFeature;
+  for (const auto* names : {&one.before, &one.after}) bytes_ += *names ? (*names)->properties.size() : 0;
+}
+
+bool Consequences::hold_for(const FeatureKey& key, const Lookup& was) const {
+  const auto known = known_.find(key);
+  return known == known_.end() || known->second.before == names_in(key, feature_in(was));
+}
+
+Task<Result<std::optional<Referable>>> Consequences::largest_of(Reader& reader, View view, const Cuts& cuts,
+                                                                CollectionId collection,
+                                                                const std::set<FeatureId>& heirs) {
+  std::optional<Referable> largest;
+  std::pair<double, double> most{-1, -1};
+  const Cuts::MovedById& moved = cuts.moved().at(collection);
+  for (const FeatureId id : heirs) {
+    const FeatureKey key{collection, id};
+    std::optional<Bytes> shape;
+    if (const auto written = moved.find(id); written != moved.end()) {
+      shape = written->second.change->after;
+    } else if (const auto lookups = CO_TRY(co_await reader.look_up({&key, 1}, view));
+               lookups.found[0].visible()) {
+      shape = lookups.found[0].visible()->bytes;
+    }
+    const auto known = known_.find(key);
+    std::optional<Referable> names =
+        known != known_.end() ? known->second.after : names_in(key, std::optional<Feature>(shape));
+    if (!shape || !names) continue;
+    const Duration cost = per_kilobyte(5us, shape->size());
+    if (!is_too_long(context_.env, cost)) charge(cost);
+    auto measure = [shape = *std::move(shape)] {
+      const Geometry geometry = Feature(shape).geometry();
+      return std::pair(area_of(geometry, /*of_degrees=*/false), length_of(geometry, /*of_degrees=*/false));
+    };
+    const std::pair size = co_await run_whole(context_.env, cost, std::move(measure));
+    if (size > most) std::tie(most, largest) = std::pair(size, std::move(names));
+  }
+  co_return largest;
+}
+
+// A workspace has its base only within its bbox, so the present map names the candidates.
+Task<Status> Consequences::fetch_referrers(Reader& reader, View view, const Referral& referral,
+                                           const std::map<Bytes, Fate>& fates) {
+  const auto names = std::views::keys(fates);
+  std::vector<FeatureKey> candidates;
+  const auto found = [&](Feature feature) {
+    if (const FeatureKey key{referral.from, feature.id()}; !known_.contains(key)) candidates.push_back(key);
+    return known_.size() + candidates.size() <= kMostReferrers;
+  };
+  CO_TRY(co_await find_referrers(reader, present_of(view), referral, {names.begin(), names.end()}, found));
+  if (!candidates.empty() && known_.size() + candidates.size() > kMostReferrers)
+    co_return fail(Errc::too_large, "one request's deletions may reach {} features at most", kMostReferrers);
+  const auto take = [&](size_t first, size_t count) -> Task<Result<bool>> {
+    const Reader::Lookups lookups =
+        CO_TRY(co_await reader.look_up(std::span(candidates).subspan(first, count), view));
+    for (const Lookup& lookup : lookups.found) {
+      CO_TRY(lookup.check_known());
+      const FeatureKey key = candidates[first++];
+      if (lookup.visible()) note(key, lookup, lookup.visible()->bytes, 0);
+    }
+    CO_TRY(co_await session_.hold(Session::Need::kept, bytes_, reader.deadline()));
+    co_return true;
+  };
+  co_return co_await reader.in_batches(candidates.size(), take);
+}
+
+Task<Status> Consequences::follow(Reader& reader, View view, const Referral& referral,
+                                  std::span<const FeatureKey> deleted, std::vector<FeatureKey>& next) {
+  Meter meter(context_.env);
+  std::map<Bytes, Fate> fates;
+  for (const FeatureKey& key : deleted) {
+    if (meter.spent()) co_await meter.refill();
+    charge(300ns);
+    const Known& one = known_.at(key);
+    Fate fate{one.write};
+    if (const auto heir = heirs_.find(key); heir != heirs_.end()) fate.heir = &heir->second;
+    const bool acts = fate.heir != nullptr ? !fate.heir->own_name(referral).empty()
+                                           : referral.on_delete != Reference::OnDelete::refuse;
+    if (acts && one.before) fates.emplace(one.before->own_name(referral), fate);
+  }
+  fates.erase("");
+  // A key may only have changed hands.
+  for (const auto& [key, one] : in_collection(known_, referral.to)) {
+    if (meter.spent()) co_await meter.refill();
+    if (referral.key.empty() || fates.empty()) break;
+    if (one.after) fates.erase(one.after->own_name(referral));
+  }
+  if (fates.empty()) co_return Done{};
+
+  CO_TRY(co_await fetch_referrers(reader, view, referral, fates));
+  for (auto& [key, one] : in_collection(known_, referral.from)) {
+    if (meter.spent()) co_await meter.refill();
+    charge(200ns);
+    const std::optional<Bytes> name = one.after ? one.after->named(referral) : std::nullopt;
+    const auto fate = name ? fates.find(*name) : fates.end();
+    if (fate == fates.end()) continue;
+    const auto& [write, heir] = fate->second;
+    // To drop what the request has just written would hide a mistake.
+    if (heir == nullptr && (!one.before || one.before->named(referral) != name)) continue;
+    Consequence& consequence = all_.try_emplace(key, write).first->second;
+    if (heir != nullptr || referral.on_delete == Reference::OnDelete::clear) {
+      consequence.values[referral.field] = heir != nullptr ? value_for(referral, *heir, *one.after) : "null";
+      continue;
+    }
+    consequence.erases = true;
+    one.after.reset();
+    one.write = write;
+    next.push_back(key);
+  }
+  co_return Done{};
+}
+
+Task<Status> Consequences::work_out(View view, const Cuts& cuts, const Heirs& heirs, Instant deadline) {
+  Reader reader(context_, deadline);
+  Meter meter(context_.env);
+  CO_TRY(co_await session_.hold(Session::Need::kept, bytes_, deadline));
+  std::vector<FeatureKey> deleted;
+  for (const auto& [key, one] : known_) {
+    if (meter.spent()) co_await meter.refill();
+    charge(50ns);
+    if (!one.before || one.after) continue;
+    deleted.push_back(key);
+    const auto own = heirs.find(key);
+    if (own == heirs.end() || !enforced("references-follow-ground")) continue;
+    if (auto heir = CO_TRY(co_await largest_of(reader, view, cuts, key.collection, own->second)))
+      heirs_.emplace(key, *std::move(heir));
+  }
+  while (!deleted.empty()) {
+    std::map<CollectionId, std::vector<FeatureKey>> wave;
+    for (const FeatureKey& key : std::exchange(deleted, {})) wave[key.collection].push_back(key);
+    for (const auto& [collection, keys] : wave) {
+      const std::shared_ptr<const Ruling> ruling = ruling_of(collection);
+      if (!ruling) continue;
+      for (const Referral& referral : ruling->referrals) {
+        if (referral.to == collection && referral.stands)
+          CO_TRY(co_await follow(reader, view, referral, keys, deleted));
+      }
+    }
+    if (!deleted.empty()) CO_TRY(co_await reader.pause());
+  }
+  co_return Done{};
+}
+
+}  // namespace varde

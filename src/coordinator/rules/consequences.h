@@ -1,0 +1,62 @@
+// What one request's deletions do to the features that refer to them. These become writes of the request,
+// like those that it states. Nothing here keeps the rule: References checks the result.
+#pragma once
+
+#include "coordinator/pieces/cuts.h"
+#include "coordinator/rules/references.h"
+
+namespace varde {
+
+struct Consequence {
+  uint32_t write = 0;  // The deletion that leads to it.
+  bool erases = false;
+  std::map<std::string, Bytes> values;  // By field: null, or the name of an heir.
+
+  [[nodiscard]] Result<std::optional<Bytes>> applied_to(Feature feature) const;
+};
+
+class Consequences {
+ public:
+  using Heirs = std::map<FeatureKey, std::set<FeatureId>>;  // Those that take ground from each.
+
+  Consequences(const Context& context, const Session& session) : context_(context), session_(session) {}
+
+  // First, for each feature that the request itself writes.
+  void note(const FeatureKey& key, const Lookup& was, const std::optional<Bytes>& image, uint32_t write);
+  // The view is that of the notes, and has an exact time.
+  Task<Status> work_out(View view, const Cuts& cuts, const Heirs& heirs, Instant deadline);
+  [[nodiscard]] const std::map<FeatureKey, Consequence>& all() const { return all_; }
+  // Whether they would be the same if the feature had been so.
+  [[nodiscard]] bool hold_for(const FeatureKey& key, const Lookup& was) const;
+
+ private:
+  struct Known {
+    std::optional<Referable> before, after;
+    uint32_t write = 0;
+  };
+  // Of those that refer to one name.
+  struct Fate {
+    uint32_t write = 0;
+    const Referable* heir = nullptr;
+  };
+
+  [[nodiscard]] std::shared_ptr<const Ruling> ruling_of(CollectionId collection) const;
+  [[nodiscard]] std::optional<Referable> names_in(const FeatureKey& key,
+                                                  std::optional<Feature> feature) const;
+  Task<Result<std::optional<Referable>>> largest_of(Reader& reader, View view, const Cuts& cuts,
+                                                    CollectionId collection,
+                                                    const std::set<FeatureId>& heirs);
+  Task<Status> fetch_referrers(Reader& reader, View view, const Referral& referral,
+                               const std::map<Bytes, Fate>& fates);
+  Task<Status> follow(Reader& reader, View view, const Referral& referral,
+                      std::span<const FeatureKey> deleted, std::vector<FeatureKey>& next);
+
+  const Context& context_;
+  const Session& session_;
+  std::map<FeatureKey, Known> known_;
+  std::map<FeatureKey, Referable> heirs_;  // Of deleted features.
+  std::map<FeatureKey, Consequence> all_;
+  size_t bytes_ = 0;
+};
+
+}  // namespace varde
