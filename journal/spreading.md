@@ -41,7 +41,7 @@ We ran it for 30 rankings of towns, at each size's share of the load. Each pair 
 | | 90 to a place, down to 1,000 | 83, 98 | 78, 94 | 94 |
 
 Teams are kept apart from 64 hosts, and a place gets one shard for each eight hosts, between 32 and 128. Shards still keep 2,000 features: halving that helps only villages, and every search of a small town pays for it.
-Readers without a vote should help villages without that price. They are not built.
+Readers without a vote should help villages without that price. [They do](readers.md).
 
 It costs more moves when a node joins: 409 copies for one among 120, where the test had allowed 300. With a weight of 11 in place of 16 it was still 367, and towns spread less.
 
@@ -89,6 +89,6 @@ What went wrong:
 ## What stands in the way
 
 1. **Packets.** A host exchanges about 1,200 to 1,800 a second with peers, at least as many as the floor does with its clients, and the finer layout adds to them. Readers that hold a run of adjoining shards would spread a town *and* answer across its borders, which finer cuts cannot. Try them with 32 shards to a place before cutting finer still.
-2. **Villages,** which have 42 hosts. They need those readers too.
+2. **Villages,** which had 42 hosts. They now have [standing readers](readers.md), but their fixes still go to a few leaders.
 3. **Relief by copies,** which falls on machines that are already short of time.
 4. The Python client learns no loads and sends nothing to followers. Searches without a token still ask for grants shard by shard.

@@ -141,7 +141,7 @@ std::vector<NodeInfo> ClusterAdmin::known_nodes() const {
 std::optional<Lead> ClusterAdmin::route_of(Key key, bool even_here) const {
   const ShardMap::Cell& cell = router_.map().at(key);
   const ShardInfo& shard = cell.shard;
-  const bool shared = shard.replicas.size() > 1 && router_.popularity().has(shard.id, rpc_.env().now());
+  const bool shared = shard.copies() > 1 && router_.popularity().has(shard.id, rpc_.env().now());
   if (shard.leader == rpc_.self() && !(even_here && shared)) return std::nullopt;
   const auto place_of = [&](HostId host) -> std::optional<Lead::Place> {
     const auto node = catalog_.state().nodes.find(node_of(host));
@@ -154,6 +154,11 @@ std::optional<Lead> ClusterAdmin::route_of(Key key, bool even_here) const {
   for (const HostId host : shard.replicas) {
     if (const auto place = host != shard.leader ? place_of(host) : std::nullopt)
       lead.followers.push_back(*place);
+  }
+  // At a standing reader of any other shard, each search would need a grant of its own.
+  for (const HostId host : shard.readers) {
+    const bool helps = shared && !router_.suspects(host) && std::ranges::count(shard.replicas, host) == 0;
+    if (const auto place = helps ? place_of(host) : std::nullopt) lead.followers.push_back(*place);
   }
   return lead;
 }

@@ -72,6 +72,11 @@ struct Host::Parts {
                 .report = [this](GroupId shard) { return shards.report(shard); }},
         .split_at = [this](Key key, Instant deadline) { return shards.split_at(key, deadline); },
     }));
+    shards.readers().start({
+        .borrow = [this](GroupId shard, HostId leader) { return member.replicas().borrow(shard, leader); },
+        .has_disk_trouble = [this] { return !member.replicas().trouble().empty(); },
+        .memory_bytes = config.memory_bytes / 50,
+    });
     serve_remnants(env, member.router(), member.replicas());
     database.emplace(rpc, member.router(), member.catalog(),
                      config.budget ? config.budget : budget_of(config.memory_bytes), overview_bytes(config),

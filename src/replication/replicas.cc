@@ -63,6 +63,10 @@ void Replicas::for_each(FunctionRef<void(Group&, Machine*)> visit) {
 
 Group* Replicas::find(GroupId group) { return hub_->find(group); }
 
+Task<Result<Loan>> Replicas::borrow(GroupId group, HostId leader) {
+  return hub_->snapshots.borrow(group, leader);
+}
+
 std::string Replicas::trouble() const { return hub_->budget.disk_trouble().value_or(Error{}).detail; }
 
 std::vector<GroupId> Replicas::waiting() const {

@@ -88,6 +88,9 @@ class Replicas {
   void for_each(FunctionRef<void(Group&, Machine*)> visit);
   [[nodiscard]] Group* find(GroupId group);  // Null if absent. Do not hold it across a suspension.
 
+  // A snapshot from the leader of a group of which this host is no member. A restart sweeps its files away.
+  Task<Result<Loan>> borrow(GroupId group, HostId leader);
+
   // Why this host cannot take writes (a full, stuck or failing disk), for a person; empty if it can.
   [[nodiscard]] std::string trouble() const;
   // Why this host must serve nobody, for a person; empty unless it has gone on alone from an old disk.

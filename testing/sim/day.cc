@@ -7,9 +7,11 @@
 #include "bench/registry.h"
 #include "bench/tablet.h"
 #include "bench/target.h"
+#include "shard/protocol/messages.h"
 #include "sim/message_tally.h"
 #include "sim/routed_client.h"
 #include "sim/thin_map.h"
+#include "sim/town_spread.h"
 
 namespace varde::sim {
 namespace {
@@ -38,7 +40,8 @@ class Day {
         seconds_(options.seconds) {
     world_.thinning = options.thinning;
     const Settings settings{.shard_features = options.shard_features / options.thinning,
-                            .repair_after = options.repair_after * 1s};
+                            .repair_after = options.repair_after * 1s,
+                            .most_readers = options.most_readers};
     cluster_.emplace(world_, ClusterOptions{.nodes = options.nodes,
                                             .lanes = static_cast<uint8_t>(options.threads),
                                             .zones = 3,
@@ -48,16 +51,22 @@ class Day {
   Result<DayResult> play() {
     for_each_env([](SimEnv& env) { env.disk().faults.cache_miss = 0; });
     TRY(map_.load(*cluster_, options_.shard_features));
+    world_.run_for(options_.settle * 1s);
     const HttpResponse routes = TRY(cluster_->call(1, {"GET", "/cluster/routes"}));
+    say_(describe_spread(routes.body, map_.whole(), traffic_));
     while (generators_.size() < (options_.flood > 0 ? 2 : 1) * kGenerators)
-      generators_.emplace_back(*cluster_, routes.body, world_.random().next(),
-                               (options_.crowd + kGenerators - 1) / kGenerators);
+      generators_
+          .emplace_back(*cluster_, routes.body, world_.random().next(),
+                        (options_.crowd + kGenerators - 1) / kGenerators)
+          .on_request = [this](size_t node) { ++asked_[node]; };
     for_each_env([&](SimEnv& env) {
       env.processor.speed = options_.speed * (1 + options_.spread * (2 * world_.random().unit() - 1));
     });
     world_.costs.emplace();
     world_.watch = [this](HostId from, HostId to, BytesView message) {
       peers_[node_of(from) - 1].insert(node_of(to));
+      ++messages_;
+      if (Decoder(message).read<Verb>() == SearchRequest::kVerb) ++asked_[node_of(to) - 1];
       if (options_.messages) tally_.count(node_of(from), node_of(to), message);
     };
     for (NodeId node = 1; node <= options_.nodes; ++node)
@@ -92,6 +101,9 @@ class Day {
         }));
     say_(fmt::format("from second {}: {} s outside the gates; the slowest operation took {} ms",
                      options_.trouble_at, outside, slowest_in_trouble_ / 1ms));
+    say_(fmt::format("the most asked node over the mean, by the second: {:.1f}; {:.2f} messages an operation",
+                     fmt::join(most_asked_, " "),
+                     static_cast<double>(messages_) / options_.rate / options_.seconds));
     if (options_.flood > 0 && options_.seconds > options_.trouble_at)
       say_(
           fmt::format("the flood: {} commits a second", flooded_ / (options_.seconds - options_.trouble_at)));
@@ -247,6 +259,9 @@ class Day {
   }
 
   void measure(Second& second) {
+    most_asked_.push_back(std::ranges::max(asked_) * options_.nodes /
+                          std::max(std::reduce(asked_.begin(), asked_.end()), 1.0));
+    std::ranges::fill(asked_, 0);
     std::vector<std::pair<double, NodeId>> shares;
     for_each_env([&](SimEnv& env) {
       const Duration total = env.processor.total_time(world_.now());
@@ -299,6 +314,10 @@ class Day {
   std::vector<Second> seconds_;
   std::vector<Duration> busy_{hosts()};
   std::vector<uint64_t> copies_;  // That each node has taken.
+  std::vector<double> asked_ =
+      std::vector<double>(options_.nodes);  // In this second: requests, and peers' searches.
+  std::vector<double> most_asked_;
+  uint64_t messages_ = 0;
   MessageTally tally_;
   Latencies whole_;
   Duration slowest_in_trouble_{};

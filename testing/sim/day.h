@@ -36,7 +36,8 @@ struct DayOptions {
   std::vector<NodeId> troubled{5, 6};
   double slowdown = 2.5;
   uint32_t trouble_at = 10;
-  uint32_t repair_after = 20;
+  uint32_t repair_after = 20, most_readers = 9;
+  uint32_t settle = 0;  // Seconds without traffic after the load, in which standing readers are placed.
   std::optional<uint32_t> back_at;  // After a kill, a freeze or a cut.
 };
 

@@ -90,6 +90,7 @@ Task<> RoutedClient::hedge(HttpRequest request, Routes::Hedge plan, Future<Resul
 Task<Result<HttpResponse>> RoutedClient::exchange(HttpRequest request, Routes::Trip trip, Chore chore) {
   std::ranges::copy(routes_.begin(trip, now()), std::back_inserter(request.headers));
   if (trip.place.thread) request.headers.emplace_back("varde-thread", std::to_string(*trip.place.thread));
+  on_request(index_of(*trip.place.peer));
   Line& line = line_to(trip, chore.pursuit);
   Scope scope;
   const auto under_way = line.under_way.insert(

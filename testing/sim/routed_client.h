@@ -17,6 +17,8 @@ class RoutedClient {
   // The first reply that asks for no retry, or nothing when patience has run out.
   Task<std::optional<HttpResponse>> send(HttpRequest request, std::optional<Key> near, Answerer answerer);
 
+  std::function<void(size_t node)> on_request = [](size_t /*node*/) {};
+
  private:
   struct Line {
     Allowance allowance;

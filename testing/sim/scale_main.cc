@@ -188,6 +188,8 @@ void add_options(CLI::App& app, DayOptions& day) {
   app.add_option("--slowdown", day.slowdown, "Of a slow processor")->check(CLI::Range(1.0, 1000.0));
   app.add_option("--trouble-at", day.trouble_at, "The second in which it begins");
   app.add_option("--repair-after", day.repair_after, "The setting, in seconds")->check(CLI::PositiveNumber);
+  app.add_option("--most-readers", day.most_readers, "The setting")->check(CLI::Range(0U, kMostReaders));
+  app.add_option("--settle", day.settle, "Idle seconds after the load, in which standing readers are placed");
   app.add_option("--back-at", day.back_at, "The second in which a kill, freeze or cut ends");
   app.add_flag("--zone")
       ->description("The trouble is of every node in one zone of three")

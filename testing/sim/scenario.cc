@@ -147,6 +147,9 @@ Scenario Scenario::draw(uint64_t seed) {
   }
   if (random.chance(0.25))
     scenario.workload.history = random.chance(0.7) ? 1h : 2 * scenario.cluster.settings.recent_window;
+  if (Random readers(hash64("readers", seed));
+      scenario.cluster.release.format >= kReadersFormat && readers.chance(0.5))
+    scenario.cluster.settings.fewest_readers = one_of(readers, {1U, 3U});
   scenario.zoning = random.chance(0.12);
   scenario.succession = random.chance(0.08);
   scenario.workload.accounts = scenario.cluster.accounts = random.chance(0.25);
@@ -189,6 +192,7 @@ std::string Scenario::describe() const {
   std::vector<std::string_view> names;
   if (cluster.release.format < kFormat) names.emplace_back("upgrade");
   if (cluster.largest_commit < kLargestCommit) names.emplace_back("staging");
+  if (cluster.settings.fewest_readers > 0) names.emplace_back("readers");
   if (workload.history > 0s) names.emplace_back("history");
   if (zone_outages > 0) names.emplace_back("zone-outages");
   if (archive) names.emplace_back("archive");

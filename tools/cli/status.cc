@@ -117,6 +117,15 @@ void print_totals(const Json& cluster) {
       "\n{} shards hold {} features in {}, with the copies that cross shards; {} replicas are moving\n",
       shards.size(), total(shards, "features"), format_bytes(total(shards, "bytes")),
       uint64_t(cluster["moves"]));
+  size_t readers = 0, read = 0;
+  for (const Element shard : shards) {
+    if (Array nodes; shard["readers"].get(nodes) == simdjson::SUCCESS && nodes.size() > 0) {
+      readers += nodes.size();
+      ++read;
+    }
+  }
+  if (read > 0)
+    fmt::print("{} shards have {} standing readers, which answer searches but do not vote\n", read, readers);
   if (Array(cluster["catalogue"]["replicas"]).size() == 1)
     fmt::print("Each shard is on one disk only. Surviving its loss takes three nodes and three replicas.\n");
 }

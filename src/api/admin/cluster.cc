@@ -38,7 +38,8 @@ JsonText describe(const ShardInfo& shard, const Box& plane, Members more = {}) {
                              {"bbox", clipped_box(bounds_of(shard.keys), plane)},
                              {"keys", describe(shard.keys)},
                              {"leader", node_id(shard.leader)},
-                             {"replicas", JsonText::array_of(shard.replicas, node_id)}});
+                             {"replicas", JsonText::array_of(shard.replicas, node_id)},
+                             {"readers", JsonText::array_of(shard.readers, node_id)}});
   return JsonText::object(more);
 }
 
@@ -78,6 +79,8 @@ JsonText describe(const Settings& settings) {
                            {"undoSeconds", seconds(settings.undo_window)},
                            {"undeleteSeconds", seconds(settings.undelete_window)},
                            {"repairSeconds", seconds(settings.repair_after)},
+                           {"fewestReaders", settings.fewest_readers},
+                           {"mostReaders", settings.most_readers},
                            {"awaitsRestore", settings.awaits_restore ? JsonText(true) : JsonText()}});
 }
 
@@ -86,9 +89,13 @@ Result<Settings> patched(Settings settings, BytesView patch) {
   const JsonObject body = TRY(JsonObject::parse(
       parser, patch,
       {"replicas", "shardFeatures", "shardBytes", "copyBytes", "recentSeconds", "retrySeconds", "undoSeconds",
-       "undeleteSeconds", "repairSeconds", "awaitsRestore"}));
-  const uint64_t replicas = TRY(body.find<uint64_t>("replicas")).value_or(settings.replicas);
-  settings.replicas = static_cast<uint32_t>(std::min<uint64_t>(replicas, UINT32_MAX));
+       "undeleteSeconds", "repairSeconds", "fewestReaders", "mostReaders", "awaitsRestore"}));
+  for (const auto& [name, count] : {std::pair("replicas", &settings.replicas),
+                                    {"fewestReaders", &settings.fewest_readers},
+                                    {"mostReaders", &settings.most_readers}}) {
+    const uint64_t given = TRY(body.find<uint64_t>(name)).value_or(*count);
+    *count = static_cast<uint32_t>(std::min<uint64_t>(given, UINT32_MAX));
+  }
   settings.shard_features = TRY(body.find<uint64_t>("shardFeatures")).value_or(settings.shard_features);
   settings.shard_bytes = TRY(body.find<uint64_t>("shardBytes")).value_or(settings.shard_bytes);
   settings.copy_bytes = TRY(body.find<uint64_t>("copyBytes")).value_or(settings.copy_bytes);
@@ -281,6 +288,14 @@ Reply patch_settings(Call& call) {
   CO_TRY(co_await call.catalog.refresh(deadline));
   for (;;) {
     const Settings settings = CO_TRY(patched(call.catalog.view().settings, call.request.body));
+    const bool names_readers =
+        settings.fewest_readers != 0 || settings.most_readers != Settings().most_readers;
+    if (names_readers && call.catalog.format() < kReadersFormat) {
+      CO_TRY(co_await call.catalog.refresh(deadline));
+      if (call.catalog.format() >= kReadersFormat) continue;
+      co_return Error{Errc::unavailable,
+                      "standing readers need every node to be upgraded; see `varde status`"};
+    }
     const Status changed =
         co_await call.admin.change_settings(settings, call.errand(deadline, describe(settings).text()));
     if (changed.is(Errc::stale)) continue;

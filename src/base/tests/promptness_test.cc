@@ -60,6 +60,18 @@ TEST(ReaderChoice, TheBusierALeaderTheLessItGetsButNeverNothing) {
   EXPECT_EQ(spread_by({90, 85, 0})[1], 0);
 }
 
+TEST(ReaderChoice, StandingReadersHelpOnlyWhereFollowersAreNotEnough) {
+  const auto helpers = [](std::vector<StatedLoad> loads) {
+    const std::vector<int> counts = spread(200us, std::vector<Duration>(12, 300us), std::move(loads), false);
+    EXPECT_GT(counts[0], 800);
+    return std::ranges::count_if(counts, [](int count) { return count > 0; }) - 1;
+  };
+  EXPECT_EQ(helpers({68}), 2);
+  EXPECT_EQ(helpers({78}), 6);
+  EXPECT_EQ(helpers({95}), 11);
+  EXPECT_GT(spread(200us, std::vector<Duration>(12, 300us), {68, 90, 90}, false)[3], 1000);
+}
+
 TEST(ReaderChoice, AnIdleFollowerThatIsFarOrSilentGetsNothing) {
   EXPECT_EQ(spread(200us, {1ms, 30ms, 1s}, {100, 0, 0})[0], 10'000);
 }

@@ -4,6 +4,7 @@
 
 #include "catalog/leader/slowest_clock.h"
 #include "catalog/placement/dispatcher.h"
+#include "catalog/placement/reader_placer.h"
 #include "replication/group.h"
 
 namespace varde::catalog {
@@ -42,6 +43,7 @@ class Controller {
   Propose propose_;
   Census census_;
   Dispatcher dispatcher_;
+  ReaderPlacer reader_placer_{env_, state_, census_, dispatcher_.cutter(), propose_};
   SlowestClock slowest_clock_;
   std::map<HostId, HostId> branches_;  // Who brought a host's last heartbeat, unless it came by itself.
   // Heard, and not yet in the log.

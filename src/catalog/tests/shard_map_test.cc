@@ -45,6 +45,19 @@ TEST(ShardMap, ALeaderOfAnOlderMembershipNeverWins) {
   }
 }
 
+TEST(ShardMap, ReadersOutlastTheLeadersClaimsAndPassToTheUpperPartOfASplit) {
+  ShardMap map;
+  map.learn({.id = 1, .keys = {0, 100}, .epoch = 1, .readers = {kB}, .readers_version = 5});
+  EXPECT_FALSE(map.learn({.id = 1, .keys = {0, 100}, .epoch = 1, .readers = {kA}, .readers_version = 4}));
+  map.learn({.id = 1, .keys = {0, 50}, .epoch = 2, .term = 2, .leader = kA});
+  map.learn({.id = 7, .keys = {50, 100}, .epoch = 2});
+  EXPECT_TRUE(map.at(0).shard.is_read_by(kB));
+  EXPECT_TRUE(map.at(50).shard.is_read_by(kB));
+  map.learn({.id = 7, .keys = {50, 100}, .epoch = 2, .readers_version = 6});
+  map.learn({.id = 7, .keys = {50, 100}, .epoch = 2, .term = 2, .leader = kA});
+  EXPECT_FALSE(map.at(50).shard.is_read_by(kB));
+}
+
 // Returns every claim that a random series of splits, merges and elections makes.
 std::vector<ShardInfo> evolve(std::vector<ShardInfo>& shards, Random& random) {
   std::vector<ShardInfo> claims = shards;

@@ -54,6 +54,9 @@ class Replica final : public Group {
     return core_.sound() && is<Staying>() && index <= applied_index();
   }
   void inform(HostId follower) override;
+  void keep_log_after(uint64_t index, uint64_t most_bytes) override;
+  [[nodiscard]] std::optional<uint64_t> applied_bytes_after(raft::EntryId entry) const override;
+  [[nodiscard]] Excerpt applied_after(raft::EntryId entry) const override;
   Future<Status> move_to(Lineup target) override;
   Future<Status> hand_over(HostId to) override;
   void fork(GroupId child, const std::function<std::unique_ptr<Machine>(Group&)>& make) override;

@@ -164,7 +164,15 @@ void Core::copy_entries(const Core& other) {
 void Core::set_applied(Index applied) {
   VARDE_CHECK(applied <= commit_);
   applied_ = applied;
-  compact(floor_);
+  if (most_kept_bytes_ == 0) return compact(floor_);
+  kept_after_ = std::max(kept_after_, log_.start().index);
+  while (log_.bytes(kept_after_, applied_) > most_kept_bytes_) kept_after_ = kept_after_ + 1;
+  compact(std::min(floor_, kept_after_));
+}
+
+void Core::keep_after(Index index, uint64_t most_bytes) {
+  kept_after_ = std::max(kept_after_, index);
+  most_kept_bytes_ = most_bytes;
 }
 
 void Core::trust() {

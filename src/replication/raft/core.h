@@ -101,6 +101,7 @@ class Core {
   void know_committed(Index index) { commit_ = std::max(commit_, std::min(index, log_.last().index)); }
   // Entries that are applied, and that every member holds, are dropped.
   void set_applied(Index applied);
+  void keep_after(Index index, uint64_t most_bytes);  // But not the last so many bytes after this.
   // Drops applied entries, though some member may then need a snapshot.
   void compact(Index through) { log_.drop_through(std::min({through, applied_, written_})); }
   // The state that the log applies to is gone. The replica still votes, but takes no entries until install().
@@ -291,6 +292,8 @@ class Core {
   DiskId disk_{};
   Index commit_, applied_;
   Index floor_{};  // Every member holds this much.
+  Index kept_after_{};
+  uint64_t most_kept_bytes_ = 0;
   Index written_, durable_{};
   uint64_t generation_ = 0;  // Rises when entries are replaced, which voids the receipts for them.
   bool wants_receipt_ = true;

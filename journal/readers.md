@@ -1,0 +1,3 @@
+# Standing readers
+
+Being written.
