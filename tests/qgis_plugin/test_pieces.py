@@ -212,3 +212,52 @@ def test_a_clash_lists_all_its_pieces(cluster):
             assert tab.chosen() == tab.findings
         assert sorted(limits) == ["50", "70", "80"]
         layer.rollBack()
+
+
+def in_shared_workspace(cluster):
+    """The road has been split there already, and the user has seen both pieces."""
+    roads, layer, _ = begin(cluster)
+    press("New…", "Shared")
+    _, east = roads.commit(reshaping(roads.ids["a"], WEST), piece(EAST), workspace=workspace())
+    layer.reload()
+    return roads, layer, east, {one["varde_id"]: one.id() for one in layer.getFeatures()}
+
+
+def test_a_piece_that_i_have_seen_in_a_workspace_is_not_taken_for_a_new_one(cluster):
+    roads, layer, east, numbers = in_shared_workspace(cluster)
+    mine, beyond = [(0, 0), (150, 9), (300, 0)], [(300, 0), (350, 5), (400, 0)]
+    layer.changeGeometry(numbers[roads.ids["a"]], shape(*mine))
+    set_value(layer, numbers[roads.ids["a"]], limit=30)
+    roads.commit(
+        reshaping(roads.ids["a"], [(0, 0), (9, 9), (300, 0)]), reshaping(east, beyond), workspace=workspace()
+    )
+    keep(layer, "mine")
+    assert roads.stored("limit", workspace=workspace()) == [("a", 30, mine), ("a", 50, beyond), ("b", 50, B)]
+
+
+def test_my_value_reaches_the_pieces_of_what_a_workspace_has_added(cluster):
+    roads, layer, east, numbers = in_shared_workspace(cluster)
+    near, far = [(300, 0), (340, 0)], [(340, 0), (400, 0)]
+    set_value(layer, numbers[east], limit=30)
+    roads.commit(reshaping(east, near), piece(far), workspace=workspace())
+    keep(layer, "mine")
+    stored = roads.stored("limit", workspace=workspace())
+    assert stored == [("a", 30, near), ("a", 30, far), ("a", 50, WEST), ("b", 50, B)]
+
+    [new] = roads.commit(piece([(0, 50), (400, 50)]), workspace=workspace())
+    layer.reload()
+    set_value(layer, next(layer.getFeatures(f"varde_id = '{new}'")).id(), limit=80)
+    roads.commit(reshaping(new, [(0, 50), (100, 50)]), piece([(100, 50), (400, 50)]), workspace=workspace())
+    keep(layer, "mine")
+    assert [row[1] for row in roads.stored("limit", workspace=workspace())] == [30, 30, 50, 80, 80, 50]
+
+
+def test_my_value_reaches_a_piece_that_came_in_a_request_of_its_own(cluster):
+    for order in (1, -1):
+        roads, layer, numbers = begin(cluster)
+        press("New…", "One by one")
+        set_value(layer, numbers["a"], limit=30)
+        for write in (reshaping(roads.ids["a"], WEST), piece(EAST))[::order]:
+            roads.commit(write, workspace=workspace())
+        keep(layer, "mine")
+        assert [row[1] for row in roads.stored("limit", workspace=workspace())] == [30, 30, 50]

@@ -12,7 +12,18 @@ from .client.differences import changed_keys, changed_paths, is_moved, pointer_t
 from .client.exchange import new_id
 from .client.values import FeatureId, Json
 from .edits import Edit
-from .findings import BASE, KEEP_MINE, KEEP_THEIRS, MINE, THEIRS, Answers, Finding, clash_told, side_of
+from .findings import (
+    BASE,
+    KEEP_MINE,
+    KEEP_THEIRS,
+    MINE,
+    THEIRS,
+    Answers,
+    Finding,
+    as_piece,
+    clash_told,
+    side_of,
+)
 from .intent import as_meant
 from .pieces import related_to
 from .site import Site
@@ -154,7 +165,7 @@ def _question(members: list[_Member], can_keep_mine: bool) -> Finding | None:
             can_keep_mine,
             frozenset((str(one.edit.id), one.etag) for one in members if one.etag),
         ),
-        pieces=tuple(_shown(one, "A piece") for one in pieces),
+        pieces=tuple(as_piece(_shown(one, "")) for one in pieces),
     )
 
 

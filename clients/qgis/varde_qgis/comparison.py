@@ -35,11 +35,23 @@ from .client.differences import pointer_to
 from .client.values import Json
 from .dialogs import plain_label
 from .edits import shape_of_side
-from .findings import AFTER, BASE, BEFORE, KEEP_MINE, KEEP_THEIRS, MINE, STRAIGHTEN, THEIRS, Finding
+from .findings import (
+    AFTER,
+    BASE,
+    BEFORE,
+    KEEP_MINE,
+    KEEP_THEIRS,
+    MAP,
+    MINE,
+    PART,
+    STRAIGHTEN,
+    THEIRS,
+    Finding,
+)
 from .provider import DEGREES
 
 _GREY, _BLUE, _ORANGE = ("#70757a", 9), ("#1565c0", 2), ("#ef6c00", 5)  # With widths, so that all show.
-_PENS = {BASE: _GREY, BEFORE: _GREY, MINE: _BLUE, AFTER: _BLUE, THEIRS: _ORANGE}
+_PENS = {BASE: _GREY, BEFORE: _GREY, MINE: _BLUE, AFTER: _BLUE, THEIRS: _ORANGE, MAP: _ORANGE}
 _MARK, _CONTESTED = QColor(255, 214, 0, 130), QColor(229, 57, 53, 70)
 _MOST_MARKS = 1000
 _CLOSEST_SCALE = 1000
@@ -118,15 +130,8 @@ class _Model(QAbstractItemModel):
         if role != Qt.ItemDataRole.DisplayRole:
             return None
         finding = self.own(index)
-        if index.internalId():
-            return f"Piece {index.row() + 2}: {_fate(finding)}" if index.column() else ""
         answer = f"[{self.answers.get(finding.question, '?')}] " if finding.choices else ""
         return answer + finding.text if index.column() else finding.collection
-
-
-def _fate(piece: Finding) -> str:
-    whose = [label.lower() for label in (MINE, THEIRS) if piece.sides.get(label)]
-    return f"{' and '.join(whose) or 'gone'}{' (contested)' * bool(piece.contested)}"
 
 
 class Comparison(QWidget):
@@ -142,14 +147,14 @@ class Comparison(QWidget):
         self.list.setRootIsDecorated(False)
         self.list.setUniformRowHeights(True)
         self.list.setHeaderHidden(True)
-        self.list.setColumnWidth(0, 80)
+        self.list.setColumnWidth(0, 90)
         self.list.setSelectionMode(QTreeView.SelectionMode.ExtendedSelection)
         self.list.selectionModel().selectionChanged.connect(self._show_chosen)
         self.list.doubleClicked.connect(self._zoom)
         self.table.setEditTriggers(QTableWidget.EditTrigger.NoEditTriggers)
         self.table.horizontalHeader().setSectionResizeMode(QHeaderView.ResizeMode.Stretch)
         self.table.verticalHeader().setDefaultSectionSize(self.fontMetrics().height() + 6)
-        self._choices = {text: QPushButton(text) for text in (KEEP_MINE, KEEP_THEIRS, STRAIGHTEN)}
+        self._choices = {text: QPushButton(text) for text in (KEEP_MINE, KEEP_THEIRS, STRAIGHTEN, PART)}
         zoom, buttons, parts = QPushButton("Zoom"), QHBoxLayout(), QSplitter(Qt.Orientation.Vertical)
         zoom.clicked.connect(self._zoom)
         for text, button in self._choices.items():
@@ -219,19 +224,20 @@ class Comparison(QWidget):
 
     def _zoom(self) -> None:
         for finding in self.chosen()[:1]:
-            sides = (side for one in (finding, *finding.pieces) for side in one.sides.values())
-            shapes = [shape_of_side(side) for side in sides if side and side["geometry"]]
-            boxes = QgsGeometry.collectGeometry(
-                [QgsGeometry.fromRect(shape.boundingBox()) for shape in shapes]
+            shapes = (
+                self._shape(side, one) for one in (finding, *finding.pieces) for side in one.sides.values()
             )
-            show(self._canvas, boxes, QgsCoordinateReferenceSystem(finding.crs or DEGREES))
+            boxes = [QgsGeometry.fromRect(shape.boundingBox()) for shape in shapes if not shape.isEmpty()]
+            show(
+                self._canvas, QgsGeometry.collectGeometry(boxes), self._canvas.mapSettings().destinationCrs()
+            )
 
     def _show_chosen(self) -> None:
         chosen = self.chosen()
         for text, button in self._choices.items():
             button.setVisible(any(text in finding.choices for finding in chosen))
         finding = self._chosen_piece() or Finding("", None, "")
-        self._about.setText(f"{finding.id or 'A new feature'}: {finding.text}" if chosen else "")
+        self._about.setText(finding.text if finding.id is None else f"{finding.id}: {finding.text}")
 
         def is_contested(pointer: str) -> bool:
             return any(f"{one}/".startswith(f"{pointer}/") for one in finding.contested)
@@ -278,12 +284,12 @@ class Comparison(QWidget):
         for finding in self.chosen()[:1]:
             piece = self._chosen_piece()
             shown = [piece] if piece and piece is not finding else [finding, *finding.pieces]
-            for label in sorted(finding.sides, key=lambda label: -_PENS[label][1]):
-                for side in (one.sides.get(label) for one in shown):
-                    if not (shape := self._shape(side, finding)).isEmpty():
-                        self._band(shape.type(), QColor(_PENS[label][0]), _PENS[label][1]).addGeometry(
-                            shape, None
-                        )
+            sides = [(label, self._shape(side, one)) for one in shown for label, side in one.sides.items()]
+            for label, shape in sorted(sides, key=lambda one: -_PENS[one[0]][1]):
+                if not shape.isEmpty():
+                    self._band(shape.type(), QColor(_PENS[label][0]), _PENS[label][1]).addGeometry(
+                        shape, None
+                    )
 
     def _shape(self, side: Json | None, finding: Finding) -> QgsGeometry:
         return _on(self._canvas, shape_of_side(side), QgsCoordinateReferenceSystem(finding.crs or DEGREES))

@@ -237,7 +237,10 @@ def _insert(edit: Edit, added: QgsFeature, is_cut: bool, simplify: bool) -> None
     properties = dict(original.properties)
     for column, value in zip(table.columns, values, strict=False):
         stored = column.stored(value, properties.get(column.name))
-        if stored is None:
+        # The server gives a default to a field that is left out.
+        if stored is None and not (
+            "default" in column.definition and "null" in column.definition.get("type", ())
+        ):
             properties.pop(column.name, None)
         else:
             properties[column.name] = stored

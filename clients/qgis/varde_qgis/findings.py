@@ -3,14 +3,15 @@
 from __future__ import annotations
 
 from collections.abc import Hashable, Mapping
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 
 from .client import Feature, FeatureId
 from .client.values import Json
 
 BASE, MINE, THEIRS = "Base", "Mine", "Theirs"
-BEFORE, AFTER = "Before", "After"
+BEFORE, AFTER, MAP = "Before", "After", "On the map"
 KEEP_MINE, KEEP_THEIRS, STRAIGHTEN = "Keep mine", "Keep theirs", "Save it simplified"
+PART = "Part the ends"
 
 Answers = Mapping[Hashable, str]  # By a finding's `question`.
 
@@ -25,7 +26,12 @@ class Finding:
     contested: tuple[str, ...] = ()  # JSON Pointers.
     choices: tuple[str, ...] = ()
     question: Hashable = None  # It differs as soon as an answer would mean something else.
-    pieces: tuple[Finding, ...] = ()  # What splits and joins tie to it. They take its answer.
+    pieces: tuple[Finding, ...] = ()  # Such as what splits and joins tie to it. They take its answer.
+
+
+def as_piece(finding: Finding) -> Finding:
+    whose = " and ".join(label.lower() for label in (MINE, THEIRS) if finding.sides.get(label)) or "neither"
+    return replace(finding, text=f"A piece of {whose}{', contested' * bool(finding.contested)}", choices=())
 
 
 class Refusal(Exception):

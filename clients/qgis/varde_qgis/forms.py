@@ -13,6 +13,14 @@ from .client.values import Json
 MARK = int(
     Qgis.FieldMetadataProperty.CustomProperty
 )  # On the id field: it tells one layer's from all others.
+GENERATED = "x-varde-generated"
+_GENERATED = {
+    "uuid": "Varde gives a new feature its UUID",
+    "modified": "Varde notes the time of each save",
+    "author": "Varde notes who has saved it",
+    "length": "Varde measures the length at each save",
+    "area": "Varde measures the area at each save",
+}
 _LIMITS = {
     "minimum": "{} >= {}",
     "maximum": "{} <= {}",
@@ -55,11 +63,14 @@ def _constraints(field: QgsField, definition: Json, is_required: bool) -> QgsFie
 
 
 def furnish(field: QgsField, definition: Json, is_required: bool, is_key: bool) -> QgsField:
+    generated = _GENERATED.get(str(definition.get(GENERATED)))
     field.setAlias(as_text(definition.get("title", "")))
-    field.setComment(as_text(definition.get("description", "")))
+    field.setComment(as_text(definition.get("description", generated or "")))
     field.setReadOnly(definition.get("readOnly") is True)
-    field.setConstraints(_constraints(field, definition, is_required))
-    if is_key:
+    field.setConstraints(_constraints(field, definition, is_required and not generated))
+    if generated:  # A copy or a piece gets its own.
+        field.setSplitPolicy(Qgis.FieldDomainSplitPolicy.UnsetField)
+    if is_key or generated:
         field.setDuplicatePolicy(Qgis.FieldDuplicatePolicy.UnsetField)
     if codes := _codes(definition):
         choices = [{label: code} for code, label in codes.items()]

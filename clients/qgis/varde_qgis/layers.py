@@ -155,9 +155,9 @@ def _link_references(project: QgsProject) -> None:
     targets = {(one.address.server, one.address.collection): one for one in providers if not is_large(one)}
     for provider in providers:
         for index, column in enumerate(provider.view.table.columns, 1):
-            name = column.definition.get("x-ogc-collectionId")
-            target = targets.get((provider.address.server, name)) if isinstance(name, str) else None
+            reference = column.reference or {}
+            target = targets.get((provider.address.server, reference.get("collection", "")))
             if target and provider.layer.editorWidgetSetup(index).type() in ("", "TextEdit"):
-                key, label = target.fields()[0].name(), target.layer.displayField()
+                key, label = reference.get("key", target.fields()[0].name()), target.layer.displayField()
                 options = {"Layer": target.layer.id(), "Key": key, "Value": label or key, "AllowNull": True}
                 provider.layer.setEditorWidgetSetup(index, QgsEditorWidgetSetup("ValueRelation", options))

@@ -2,8 +2,6 @@
 
 from __future__ import annotations
 
-from dataclasses import replace
-
 from .client import Change, Clash, Difference, Versions
 from .client.differences import changed_paths, pointer_to
 from .client.values import FeatureId, Json
@@ -16,6 +14,7 @@ from .findings import (
     MINE,
     THEIRS,
     Finding,
+    as_piece,
     clash_told,
     named,
     side_of,
@@ -54,7 +53,7 @@ def of_clash(clash: Clash) -> Finding:
         contested=clash.contested,
         choices=(KEEP_MINE, KEEP_THEIRS) if clash.contested else (),
         question=repr(clash),
-        pieces=tuple(replace(of_clash(one), text="A piece", choices=()) for one in clash.pieces),
+        pieces=tuple(as_piece(of_clash(one)) for one in clash.pieces),
     )
 
 
@@ -65,19 +64,6 @@ def of_change(change: Change) -> Finding:
     text = what + _by(change.authors) + (f": {change.message}" if change.message else "")
     sides = {THEIRS: side_of(change.feature)} if change.feature else {}
     return Finding(change.collection, change.id, text, sides, question=change.commit)
-
-
-def of_violation(violation: Json, changes: list[Finding]) -> Finding:
-    name = violation["collection"], violation.get("id")
-    sides: dict[str, Json | None] = next(
-        (change.sides for change in changes if (change.collection, change.id) == name), {}
-    )
-    return Finding(*name, violation["detail"], sides, contested=(field_of(violation),))
-
-
-def field_of(violation: Json) -> str:
-    field = violation.get("field", "")
-    return pointer_to([field] if field == "geometry" else ["properties", field])
 
 
 def of_versions(collection: str, id: FeatureId, versions: Versions) -> list[Finding]:

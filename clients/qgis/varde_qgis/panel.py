@@ -22,6 +22,7 @@ from .provider import DEGREES
 from .rows import box_of
 from .saving import save
 from .site import Site, events, say, sites
+from .violations import findings_of
 from .waiting import wait
 from .watcher import Status, Watcher, status_of
 
@@ -98,7 +99,7 @@ class Panel(QgsDockWidget):
         layout.addWidget(self.state)
         layout.addWidget(self.tabs, 1)
         layout.addLayout(bottom)
-        body.setMinimumWidth(self.tabs.tabBar().sizeHint().width())
+        self.tabs.setUsesScrollButtons(False)  # The panel is then as wide as its tabs.
         self.setWidget(body)
 
         self.places.opening.connect(partial(self._attempt, self._list_places))
@@ -380,8 +381,15 @@ class Panel(QgsDockWidget):
         try:
             commit = wait("Landing", partial(_workspace(site).commit, messages[0], shown=changes))
         except RuleBroken as error:
-            findings = [listings.of_violation(one, self.changes.findings) for one in error.violations]
-            self._after_refusal(site, Refusal(f"Nothing has landed. {error.detail}", findings))
+            changed = {(one.collection, one.id): one for one in self.changes.findings}
+            own = [changed.get((one["collection"], one.get("id"))) for one in error.violations]
+            findings = findings_of(site, error.violations, own)
+            advice = (
+                "Mend it, or choose to part the ends, and land again."
+                if any(one.choices for one in findings)
+                else ""
+            )
+            self._after_refusal(site, Refusal(f"Nothing has landed: {error.detail}. {advice}", findings))
         except (Conflict, Stale) as error:
             self._read_status(site)
             self._bring_up(self.clashes if isinstance(error, Conflict) else self.changes)

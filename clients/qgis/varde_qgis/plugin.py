@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import html
+from concurrent import futures
 from functools import partial
 from typing import Any
 
@@ -17,9 +18,11 @@ from .curves import CurveGuard
 from .locator import Locator
 from .panel import Panel
 from .provider import register
-from .site import events, site_of
+from .site import events, say, site_of
 from .waiting import is_waiting, show_progress_over, start
 from .watcher import Watcher
+
+_QUIET_SECONDS = 1.5
 
 
 class Plugin(QObject):
@@ -94,7 +97,10 @@ class Plugin(QObject):
         QTimer.singleShot(50, self._furnish)  # After a first layer has given the project its CRS.
 
     def _await_tiles(self, address: Address) -> None:
-        site_of(address.server).link.await_tiles(address.collection)
+        drawing = start(partial(site_of(address.server).link.await_tiles, address.collection))
+        if not futures.wait([drawing], _QUIET_SECONDS).done:
+            say(f"Varde is drawing the wide views of {address.collection}. They will appear by themselves.")
+        drawing.result()
         self._tiles_ready.emit()
 
     def _furnish(self) -> None:

@@ -11,7 +11,7 @@ import re
 import uuid
 from collections import Counter
 from collections.abc import Callable
-from dataclasses import dataclass, field, replace
+from dataclasses import dataclass, field
 from functools import partial
 from typing import TYPE_CHECKING
 
@@ -23,10 +23,10 @@ from .client import Commit, Conflict, Feature, OutcomeUnknown, RuleBroken, Stale
 from .client.transport import encoded
 from .edits import Buffer, Edit, edits_of
 from .findings import Answers, Finding, Refusal
-from .listings import field_of
 from .pieces import relate
 from .site import Site, events, say
 from .view import View
+from .violations import findings_of, parted
 from .waiting import Cancelled, wait
 
 if TYPE_CHECKING:
@@ -193,24 +193,27 @@ def _commit(site: Site, edits: list[Edit], buffers: dict[Provider, Buffer], answ
         written, is_stale = [edit for edit, _ in writes], False
         body = encoded({"reads": receipts, "writes": [write for _, write in writes]})
         try:
-            commit = _transact(site, body, written, buffers)
+            commit = _transact(site, body, written, buffers, answers)
         except Stale as error:
             if not (is_stale := bool(error.writes)):
-                raise _refusal(error, written) from None
+                raise _refusal(site, error, written) from None
         except Conflict:
             continue
         except VardeError as error:
-            raise error if site.doubt else _refusal(error, written) from None
+            raise error if site.doubt else _refusal(site, error, written) from None
         else:
             _note_commit(written, commit)
             return
     raise Refusal("Colleagues keep changing these features. Save again.")
 
 
-def _transact(site: Site, body: str, written: list[Edit], buffers: dict[Provider, Buffer]) -> Commit:
+def _transact(
+    site: Site, body: str, written: list[Edit], buffers: dict[Provider, Buffer], answers: Answers
+) -> Commit:
     systems = {edit.view.table.crs for edit in written}
     crs = "stored" if len(systems) > 1 else f"{systems.pop() or 'OGC:CRS84'}:xy"
-    send = partial(site.link.write, site.workspace, body, crs, uuid.uuid4().hex)
+    parts = [] if site.workspace else parted(answers)  # A workspace's joints are checked as it lands.
+    send = partial(site.link.write, site.workspace, body, crs, uuid.uuid4().hex, parts)
     doubt = Doubt(send, written, buffers)
     try:
         return wait(f"Saving {len(written):,} features", send)
@@ -255,15 +258,11 @@ def _clashing(findings: list[Finding]) -> Refusal:
     return Refusal(f"{first.collection} {first.id}: {first.text}{more}.", findings)
 
 
-def _refusal(error: VardeError, written: list[Edit]) -> Refusal:
+def _refusal(site: Site, error: VardeError, written: list[Edit]) -> Refusal:
     place = re.match(r"writes?[ \[](\d+)\]?: ", error.detail)
     text = error.detail[place.end() :] if place else error.detail
     findings = [written[int(place[1])].finding(text)] if place and int(place[1]) < len(written) else []
     if isinstance(error, RuleBroken):
-        findings = [
-            replace(written[one["write"]].finding(one["detail"]), contested=(field_of(one),))
-            if "write" in one
-            else Finding(one["collection"], one.get("id"), one["detail"])
-            for one in error.violations
-        ]
+        own = [written[one["write"]].finding("") if "write" in one else None for one in error.violations]
+        findings = findings_of(site, error.violations, own)
     return Refusal(f"{text[:1].upper()}{text[1:]}.", findings)

@@ -50,9 +50,11 @@ def is_null(value: Any) -> bool:
 class Column:
     """A time stays text, since QGIS would respell it. So does a field of several types."""
 
-    def __init__(self, name: str, definition: Json) -> None:
+    def __init__(self, name: str, definition: Json, reference: Json | None = None) -> None:
         self.name = name
         self.definition = definition
+        target = definition.get("x-ogc-collectionId")
+        self.reference = reference or ({"collection": target} if isinstance(target, str) else None)
         self.kind = _kind_of(definition)
 
     def shown(self, value: Any) -> Any:
@@ -74,6 +76,8 @@ class Column:
             return None
         if old is not None and same_value(value, self.shown(old)):
             return old
+        if self.reference and self.kind == "integer" and isinstance(value, str) and value.isdecimal():
+            return int(value)  # A list of features gives their ids as text.
         if isinstance(value, QDate | QDateTime | QTime):
             value = value.toString(Qt.DateFormat.ISODate)
         try:
@@ -146,9 +150,11 @@ class Table:
     def extend(self, schema: Json) -> None:
         indexes = self.description.get("indexes", ())
         keys = {index["fields"][0] for index in indexes if index.get("unique") and len(index["fields"]) == 1}
-        for name, definition in schema["properties"].items():
+        references = self.description.get("references", {})
+        properties = schema["properties"]  # They lack a reference that no feature has yet.
+        for name, definition in (properties | {name: {} for name in references.keys() - properties}).items():
             if not _is_geometry(definition):
-                column = Column(name, definition)
+                column = Column(name, definition, references.get(name))
                 type_name = column.kind.replace("json", "string")  # Or QGIS's forms save it as null.
                 field = QgsField(name, _TYPES.get(column.kind, _Type.QString), type_name)
                 self._append(
