@@ -261,3 +261,4 @@ def test_my_value_reaches_a_piece_that_came_in_a_request_of_its_own(cluster):
             roads.commit(write, workspace=workspace())
         keep(layer, "mine")
         assert [row[1] for row in roads.stored("limit", workspace=workspace())] == [30, 30, 50]
+        press("Discard…")

@@ -133,7 +133,10 @@ bool sound(const Ties& ties) {
   const auto is_named = [](const auto& one) {
     return is_point(one.first.home) && (one.second.empty() || make_feature({}, "null", one.second));
   };
-  return std::ranges::all_of(ties.sources, is_named) && std::ranges::all_of(ties.heirs, is_named) &&
+  const auto names_all = [&](const auto& one) {
+    return std::ranges::all_of(one.sources, is_named) && std::ranges::all_of(one.heirs, is_named);
+  };
+  return names_all(ties) && std::ranges::all_of(ties.steps, names_all) &&
          (!ties.former || is_feature(*ties.former));
 }
 

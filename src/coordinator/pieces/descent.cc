@@ -77,6 +77,11 @@ class Tracer {
       Read& read = read_[keys[place]];
       if (overlay.is_mine) {
         read.own_ties = std::move(row);
+      } else if (overlay.by_steps) {
+        Ties ties = decode_trusted<Ties>(row.feature().payload());
+        read.pedigree.forgotten = std::max(read.pedigree.forgotten, ties.forgotten);
+        for (auto& [at, sources, heirs, is_new] : ties.steps)
+          read.pedigree.events.push_back({at, 0, {std::move(sources), std::move(heirs), is_new}});
       } else {
         read.pedigree.events.push_back({row.version, 0, decode_trusted<Ties>(row.feature().payload())});
       }

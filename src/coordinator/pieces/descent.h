@@ -28,6 +28,7 @@ using Descents = std::map<FeatureKey, Descent>;
 struct Sight {
   Timestamp since{};
   uint64_t shape = 0;
+  bool is_in_workspace = false;  // It was made to the workspace's version, and not to the live map's.
 };
 
 struct Tracing {
@@ -41,6 +42,7 @@ struct Tracing {
     WorkspaceId space = kLiveMap;
     Timestamp at{};
     bool has_ties = false, is_mine = false;
+    bool by_steps = false;  // Each of its writes is an event instead.
     // Its edits with Edit::older were made to what this commit left, or this batch, which began after it.
     std::optional<std::pair<Timestamp, uint64_t>> undone;
   } overlay;

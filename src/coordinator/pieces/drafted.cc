@@ -42,6 +42,7 @@ class Tier {
       recent.merge(co_await recognise_on_former_shapes());
     }
     co_await link(recent, from_base);
+    co_await note_steps(recent, from_base);
     co_await note_own_changes();
     CO_TRY(co_await mirror());
     for (auto& [id, one] : known_) {
@@ -210,6 +211,35 @@ class Tier {
     const auto moved = moved_.find(source);
     return moved != moved_.end() && heir.since != kNever && moved->second.base_version > heir.since &&
            !heir.sources_before.contains(source);
+  }
+
+  // A link that only the base shows is a step too if it is new, as when a GIS sends a split in two requests.
+  Task<> note_steps(const std::set<Transfer>& recent, const std::set<Transfer>& from_base) {
+    std::map<FeatureId, Ties::Step> steps;
+    std::set<FeatureId> explained;
+    for (const std::set<Transfer>* links : {&recent, &from_base}) {
+      for (const auto& [source, heir] : *links) {
+        if (meter_.spent()) co_await meter_.refill();
+        charge(500ns);
+        const Known& taker = known_.at(heir);
+        const auto moved = moved_.find(heir);
+        const bool is_born = moved != moved_.end() && !moved->second.change->before;
+        if (links == &recent) {
+          explained.insert(heir);
+        } else if (explained.contains(heir) || taker.sources_before.contains(source) ||
+                   !taker.ties.sources.contains(source)) {
+          continue;
+        }
+        steps[heir].sources[source] = known_.at(source).client_id;
+        steps[heir].is_new = is_born || (moved == moved_.end() && !*taker.is_in_base);
+        steps[source].heirs[heir] = taker.client_id;
+      }
+    }
+    for (auto& [id, step] : steps) {
+      if (meter_.spent()) co_await meter_.refill();
+      step.at = draft_.at() + 1ns;  // A workspace's writes are serial, so this one is the next.
+      known_.at(id).ties.add(std::move(step));
+    }
   }
 
   Task<> note_own_changes() {

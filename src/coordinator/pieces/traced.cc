@@ -30,6 +30,7 @@ Task<Result<Traced>> Database::trace(Session& session, WorkspaceId workspace,
     view = draft.view();
     tracing.until = draft.record.about.base;
     tracing.overlay = {workspace, draft.at(), draft.record.has_ties};
+    tracing.overlay.by_steps = seeds.begin()->second.is_in_workspace;
   }
   traced.descents = CO_TRY(co_await trace_descents(reader, std::move(tracing)));
   std::vector<FeatureKey> keys;

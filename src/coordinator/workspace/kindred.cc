@@ -67,6 +67,11 @@ std::optional<size_t> head_of(const Kin& kin) {
 void retie(Draft& draft, const Kin& kin, bool give_up) {
   const Family& family = *kin.family;
   std::vector<Ties> all(family.size());
+  for (size_t i = 0; i < family.size(); ++i) {
+    Ties old = ties_in(kin.rows[i].ties);
+    all[i].steps = std::move(old.steps);
+    all[i].forgotten = old.forgotten;
+  }
   for (size_t i = 0; i < family.size() && !give_up && kin.merge.keeps_my_shapes; ++i) {
     const Ties old = ties_in(kin.rows[i].ties);
     std::tie(all[i].is_stated, all[i].former, all[i].is_new) =
