@@ -61,6 +61,7 @@ Handing QGIS an iterator of its own over a kept answer would mend the second par
 
 - A field whose type is named `json` is saved as null by QGIS's form, although nobody touched it. Such fields are now named `string`.
 - A layer's first reads went with the connection's session token, and so could lag. One new collection in 40 then opened as a table without shapes. A layer now catches up as it opens.
+- A drop-down list gives its code as text, and QGIS does not convert it. A field of integers so got `"2"`. No test had chosen from a real list.
 - QGIS's merge also rounds a fraction in a field of integers, and may store the result as a new feature. The fraction is put back as a form's is.
 - `rollBack(False)` sends `editingStopped` although editing goes on. The plugin then let newer versions replace what had been seen, and overwrote a colleague. The seeded test found it in its first run.
 - That test also found that a piece was no longer known as one after it had been moved. Pieces are now noted when they are made.
@@ -102,6 +103,37 @@ The server's rule differs in one case. A piece of mine that lies over two of the
 
 To take ground back from a join, the server needs the other feature's old shape, which only the client has. A layer may first have fetched that feature after the join, and sending that would double the ground again.
 So the reply says when the feature was tied, and only an older version is sent.
+
+### In a shared workspace
+
+Seeds 4 and 6 then offered only *Keep theirs* for a road that a colleague had merely reshaped. A workspace's ties lead from its base, and their row is rewritten with each reshaping.
+So a piece that the user had long seen passed for a new one, a piece of a piece was tied to the base's road and not to its parent, and what the workspace had drawn itself had no ties at all.
+
+| Option | Verdict |
+| --- | --- |
+| The client says which pieces it has seen | It mends the first case only |
+| Find the pieces by their places again | That was the guess which had just been removed |
+| Each write's own splits and joins, with their times, beside the net ties | Chosen. A preview follows those as it follows the live map's. Syncs come from copies of the live map, and keep to the net ties |
+
+## Where a view's time went
+
+Among 3 million features, the server took 25 ms of a view at 1:9,900, and QGIS with nothing to draw took 0.15 s for the tiles of any wider one. The rest was QGIS and Python. Each pair is one run on a crowded machine.
+
+| Change | Before | After |
+| --- | --: | --: |
+| 1:100,000: zooms by the layer's latitude. QGIS reckons with 256 pixels at the equator, and so drew 16 cells to a pixel | 1.9 s | 0.45 s |
+| 1:50,000, likewise | 2.2 s | 0.7 s |
+| 1:25,000: a line's style no longer draws each polygon's outline too | 2.2 s | 1.8 s |
+| Hairlines | 2.2 s | 2.1 s, not kept |
+| A layer of tiles for each kind of shape, to draw them together | 1.7 s | 2.2 s, not kept |
+
+The benchmark also counted the 0.3 s in which QGIS closes the last project, for both databases. It no longer does.
+
+At 1:9,900, 18,000 features took 2.2 s: 0.9 to hand over and paint, 0.4 to decode, and 0.2 to 0.4 in Python's full collections of garbage. Pausing those only puts them off, and freezing QGIS's heap is not a plugin's to do.
+Two layers now share their rows, which gained nothing that showed in the noise.
+
+The first wide view waits for the pyramid, which reads every feature: about 8 s on three crowded cores. Drawing the asked tile first would not help a new layer, whose first view is all of it.
+Keeping a pyramid for every large collection would cost maps without tiles 9% (`tiles.md`). So that wait stays, and the plugin says what it waits for.
 
 ## The seeded test
 

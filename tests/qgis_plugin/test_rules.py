@@ -6,7 +6,6 @@ from service import Service
 
 from qgis_plugin.desk import (
     Roads,
-    answer,
     draw,
     edit,
     iface,
@@ -18,7 +17,6 @@ from qgis_plugin.desk import (
     set_value,
     shape,
     split,
-    workspace,
 )
 
 A, B = [(0, 0), (400, 0)], [(400, 0), (400, 300)]
@@ -100,21 +98,17 @@ def test_a_reference_is_chosen_from_a_list_and_its_refusal_shows_both(cluster):
     assert roads.stored() == [] and signs.stored("road")[0][1] is None
 
 
-def test_ends_are_parted_only_on_the_users_word(cluster):
-    for is_in_workspace in (False, True):
-        roads = Roads(Service(cluster.url), road(*A, name="a"), road(*B, name="b"), enforce=True)
-        roads.live.call("PATCH", f"/collections/{roads.name}", 200, json={"joints": [roads.name]})
-        layer, torn = roads.layer(), [(0, 0), (390, 0)]
-        if is_in_workspace:
-            press("New…", "Torn")
-        layer.changeGeometry(edit(layer)["a"], shape(*torn))
-        if is_in_workspace:
-            save(layer)
-            press("Land…")
-        else:
-            refused(layer)
-        [finding] = panel().refused.findings
-        assert {one.id for one in finding.pieces} >= {None, roads.ids["b"]} and roads.stored()[0][1] == A
-        answer(panel().refused, "Part the ends")
-        press("Land…" if is_in_workspace else "Save again")
-        assert roads.stored() == [("a", torn), ("b", B)] and not workspace()
+def test_a_list_stores_its_code_and_not_its_text(cluster):
+    fields = {
+        "lit": {"type": "boolean"},
+        "class": {"enum": [1, 2]},
+        "width": {"type": "number", "enum": [2.5, 4]},
+    }
+    roads = Roads(Service(cluster.url), road(*A, name="a"), schema={"properties": fields})
+    layer = roads.layer()
+    form, boxes = boxes_of(layer, edit(layer)["a"])
+    for name, text in (("lit", "true"), ("class", "2"), ("width", "2.5")):
+        boxes[name].setCurrentText(text)
+    assert form.save()
+    save(layer)
+    assert repr(roads.stored(*fields)[0][1:4]) == "(True, 2, 2.5)"

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import uuid
+from typing import Any
 
 from qgis.core import Qgis, QgsEditorWidgetSetup, QgsExpression, QgsField, QgsFieldConstraints
 from qgis.core import QgsValueMapFieldFormatter as ValueMap
@@ -31,13 +32,14 @@ _LIMITS = {
 }
 
 
-def _codes(definition: Json) -> dict[str, str]:
-    """Each code as text, with its label."""
+def labelled_codes(definition: Json) -> dict[str, tuple[Any, str]]:
+    """Each code with its label, by the text that a drop-down list gives for it."""
+    codes = [(code, code) for code in definition.get("enum", ())]
     if definition.get("type") == "boolean":
-        return {"true": "true", "false": "false"}  # A tick box would make a missing value false.
+        codes = [(True, True), (False, False)]  # A tick box would make a missing value false.
     labelled = [one for one in definition.get("oneOf", ()) if isinstance(one, dict) and "const" in one]
-    codes = {as_text(code): as_text(code) for code in definition.get("enum", ()) if code is not None}
-    return codes | {as_text(one["const"]): as_text(one.get("title", one["const"])) for one in labelled}
+    codes += [(one["const"], one.get("title", one["const"])) for one in labelled]
+    return {as_text(code): (code, as_text(label)) for code, label in codes if code is not None}
 
 
 def _constraints(field: QgsField, definition: Json, is_required: bool) -> QgsFieldConstraints:
@@ -72,8 +74,8 @@ def furnish(field: QgsField, definition: Json, is_required: bool, is_key: bool) 
         field.setSplitPolicy(Qgis.FieldDomainSplitPolicy.UnsetField)
     if is_key or generated:
         field.setDuplicatePolicy(Qgis.FieldDuplicatePolicy.UnsetField)
-    if codes := _codes(definition):
-        choices = [{label: code} for code, label in codes.items()]
+    if codes := labelled_codes(definition):
+        choices = [{label: text} for text, (_, label) in codes.items()]
         empty = [] if is_required else [{"<NULL>": ValueMap.NULL_VALUE}]
         field.setEditorWidgetSetup(QgsEditorWidgetSetup("ValueMap", {"map": empty + choices}))
     elif not field.isDateOrTime():  # A spin box would round.

@@ -14,7 +14,7 @@ from .client.cells import as_type, same_value
 from .client.columns import ID_FIELD, as_text, free_name, from_json, to_json
 from .client.values import Json
 from .client.wkb import UnknownType, from_wkb, has_heights
-from .forms import furnish, furnish_id
+from .forms import furnish, furnish_id, labelled_codes
 
 SHAPES = {"points": "Point", "lines": "LineString", "polygons": "Polygon"}
 ANY_GEOMETRY = "geometry-any"
@@ -56,6 +56,7 @@ class Column:
         target = definition.get("x-ogc-collectionId")
         self.reference = reference or ({"collection": target} if isinstance(target, str) else None)
         self.kind = _kind_of(definition)
+        self._codes = labelled_codes(definition)
 
     def shown(self, value: Any) -> Any:
         """A value that its field cannot hold, as one stored since the layer was opened, is not converted."""
@@ -76,6 +77,8 @@ class Column:
             return None
         if old is not None and same_value(value, self.shown(old)):
             return old
+        if isinstance(value, str) and value in self._codes:
+            return self._codes[value][0]
         if self.reference and self.kind == "integer" and isinstance(value, str) and value.isdecimal():
             return int(value)  # A list of features gives their ids as text.
         if isinstance(value, QDate | QDateTime | QTime):
