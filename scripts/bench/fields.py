@@ -1,7 +1,8 @@
 #!/usr/bin/python3
 """Times fixes on three nodes, with and without generated fields and references, in turn.
 
-Both maps have the same roads, with a sign on each. Every answer is checked at the end.
+Both maps have the same roads, with a sign on each. At the end it checks UUIDs and references in the first
+10,000 of each.
 """
 
 import argparse
@@ -26,10 +27,11 @@ class Roads:
     def __init__(self, api: Api, name: str, count: int, ruled: bool) -> None:
         self.api, self.roads, self.signs, self.ruled = api, f"{name}-roads", f"{name}-signs", ruled
         self.random = random.Random(1)
-        rules = {"schema": SCHEMA} if ruled else {}
+        rules: dict[str, Any] = {"schema": SCHEMA} if ruled else {}
         api.call("POST", "/collections", {"id": self.roads, **rules})
-        reference = {"references": {"road": {"collection": self.roads, "onDelete": "cascade"}}}
-        api.call("POST", "/collections", {"id": self.signs, **rules, **(reference if ruled else {})})
+        if ruled:
+            rules["references"] = {"road": {"collection": self.roads, "onDelete": "cascade"}}
+        api.call("POST", "/collections", {"id": self.signs, **rules})
         self.places = [(10 + self.random.random() ** 3, 60 + self.random.random() ** 3) for _ in range(count)]
         self.road_ids = self.load([self.insert(self.roads, self.line(n)) for n in range(count)])
         self.sign_ids = self.load([self.sign(n) for n in range(count)])

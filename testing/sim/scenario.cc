@@ -232,6 +232,7 @@ Verdict play(const Scenario& scenario) {
   if (scenario.zoning) side_shows.push_back(check::make_zoning(cluster, options));
   if (scenario.succession) side_shows.push_back(check::make_succession(cluster, options));
   if (scenario.indexes) side_shows.push_back(check::make_register(cluster, options));
+  if (scenario.pieces && !upgrades) side_shows.push_back(check::make_signage(cluster, options));
   if (scenario.pieces && !upgrades) side_shows.push_back(check::make_network(cluster, options));
   if (scenario.projection) side_shows.push_back(check::make_projection(cluster, options));
   if (scenario.revival) side_shows.push_back(make_revival(cluster, options));

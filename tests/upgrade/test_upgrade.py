@@ -227,3 +227,36 @@ def test_a_new_node_of_the_last_release_joins_through_an_upgraded_one(make_clust
     wait_until(lambda: all(map(is_well, cluster.nodes)), PATIENCE)
     assert Service(cluster.nodes[2].url).ids(roads) == made
     assert not any("is refused" in node.log.read_text() for node in cluster.nodes)
+
+
+def test_field_rules_wait_for_the_last_node(make_cluster):
+    defaults = {"properties": {"lanes": {"type": "integer", "default": 2}}}
+    with last_release():
+        cluster = make_cluster(nodes=3)
+    live = Service(cluster.url)
+    name = live.collection(enforce=True, schema=defaults)
+    bodies = [
+        {"references": {"on": {"collection": name}}},
+        {"schema": {"properties": {"uuid": {"x-varde-generated": "uuid"}}}},
+        {"schema": {"properties": {"lanes": {"oneOf": [{"const": 2, "title": "Two"}]}}}},
+        {"schema": defaults},
+    ]
+
+    def upgrade(node):
+        node.stop()
+        node.start()
+        wait_until(lambda: is_well(node), PATIENCE)
+
+    def lanes():
+        return live.item(name, *live.add(name, point(10, 60)))["properties"].get("lanes")
+
+    upgrade(cluster.nodes[0])
+    for body in bodies:
+        assert "upgraded" in live.call("PATCH", f"/collections/{name}", 503, json=body).text
+    for node in cluster.nodes[1:]:
+        upgrade(node)
+    wait_until(lambda: cluster.status()["format"] == FORMAT, PATIENCE)
+    assert lanes() is None
+    for body in bodies:
+        live.call("PATCH", f"/collections/{name}", 200, json=body)
+    assert lanes() == 2

@@ -72,6 +72,7 @@ Task<Status> QgisSave::add(Edit& edit, Stated& stated) {
   if (dataset_.succession && dataset_.succession->since > call_.opening->at)
     co_return Error{Errc::stale,
                     "the collection has been made anew since this layer was opened: add it again"};
+  filler_ = filler_of(CO_TRY(find_collection(call_, dataset_.id)));
   crs_ = CO_TRY(crs_for(call_, dataset_, call_.header("content-crs"), false));
   if (call_.workspace != kLiveMap)
     base_ = CO_TRY(co_await call_.database.workspace(call_.session, call_.workspace)).base;
@@ -145,7 +146,7 @@ Bytes QgisSave::note_of(Stage stage, Turn turn) const {
 // The first that is not settled.
 Task<Result<QgisSave::Turn>> QgisSave::open_turn(Feature result) {
   charge(per_kilobyte(1us, result.bytes().size()));
-  const uint64_t content = hash64(with_id(result, {}, ""));
+  const uint64_t content = hash64(with_id(Feature(filler_->without_filled(result)), {}, ""));
   const auto is_settled = [&](uint64_t number) {
     return call_.database.keys().is_noted(note_of(Stage::settled, {content, number}), id_.home, deadline_);
   };
@@ -319,7 +320,8 @@ Task<Status> QgisSave::prepare_insert(Stated& stated) {
   const std::vector<SharedVertices> shared =
       CO_TRY(co_await restore_vertices(stated.feature, kScaleOfInserts, around));
   const Feature sent(stated.feature);
-  const std::vector<json::Member> values = json::members(sent.properties());
+  const Bytes copied = filler_->without_filled(sent);
+  const std::vector<json::Member> values = json::members(Feature(copied).properties());
   std::map<FeatureId, const SharedVertices*> still_shared;
   BytesView source;
   Meter meter(call_.env);

@@ -8,6 +8,7 @@
 #include "api/profile.h"
 #include "api/write/edit.h"
 #include "map/feature/traits.h"
+#include "map/rules/filler.h"
 
 namespace varde::api {
 
@@ -64,6 +65,7 @@ class QgisSave final : public Save {
   InsertTries tries_;
   Instant deadline_ = call_.deadline();
   Dataset dataset_;
+  std::shared_ptr<const rules::Filler> filler_;
   Crs crs_;
   Deed deed_ = Deed::changed;
   FeatureId id_;

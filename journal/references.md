@@ -1,0 +1,30 @@
+# References
+
+**Problem.** Deleting a road that a sign refers to succeeded under `enforce`, where PostGIS refuses. The two features may lie in any shards, and either edit may be a week old.
+
+## Keeping the rule
+
+| Design | Against |
+| --- | --- |
+| Count the referrers at the target | Each new sign writes its road, so it clashes with every workspace that has read that, and a popular target is a hot row |
+| A row for each reference, at the target's home | A deletion needs one shard, but workspaces, reverts, backups and mending must all keep a new kind of row |
+| A read of the target and a search of the index, as premises | A deletion asks every host |
+
+Only the last was built. It is the unique key's machinery, and the search is now shared with that. A write that leaves the field alone reads nothing. The read of a target by id covers only its existence, so a fix of the road disturbs no sign.
+
+## Consequences are writes
+
+A cascade is worked out before the commit, and becomes writes of the same request. Rights, approval, schemas, generated fields, history, reverts and staging then apply with no code of their own.
+The writes run twice at one timestamp: once to learn what they delete and repoint, and again with the consequences. The check that follows does not trust them. If a sign arrives in between, it finds an orphan, and the request is planned again.
+
+A landing could have cascaded over signs that came after the workspace's deletion. It refuses instead: nobody has seen those signs, and an approval would cover less than lands.
+
+## Splits and joins
+
+A join deletes a feature, so a plain cascade would delete the signs of a road that is still there, and `refuse` would forbid every join. References therefore follow the ground, whatever `onDelete` says.
+Among several heirs they take the largest. The nearest would suit signs, but a referrer need have no geometry or the same coordinate system. For the same reason nothing moves when the split feature keeps its id, which also spares each split a search.
+
+## Measured
+
+The manual has the times. The nodes' processor time for a fix of a field was 2.0-2.7 ms without rules and 2.9-3.1 with all of them, for an insert 1.7-2.9 and 3.8-7.2, and for a deletion 1.9-2.2 and 6.6-8.4.
+An insert pays for searching every host for a UUID that the server has only just made. Leaving that out is the next step, and was not tried.
