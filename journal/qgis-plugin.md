@@ -132,6 +132,10 @@ The benchmark also counted the 0.3 s in which QGIS closes the last project, for 
 At 1:9,900, 18,000 features took 2.2 s: 0.9 to hand over and paint, 0.4 to decode, and 0.2 to 0.4 in Python's full collections of garbage. Pausing those only puts them off, and freezing QGIS's heap is not a plugin's to do.
 Two layers now share their rows, which gained nothing that showed in the noise.
 
+With the machine's load at three times its cores, that view took 3.3 to 5.0 s, before these changes and after, while PostGIS kept to 0.7 to 1.0. Drawing it again took 1.1 to 2.3 s.
+We suspect Python's lock after all: each of a feature's five calls into QGIS gives it up, and two layers' threads then wait for the scheduler. That was not measured. Letting one layer draw at a time would show it.
+The save's changes (boxes found together and during the search, quicker outlines) cut a profiled save from 0.37 to 0.27 s, but nothing showed in nine timed pairs on that machine.
+
 The first wide view waits for the pyramid, which reads every feature: about 8 s on three crowded cores. Drawing the asked tile first would not help a new layer, whose first view is all of it.
 Keeping a pyramid for every large collection would cost maps without tiles 9% (`tiles.md`). So that wait stays, and the plugin says what it waits for.
 
