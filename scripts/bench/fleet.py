@@ -176,7 +176,8 @@ class Generator:
                 with self.carrying_on():
                     tickets[name], brought[name] = json.loads(board.wait_for(name, here, PATIENCE))
             self.present = list(brought)
-            terms = {"brought": brought, "seed": random.getrandbits(40), "start": int(time.time()) + 3}
+            seed = self.given.seed or random.getrandbits(40)
+            terms = {"brought": brought, "seed": seed, "start": int(time.time()) + 3}
             self.pages |= dict.fromkeys(tickets.values(), json.dumps(terms).encode())
         return dict(json.loads(board.wait_for(self.given.generators[0], ticket, PATIENCE)))
 
@@ -220,20 +221,23 @@ class Generator:
     def offer(self, step: str) -> None:
         kinds, (seconds, times) = kinds_of(step), (*step.split(":"), "1")[1:3]
         warm_up = 0 if kinds in ({"hot"}, {"audition"}) else self.given.warm_up
-        if kinds == {"floor"}:
-            warm_up = min(warm_up, 15)  # It has no long edits to open.
+        opening = self.given.opening if warm_up and kinds != {"floor"} else 0
         earlier = set(self.records.glob("*.run"))
+        own_reports = self.results / "own.jsonl"
+        own_reports.write_text("")
         with ExitStack() as beside:
             for companion in self.companions(kinds) if self.first else ():
                 beside.enter_context(self.carrying_on())
                 with self.carrying_on():
                     beside.enter_context(companion)
             terms, before = self.meet(), samples.machine()
+            measured_from = terms["start"] + opening + warm_up
             if self.first:
-                print(f"\n== {step} is measured from {terms['start'] + warm_up}")
+                print(f"\n== {step} is measured from {measured_from}")
             common = ["--records", self.records, "--seconds", seconds, "--warm-up", warm_up]
             common += ["--start-at", terms["start"], "--seed", terms["seed"], "--threads", self.given.threads]
-            common += ["--samples", 10, "--audit", 300]
+            common += ["--samples", 10, "--audit", 300, "--opening", opening, "--ramp", warm_up / 2]
+            common += ["--json", own_reports]
             rate = round(self.given.rate * float(times))
             loads = [self.load_of(kind, rate) for kind in kinds & {*DAYS, "hot"}]
             generators = [
@@ -243,23 +247,24 @@ class Generator:
                 for load in (loads if self.given.name in self.working else [])
             ]
             if self.first and self.given.meanwhile:
-                time.sleep(max(terms["start"] + warm_up - time.time(), 0))
+                time.sleep(max(measured_from - time.time(), 0))
                 with self.carrying_on():
                     run([self.given.meanwhile, step])
             for generator in generators:
                 with self.carrying_on():
-                    generator.wait(terms["start"] + warm_up + float(seconds) + LONGEST_ENDING - time.time())
+                    generator.wait(measured_from + float(seconds) + LONGEST_ENDING - time.time())
                 generator.kill()
             mine = [record.name for record in set(self.records.glob("*.run")) - earlier]
-            brought = self.meet([mine, samples.stolen([before, samples.machine()])])["brought"]
-        records = {name: theirs for name, (theirs, _) in brought.items()}
-        stolen = {name: share for name, (_, share) in brought.items() if name in self.working}
+            waits = [p99(json.loads(line), "search") for line in own_reports.read_text().splitlines()]
+            brought = self.meet([mine, samples.stolen([before, samples.machine()]), waits])["brought"]
+        records = {name: theirs for name, (theirs, _, _) in brought.items()}
+        stolen = {name: share for name, (_, share, _) in brought.items() if name in self.working}
         if kinds == {"audition"}:
             self.keep_the_soundest(stolen)
             return
-        for name, share in stolen.items():
-            if share > MOST_STOLEN:
-                print(f"the host of {name} took {share:.0%} of its time, which counts as latency")
+        if seen := sorted((max(waits), stolen[name]) for name, (_, _, waits) in brought.items() if waits):
+            each = ", ".join(f"{wait:.0f} ({share:.0%})" for wait, share in seen[:: -(-len(seen) // 8)] + seen[-1:])
+            print(f"search p99 of the generators, best to worst, in ms (and what their hosts took): {each}")
         found, wanted = sum(map(len, records.values())), len(loads) * len(self.working)
         if found < wanted:
             print(f"FAILED: only {found} of {wanted} load generators left a record of {step}")
@@ -365,7 +370,9 @@ def main() -> None:
     parser.add_argument("--features", default="200M", help="[%(default)s]")
     parser.add_argument("--rate", type=int, default=NATIONAL_RATE, help="[%(default)s]")
     parser.add_argument("--reply-bytes", type=int, default=12_000, help="the floor's mean [%(default)s]")
-    parser.add_argument("--warm-up", type=int, default=20, help="seconds before each step [%(default)s]")
+    parser.add_argument("--warm-up", type=int, default=20, help="the load rises in its first half [%(default)s]")
+    parser.add_argument("--opening", type=int, default=15, help="seconds to open long edits [%(default)s]")
+    parser.add_argument("--seed", type=int, help="of every step [fresh for each]")
     parser.add_argument("--threads", type=int, default=os.cpu_count(), help="of a generator [%(default)s]")
     parser.add_argument("--node-options", default="", help="more options of varde node")
     parser.add_argument("--bench-options", default="", help="more options of varde bench, for the day")

@@ -126,9 +126,16 @@ class Lane : Stopwatch {
     co_return false;
   }
 
+  bool is_spared_by_the_ramp(Instant due) {
+    const double passed = to_seconds(due - schedule_.start);
+    const double ramp = std::min(options_.ramp_seconds, options_.warm_up_seconds);
+    return passed < ramp && !traffic_.random().chance(passed / ramp);
+  }
+
   Async<> open_loop() {
     const size_t most_tasks = kMostUnderWay / options_.threads + record_.open_edits;
     for (Instant due = schedule_.start; !over(due); due += traffic_.next_gap(record_.offered_rate)) {
+      if (is_spared_by_the_ramp(due)) continue;
       if (const Duration wait = due - now(); wait > 0ns) co_await sleep_for(wait);
       while (tasks_ > most_tasks && now() - due < kLongestDelay) co_await sleep_for(1ms);
       if (const Duration late = now() - due; late < kLongestDelay) {
