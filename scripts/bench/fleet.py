@@ -263,7 +263,8 @@ class Generator:
             self.keep_the_soundest(stolen)
             return
         if seen := sorted((max(waits), stolen[name]) for name, (_, _, waits) in brought.items() if waits):
-            each = ", ".join(f"{wait:.0f} ({share:.0%})" for wait, share in seen[:: -(-len(seen) // 8)] + seen[-1:])
+            some = seen[: -1 : len(seen) // 8 + 1] + seen[-1:]
+            each = ", ".join(f"{wait:.0f} ({share:.0%})" for wait, share in some)
             print(f"search p99 of the generators, best to worst, in ms (and what their hosts took): {each}")
         found, wanted = sum(map(len, records.values())), len(loads) * len(self.working)
         if found < wanted:
@@ -370,7 +371,9 @@ def main() -> None:
     parser.add_argument("--features", default="200M", help="[%(default)s]")
     parser.add_argument("--rate", type=int, default=NATIONAL_RATE, help="[%(default)s]")
     parser.add_argument("--reply-bytes", type=int, default=12_000, help="the floor's mean [%(default)s]")
-    parser.add_argument("--warm-up", type=int, default=20, help="the load rises in its first half [%(default)s]")
+    parser.add_argument(
+        "--warm-up", type=int, default=20, help="the load rises in its first half [%(default)s]"
+    )
     parser.add_argument("--opening", type=int, default=15, help="seconds to open long edits [%(default)s]")
     parser.add_argument("--seed", type=int, help="of every step [fresh for each]")
     parser.add_argument("--threads", type=int, default=os.cpu_count(), help="of a generator [%(default)s]")

@@ -13,7 +13,7 @@ struct LoadOptions {
   uint32_t clients = 0;  // If set, a closed loop of this many instead, which finds the peak but hides delays.
   std::optional<uint64_t> tablets;  // Sessions; by default 40,000 per 68,000 operations a second.
   double seconds = 30, warm_up_seconds = 5;
-  double ramp_seconds = 0;  // The rate rises evenly for so much of the warm-up.
+  double ramp_seconds = 0;     // The rate rises evenly for so much of the warm-up.
   double opening_seconds = 0;  // If set, the first long edits open in this time, and then the warm-up begins.
   unsigned threads = 2;
   uint64_t seed = 0;
