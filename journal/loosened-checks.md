@@ -171,3 +171,4 @@ An independent tester (a model) read the changes of tests up to the first record
 - The expected failure `test_a_deletion_comes_in_although_qgis_keeps_a_descriptor_for_writing` once passed, so it now holds such a descriptor itself. No tester has checked that.
 - **No longer tested:** a real program of a release before 0.5.0 being refused, which the simulator now plays, and the map page's delayed first rebase, which went with the page's own merging of splits.
 - The strict expected failure of a part that was split off in another browser now passes, and is an ordinary test. No tester has checked that.
+- **Weaker, by design:** with [more heirs](heirs.md) a host may have 12 peers in place of 6, and one node that returns among 30 may cause a sixth of its replicas to be copied in place of a tenth.

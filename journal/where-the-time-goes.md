@@ -152,3 +152,24 @@ The map loaded in 69 s. Half of the machines were done after 66 s, and 90% after
 - **Two days did worse than three, from generators that were on time.** There were 94,000 conflicts, shards without leaders, and a median machine that mostly waited for others. We did not find the cause. It may be a village among the busiest towns, or the 9,000 long edits that the run before had left.
 - **One node crashed** near the end of that run, from [a bug of 0.5.0](bugs/search-of-a-replica-that-had-gone.md). It stayed down in the next.
 - **Every run begins behind,** after 9,000 long edits have opened in its warm-up.
+
+## The day on 120, with teams apart
+
+`224c3d36` on 120 one-core machines with 28 three-core generators, 200 million lean features in 24,515 shards. The long edits opened first, and the load then rose for 10 s. One run of each, in this order, with one seed.
+Every floor's generators were over 5 ms late, so **none of these passes or misses the gates.** None of 128,431 checked answers was wrong, and no operation failed. The visit cost 60 core-hours.
+
+| | Straight after the load | No tidying | Moves as usual | No copies | Floor, last |
+| --- | --: | --: | --: | --: | --: |
+| Seconds | 65 | 65 | 65 | 65 | 15 |
+| Search p50; p99, ms | 6.3; 252 | 5.9; 112 | 4.7; 170 | 5.1; 182 | 3.3; 60 |
+| ... p99 of the best generator; the worst | 188; 430 | 72; 295 | 59; 1,343 | 94; 2,130 | 41; 242 |
+| Fix p50; p99, ms | 34; 455 | 33; 256 | 27; 303 | 29; 360 | 6.9; 108 |
+| Requests sent again, % of operations | 0.8 | 0.02 | 0.06 | 0.14 | 0 |
+| Machine time for an operation, µs | 1,086 | 1,001 | 1,024 | 1,015 | 592, **the limit** |
+| Taken by its host, %: the median machine; 90%; the last | 10; 31; 53 | 9; 25; 52 | 8; 23; 55 | 9; 27; 60 | 9; 29; 60 |
+| Mean search at its node, ms, likewise | 4.6; 20; 60 | 2.5; 7.7; 27 | 2.1; 5.6; 27 | 2.8; 11; 106 | |
+| Machines saturated, in every fifth second | 1 to 10 | 0 to 5 | 0 to 3 | 0 to 5 | 0 to 1 |
+| A new workspace of the office: p50; p99, ms | 1,130; 4,030 | 336; 1,851 | 373; 1,393 | 541; 5,177 | |
+
+An earlier floor took 520 µs, so Varde is at **1.7 to 2.1 times the limit.** In the first run the median machine was computing for 19% of the time, sending for 42, on disk for 2 and idle for 27.
+**The last were slower machines.** The hosts of the slowest tenth took 21 to 30% of their time, and they had fewer requests than the median. [the-day-on-120.md](the-day-on-120.md) has the rest.

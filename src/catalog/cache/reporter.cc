@@ -11,9 +11,10 @@ namespace {
 // Figures that change with every fix are sent for only so many shards in a round of all nodes' heartbeats.
 constexpr size_t kFiguresPerRound = 2000, kFewestFigures = 4;
 
-// Equal for reports whose loads differ by less than about a step, which is smaller for smaller loads.
+// Equal for reports whose loads differ by less than about a step, which is smaller for smaller loads. But the
+// first is twice as wide, or most shards of a busy map would cross it again and again.
 uint64_t digest_of(LedShard led, double steps) {
-  led.report.load = std::floor(std::sqrt(led.report.load) * steps);
+  led.report.load = std::max(1.0, std::floor(std::sqrt(led.report.load) * steps));
   return hash64(encode(led));
 }
 

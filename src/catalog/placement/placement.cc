@@ -35,9 +35,16 @@ constexpr Allowance kEachSecond{.handovers = 20, .copies = 6, .bytes = 30e6};
 constexpr double kHostsToAnAllowance = 120;
 // Above this mean load, only a noticeable shard moves, and only from a host well above the mean.
 constexpr double kServing = 0.2, kWellAbove = 0.15, kNoticeable = 0.02;
-// Of the mean, on the emptiest host: below the first, tidying waits neither for a quiet time nor for the
-// allowance of bytes, since hosts pace those themselves. Below the second, it needs no allowance at all.
+constexpr double kServingMachine = 0.35;  // The same, with the hosts' overhead.
+// A copy to a host with less than this of the mean, or from one with more than its inverse. At the first it
+// waits neither for a quiet time nor for the allowance of bytes, since hosts pace those themselves. At the
+// second it needs no allowance at all.
 constexpr double kUneven = 0.85, kLopsided = 0.5;
+
+// A spared host gives its shards only to those that then stay below this, and so need not hand them back.
+constexpr double kRoomy = 0.65;
+
+constexpr std::string_view kFarLeader = "its leader is not in the leaders' zone";
 
 bool has(const Team& team, const Seat* seat) { return std::ranges::find(team, seat) != team.end(); }
 
@@ -78,13 +85,15 @@ class Planner {
         is_finely_cut && !apart_ ? borders_of(cluster.groups) : std::vector<Borders>(cluster.groups.size());
     shards_.reserve(cluster.groups.size());
     for (const Group& group : cluster.groups) {
-      Shard& shard = shards_.emplace_back(
-          Shard{group, shards_.size(), team_of(group.replicas), &ring_.seat(group.leader), Weight(group)});
+      Shard& shard = shards_.emplace_back(Shard{group, shards_.size(), team_of(group.replicas),
+                                                &ring_.seat(group.leader), Weight(group, shards_.size())});
       shard.leader->measured += group.load;
       shard.standbys = team_of(group.standbys);
       shard.waits = cluster.hosts_are_returning && !shard.standbys.empty();
       for (Seat* seat : shard.standbys) seat->reclaiming |= seat->up && shard.leader->up;
       reclaiming_ |= std::ranges::any_of(shard.standbys, &Seat::reclaiming);
+      if (group.id == kCatalogGroup) shard.leader->plans = apart_;
+      note_holders(shard);
       account(shard, +1);
       all_work_ += work_of_a_copy(group.bytes);
     }
@@ -96,14 +105,11 @@ class Planner {
       if (host.other_load) seat.load = seat.measured = std::max(0.0, seat.measured + *host.other_load);
     }
     repair_share_ = share_of_wide_repair(ring_.mean_at_work(&Seat::measured) + ring_.mean(&Seat::overhead));
-    cost_.emplace(ring_, apart_);
-    const double mean = ring_.mean_at_work(&Seat::load),
-                 emptiest = ring_.least(&Seat::size) / ring_.mean(&Seat::size);
-    mean_load_ = mean;
-    serving_ = mean > kServing;
-    if (serving_ && emptiest > kUneven) relieve_above_ = std::min(mean + kWellAbove, kSaturatedHost);
-    filling_ = emptiest < kUneven && !cluster.hosts_are_returning;
-    lopsided_ = emptiest < kLopsided && !cluster.hosts_are_returning;
+    cost_.emplace(ring_, cluster, apart_, span_);
+    mean_load_ = ring_.mean_at_work(&Seat::load);
+    serving_ = mean_load_ > kServing || mean_load_ + ring_.mean(&Seat::overhead) > kServingMachine;
+    if (serving_) relieve_above_ = std::min(mean_load_ + kWellAbove, kSaturatedHost);
+    if (!cluster.hosts_are_returning) note_fullness(cluster.hosts);
     allow_for_hidden_demand();
     for (Shard& shard : shards_) {
       if (const std::optional<Move>& move = shard.group.moving)
@@ -151,9 +157,41 @@ class Planner {
     return team;
   }
 
+  void note_fullness(const std::vector<Host>& hosts) {
+    const double mean = ring_.mean(&Seat::size);
+    for (const Host& host : hosts) {
+      Seat& seat = ring_.seat(host.id);
+      if (!seat.open || mean == 0) continue;
+      seat.fullness = seat.slow ? std::max(1.0, seat.size / mean) : seat.size / mean;
+      evenness_ = std::min({evenness_, seat.fullness, 1 / std::max(seat.fullness, 1.0)});
+    }
+  }
+
+  // Of the hosts that the move copies to or from: 1 if they have their shares, and less the more they need
+  // it.
+  static double evenness_of(const Shard& shard, const Team& team) {
+    double evenness = 1;
+    for (const Seat* seat : team) {
+      if (!has(shard.team, seat)) evenness = std::min(evenness, seat->fullness);
+    }
+    for (const Seat* seat : shard.team) {
+      if (!has(team, seat)) evenness = std::min(evenness, 1 / std::max(seat->fullness, 1.0));
+    }
+    return evenness;
+  }
+
+  static void note_holders(const Shard& shard) {
+    if (shard.group.id == kCatalogGroup) return;
+    for (Seat* seat : shard.team)
+      seat->held.insert_or_assign(seat->held.end(), shard.index, seat == shard.leader);
+  }
+
   static void account(const Shard& shard, int sign) {
     if (shard.group.id == kCatalogGroup) return;
-    for (Seat* seat : shard.team) shard.weight.put_on(*seat, seat == shard.leader, sign);
+    for (Seat* seat : shard.team) {
+      shard.weight.put_on(*seat, seat == shard.leader, sign);
+      if (seat != shard.leader) shard.leader->followers[seat->id] += sign;
+    }
   }
 
   // A saturated host cannot show how much more is asked of it. The more room the others have, the more is
@@ -210,24 +248,37 @@ class Planner {
       copying_ += share_of_copies(0, bytes, Pace::saturated);
     }
     account(shard, -1);
+    for (Seat* seat : shard.team) {
+      if (!has(team, seat)) seat->held.erase(shard.index);
+    }
     shard.team = std::move(team);
     shard.leader = leader;
     shard.moving = true;
+    note_holders(shard);
     account(shard, +1);
   }
 
   // Repairs cannot wait, nor can a handover from a slow host, or filling a new one. Empty shards move for
   // nothing.
-  [[nodiscard]] bool can_wait(const Shard& shard, int copies) const {
-    return improving_ && shard.group.bytes > 0 && !(shard.leader->slow && copies == 0) && !lopsided_;
+  [[nodiscard]] bool can_wait(const Shard& shard, int copies, double evenness) const {
+    return improving_ && shard.group.bytes > 0 && !(shard.leader->slow && copies == 0) &&
+           evenness >= kLopsided;
   }
 
-  [[nodiscard]] bool is_allowed(const Shard& shard, int copies) const {
-    return !can_wait(shard, copies) || allowance_.covers(copies);
+  // Beside clients, mere tidying waits for a quiet time.
+  [[nodiscard]] bool is_worth_disturbing(const Shard& shard) const {
+    return !serving_ || shard.leader->slow || shard.leader->is_spared() ||
+           (shard.leader->measured >= relieve_above_ && shard.weight.load >= kNoticeable) ||
+           (relieve_above_ < kSaturatedHost && is_huddled(shard));
+  }
+
+  [[nodiscard]] bool is_allowed(const Shard& shard, int copies, double evenness) const {
+    return !can_wait(shard, copies, evenness) ||
+           (allowance_.covers(copies) && (evenness < kUneven || is_worth_disturbing(shard)));
   }
 
   [[nodiscard]] bool within_budgets(const Shard& shard, const Team& team) const {
-    if (!is_allowed(shard, copies_for(shard, team))) return false;
+    if (!is_allowed(shard, copies_for(shard, team), evenness_of(shard, team))) return false;
     if (copies_for(shard, team) == 0) return shard.leader->can_hand_over();
     return shard.leader->can_send() && std::ranges::all_of(team, [&](const Seat* seat) {
              return has(shard.team, seat) || (seat->can_receive() && !(improving_ && seat->reclaiming));
@@ -271,33 +322,28 @@ class Planner {
         .subspan(shard.index - std::min(shard.index, reach));
   }
 
-  void for_each_neighbour(const Shard& shard, FunctionRef<void(Company& total, Company part)> visit) {
-    const auto visit_seats = [&](const Shard& other, Company part) {
-      for (Seat* seat : other.team) visit(seat == other.leader ? seat->led : seat->followed, part);
-    };
-    for (const Shard& other : around(shard, span_ - 1)) {
-      const double apart = static_cast<double>(&other - &shard) / static_cast<double>(span_);
-      if (apart != 0 && other.group.id != kCatalogGroup) visit_seats(other, {.nearness = 1 - apart * apart});
+  void for_each_border(const Shard& shard, FunctionRef<void(double& total, double length)> visit) {
+    for (const auto [with, length] : borders_[shard.index]) {
+      for (Seat* seat : shards_[with].team)
+        visit(seat == shards_[with].leader ? seat->led_border : seat->followed_border, length);
     }
-    for (const auto [with, length] : borders_[shard.index]) visit_seats(shards_[with], {.border = length});
   }
 
-  // While `choose` runs, the seats' totals leave the shard out, and their company is as it would find it.
+  // While `choose` runs, the seats' totals leave the shard out, and their borders are those with it.
   void weigh(Shard& shard, Option (Planner::*choose)(const Shard&) const) {
-    for_each_neighbour(shard, [](Company& total, Company part) {
-      total = {total.nearness + part.nearness, total.border + part.border};
-    });
+    for_each_border(shard, [](double& total, double length) { total += length; });
     account(shard, -1);
     Option chosen = (this->*choose)(shard);
     account(shard, +1);
-    for_each_neighbour(shard, [](Company& total, Company /*part*/) { total = {}; });
+    for_each_border(shard, [](double& total, double /*length*/) { total = 0; });
     if (chosen.leader == nullptr) return;
     Move move{.group = shard.group.id, .leader = chosen.leader->id};
     for (const Seat* seat : chosen.team) move.replicas.push_back(seat->id);
     std::ranges::sort(move.replicas);
     move.standbys = standbys_beside(shard, chosen.team);
-    if (const int copies = copies_for(shard, chosen.team); can_wait(shard, copies))
-      allowance_.spend(copies, filling_ ? 0 : shard.weight.bytes);
+    const double evenness = evenness_of(shard, chosen.team);
+    if (const int copies = copies_for(shard, chosen.team); can_wait(shard, copies, evenness))
+      allowance_.spend(copies, evenness < kUneven ? 0 : shard.weight.bytes);
     moves_.push_back({shard.index, std::move(move), improving_ ? gain_for(shard) : fault_of(shard)});
     reassign(shard, std::move(chosen.team), chosen.leader);
   }
@@ -311,12 +357,15 @@ class Planner {
     const bool emigrates = replicas_ == 1 && node_of(team.front()->id) != node_of(shard.leader->id);
     if (improving_ && emigrates && !has_room(*team.front(), shard)) return;
     const bool any_open = std::ranges::any_of(team, &Seat::open);
-    const bool yields = must_yield(shard.leader, team);
+    const bool yields = must_yield(shard.leader, team) || leads_the_catalogue_from_afar(shard, team);
     const bool stays =
         (shard.group.id == kCatalogGroup || keeps_a_log(shard, team)) && has(team, shard.leader) && !yields;
+    const bool is_fussy = improving_ && shard.leader->is_spared() && !is_in_distress(*shard.leader);
     for (Seat* leader : team) {
       if (leader == shard.leader && yields) continue;
       if (leader != shard.leader && (stays || !(any_open ? leader->open : leader->up))) continue;
+      if (leader != shard.leader && is_fussy && leader->load + leader->overhead + shard.weight.load > kRoomy)
+        continue;
       const double cost =
           cost_->of_team(shard.weight, team, leader) + cost_->of_move(shard.weight, *shard.leader, copies);
       if (cost < best.cost) best = {team, leader, cost};
@@ -329,7 +378,12 @@ class Planner {
   }
 
   [[nodiscard]] Seat* recruit(const Shard& shard, const Team& team, bool to_lead) const {
-    const auto price = [&](const Seat& seat) { return cost_->of_replica(shard.weight, seat, to_lead); };
+    const Seat* leader = to_lead                                   ? nullptr
+                         : team.empty() || has(team, shard.leader) ? shard.leader
+                                                                   : team.front();
+    const auto price = [&](const Seat& seat) {
+      return cost_->of_replica(shard.weight, seat, to_lead) + (leader ? cost_->of_heir(*leader, seat) : 0);
+    };
     Seat* near = ring_.recruit(team, price, Random(shard.group.id).next());
     if (!near || team.empty() || !lacks_a_member(shard.team) || loss_is_wide_) return near;
     // A lost host's few neighbours would take all that it had, and then pass most of it on. But after a wide
@@ -370,6 +424,12 @@ class Planner {
            std::ranges::any_of(team, &Seat::open);
   }
 
+  static bool leads_the_catalogue_from_afar(const Shard& shard, const Team& team) {
+    return shard.group.id == kCatalogGroup && shard.leader->far &&
+           std::ranges::any_of(team,
+                               [](const Seat* seat) { return seat->open && !seat->far && !seat->slow; });
+  }
+
   // As when most of its disks are full. Its writes have stopped or soon will, however even the hosts are.
   static bool is_stuck(const Team& team) {
     return team.size() > 1 && 2 * std::ranges::count_if(team, is_unfit) > std::ssize(team);
@@ -407,6 +467,7 @@ class Planner {
       return "a node is stopping, or its disk is full or failing";
     if (ring_.crowded(team)) return "its replicas could be in more zones";
     if (is_mostly_slow(team)) return "most of its nodes are slow";
+    if (leads_the_catalogue_from_afar(shard, team)) return kFarLeader;
     return shard.group.has_learners ? "an earlier move was left unfinished" : "";
   }
 
@@ -415,6 +476,8 @@ class Planner {
   static std::string_view gain_for(const Shard& shard) {
     if (shard.leader->slow) return "its leader is slow";
     if (is_in_distress(*shard.leader)) return "its leader is saturated";
+    if (shard.leader->far) return kFarLeader;
+    if (shard.leader->plans) return "its leader also leads the catalogue";
     return shard.weight.load < kNoticeable ? "to spread shards evenly" : "to spread load evenly";
   }
 
@@ -467,7 +530,7 @@ class Planner {
       team = shard.team;
     Option best;
     if (shard.group.has_learners || has_news_of_a_standby(shard) || must_yield(shard.leader, team) ||
-        !std::ranges::is_permutation(team, shard.team))
+        leads_the_catalogue_from_afar(shard, team) || !std::ranges::is_permutation(team, shard.team))
       consider(shard, team, best);
     return best;
   }
@@ -511,7 +574,9 @@ class Planner {
   // As the pieces of a town are when it has just been cut, or when the cluster was smaller. They are of no
   // use until they have spread.
   [[nodiscard]] bool is_huddled(const Shard& shard) const {
-    if (!apart_) return std::ranges::count(around(shard, span_ / 3), shard.leader, &Shard::leader) > 3;
+    if (!apart_)
+      return std::ranges::count(around(shard, span_ / (ring_.scatters() ? 2 : 3)), shard.leader,
+                                &Shard::leader) > 3;
     ptrdiff_t shared = -std::ssize(shard.team);
     for (const Shard& other : around(shard, kFurthestHuddle))
       shared += std::ranges::count_if(other.team, [&](const Seat* seat) { return has(shard.team, seat); });
@@ -523,11 +588,7 @@ class Planner {
   [[nodiscard]] bool may_improve(const Shard& shard) const {
     if (!is_free(shard) || shard.group.id == kCatalogGroup || shard.team.size() != replicas_) return false;
     if (has_news_of_a_standby(shard) || keeps_a_log(shard, shard.team)) return false;
-    if (!is_allowed(shard, 0) && !is_allowed(shard, 1)) return false;
-    if (can_wait(shard, 0) && relieve_above_ > 0 &&
-        (shard.leader->measured < relieve_above_ || shard.weight.load < kNoticeable) &&
-        !(relieve_above_ < kSaturatedHost && is_huddled(shard)))
-      return false;
+    if (!is_allowed(shard, 0, 1) && !is_allowed(shard, 1, evenness_)) return false;
     const auto troubled =
         std::ranges::count_if(shard.team, [](const Seat* seat) { return !seat->up || seat->leaving; });
     if (shard.group.settling && shard.weight.load > 0 && !shard.leader->slow) return false;
@@ -542,9 +603,9 @@ class Planner {
     double borders = 0;
     for (const Border border : borders_[shard.index]) borders += border.length;
     const double ideal = cost_->of_ideal_team(shard.weight, replicas_, borders);
+    const bool waits = shard.waits || (reclaiming_ && !is_in_distress(*shard.leader));
     const auto may_pay = [&](int copies) {
-      return is_allowed(shard, copies) && !shard.waits && (!reclaiming_ || is_in_distress(*shard.leader)) &&
-             shard.leader->can_send() &&
+      return is_allowed(shard, copies, evenness_) && !waits && shard.leader->can_send() &&
              ideal + cost_->of_move(shard.weight, *shard.leader, copies) < best.cost;
     };
     const bool all_up = std::ranges::all_of(shard.team, &Seat::up);
@@ -571,7 +632,8 @@ class Planner {
 
   uint32_t replicas_;
   Allowance allowance_;
-  bool has_clients_ = false, serving_ = false, improving_ = false, filling_ = false, lopsided_ = false;
+  bool has_clients_ = false, serving_ = false, improving_ = false;
+  double evenness_ = 1;      // The least that any move can have.
   bool reclaiming_ = false;  // Some seat is, and until that is over the hosts only look uneven.
   double mean_load_ = 0, repair_share_ = 1;
   double all_work_ = 0;  // Of copying every shard once.

@@ -19,6 +19,7 @@ struct Host {
   bool fit = true;                   // False if it should keep what it has but get no more.
   bool leaving = false;              // Dead or draining.
   bool awaited = false;              // Dead, but it may yet return with its disk.
+  bool far = false;                  // Leaders are wanted in another zone.
   bool slow = false;                 // Whatever it leads waits far longer than elsewhere.
   std::optional<double> other_load;  // Beyond that of the shards that it leads, if it has been measured.
   uint64_t free_bytes = UINT64_MAX;  // On the disk that it shares with its node's other hosts.

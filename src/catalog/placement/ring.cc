@@ -23,10 +23,20 @@ std::vector<int> fewest_pairs(const std::vector<int>& nodes_in_zone, uint32_t la
   return pairs;
 }
 
+bool has_many_nodes(const Cluster& cluster) {
+  return std::ranges::count(cluster.hosts, 0, [](const Host& host) { return lane_of(host.id); }) >= 18;
+}
+
 }  // namespace
 
-// Up to nine hosts are all within reach of each other.
-Ring::Ring(const Cluster& cluster) : reach_(std::max(cluster.hosts.size() < 10 ? 4U : 3U, cluster.replicas)) {
+// Up to nine hosts are all within reach of each other. A few more share their rounds with as few peers as
+// they can. Many have peers enough that none inherits a fifth of another's shards (journal/heirs.md).
+Ring::Ring(const Cluster& cluster)
+    : scatters_(has_many_nodes(cluster)),
+      reach_(std::max(scatters_                   ? 7U
+                      : cluster.hosts.size() < 10 ? 4U
+                                                  : 3U,
+                      cluster.replicas)) {
   struct Node {
     std::vector<Seat*> lanes;
     bool open = false, silent = false;
@@ -38,6 +48,7 @@ Ring::Ring(const Cluster& cluster) : reach_(std::max(cluster.hosts.size() < 10 ?
     added.leaving = host.leaving;
     added.awaited = host.awaited || !(host.up || host.leaving);
     added.slow = host.slow;
+    added.far = host.far;
     added.free_bytes = host.free_bytes;
     added.open = host.up && host.fit && !host.leaving;
     if (host.leaving) continue;

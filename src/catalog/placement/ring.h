@@ -1,8 +1,9 @@
 // The planner's picture of the hosts. They stand in a ring with the zones interleaved, and a group's replicas
-// are chosen from near each other on it. So a host has four to six peers however large the cluster is,
-// and few sets of simultaneous failures hold all of any group.
+// are chosen from near each other on it. So a host has about ten peers however large the cluster is: enough
+// to share its work when it fails, while few sets of simultaneous failures hold all of any group.
 #pragma once
 
+#include <boost/container/flat_map.hpp>
 #include <boost/container/small_vector.hpp>
 #include <unordered_map>
 
@@ -10,12 +11,6 @@
 #include "catalog/placement/placement.h"
 
 namespace varde::catalog::placement {
-
-// What some shards on a host are to the one that is being weighed.
-struct Company {
-  double nearness = 0;  // One for the next on the curve, and nothing for one beyond the breadth of a place.
-  double border = 0;    // As in borders.h.
-};
 
 // One host, with what it will hold when the moves under way and those planned so far are done.
 struct Seat {
@@ -25,16 +20,27 @@ struct Seat {
   bool open = false;   // It may be given more.
   uint32_t place = 0;  // On the ring, unless it is leaving.
   bool slow = false;
+  bool far = false;         // As in Host.
+  bool plans = false;       // It leads the catalogue of a large cluster, which is work enough.
   bool awaited = false;     // It is down, and may return with its disk.
   bool reclaiming = false;  // It has, and some shard has yet to take it back.
   double size = 0, load = 0, leaders = 0;
+  double fullness = 1;  // Its size over the mean, before any move.
   uint64_t free_bytes = 0;
-  Company led, followed;
+  boost::container::flat_map<size_t, bool>
+      held;  // Its shards by their order on the curve, and whether it leads each.
+  double led_border = 0,
+         followed_border = 0;  // Of those with the shard that is being weighed, as in borders.h.
+  boost::container::flat_map<HostId, int>
+      followers;        // How many of the shards that it leads each peer follows.
   double measured = 0;  // How busy it said that it is, before any move.
   double overhead = 0;  // As in Host.
   // Shares of its budgets. The move that exhausts a budget is allowed, however large it is.
   double sending = 0, receiving = 0, handing_over = 0, disturbed = 0;
 
+  [[nodiscard]] bool is_spared() const {
+    return far || plans;
+  }  // It leads only what others have no room for.
   [[nodiscard]] bool can_send() const { return up && sending < 1; }
   [[nodiscard]] bool can_hand_over() const { return up && handing_over < 1; }
   [[nodiscard]] bool can_be_disturbed() const { return disturbed < 1; }
@@ -51,6 +57,10 @@ class Ring {
   Seat& seat(HostId id) { return seats_.try_emplace(id, Seat{id}).first->second; }
 
   [[nodiscard]] size_t size() const { return ring_.size(); }
+  [[nodiscard]] bool scatters() const {
+    return scatters_;
+  }  // It has so many nodes that a host's heirs can be many.
+  [[nodiscard]] size_t near_hosts() const { return std::ranges::count(ring_, false, &Seat::far); }
   [[nodiscard]] double mean(Measure measure) const;
   [[nodiscard]] double mean_at_work(Measure measure) const;  // Among the hosts that are up.
   [[nodiscard]] double least(Measure measure) const;         // Among the open hosts.
@@ -86,6 +96,7 @@ class Ring {
 
   std::unordered_map<HostId, Seat> seats_;  // Never iterated.
   std::vector<Seat*> ring_;
+  bool scatters_;
   uint32_t reach_;
   std::vector<int> least_zone_pairs_, least_zone_pairs_soon_;  // By the size of the team.
 };

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include <algorithm>
+#include <ranges>
 #include <span>
 
 namespace varde::catalog::placement {
@@ -180,7 +181,7 @@ class Towns : public PlacementTest {
 
 TEST_F(Towns, HaveNearlyEveryReplicaOnAHostOfItsOwn) {
   EXPECT_GT(hosts_to_a_town(), 0.9 * 3 * kTown);
-  EXPECT_LE(most_peers(), 6);
+  EXPECT_LE(most_peers(), 12);
 }
 
 TEST_F(Towns, SpreadInABusyClusterIfTheirShardsShareTeams) {
@@ -216,7 +217,7 @@ TEST_F(PlacementTest, ALeaderFollowsManyOfTheShardsThatAdjoinItsOwnAndKeepsFewPe
   }
   EXPECT_GT(held, sides * 3 / 10);
   EXPECT_LT(led, sides / 50);
-  EXPECT_LE(most_peers(), 6);
+  EXPECT_LE(most_peers(), 12);
 }
 
 TEST_F(PlacementTest, ASlowHostHandsOverEverythingAtOnceAndMostlyWithoutCopying) {
@@ -260,6 +261,104 @@ TEST_F(PlacementTest, OneNewNodeAmongManyTakesItsShare) {
   // Its neighbours give, and are refilled by theirs. Keeping teams apart takes some more.
   EXPECT_LE(settle(), 420);
   EXPECT_GE(replicas().first, 85);
+}
+
+TEST_F(PlacementTest, OneEmptyHostLiftsTheAllowanceOnlyForCopiesToIt) {
+  add_nodes(120);
+  add_shards(6000);
+  settle();
+  for (Group& group : cluster_.groups) {
+    group.bytes = 1 << 20;
+    group.leader = group.replicas.front();  // Which is untidy.
+  }
+  add_nodes(1);
+  for (Host& each : cluster_.hosts) each.other_load = 0.3;
+  cluster_.allowance = {0, 0, 0};
+  const std::vector<Planned> moves = plan(cluster_).moves;
+  EXPECT_FALSE(moves.empty());
+  for (const Planned& each : moves) ASSERT_EQ(std::ranges::count(each.move.replicas, host_id(121, 0)), 1);
+}
+
+TEST_F(PlacementTest, ANewHostIsFilledBesideClients) {
+  add_nodes(120);
+  add_shards(6000);
+  settle();
+  for (Group& group : cluster_.groups) group.bytes = 1 << 20;
+  add_nodes(1);
+  for (Host& each : cluster_.hosts) each.other_load = 0.3;
+  EXPECT_LE(settle(), 3 * 150);  // Most moves copy a whole team.
+  EXPECT_GE(replicas().first, 0.84 * 150);
+}
+
+TEST_F(PlacementTest, TheCataloguesLeaderLeadsNoShardOfALargeCluster) {
+  add_nodes(90);
+  add_shards(3000);
+  settle();
+  for (Group& group : cluster_.groups) group.bytes = 1 << 20;
+  for (Host& each : cluster_.hosts) each.other_load = 0.3;
+  cluster_.groups.front().id = kCatalogGroup;
+  settle();
+  EXPECT_EQ(std::ranges::count(cluster_.groups, cluster_.groups.front().leader, &Group::leader), 1);
+}
+
+TEST_F(PlacementTest, NoHostStandsToInheritAFifthOfAnothersShards) {
+  add_nodes(66);
+  add_shards(13'200);
+  settle(500);
+  std::map<HostId, std::map<HostId, double>> chances;
+  std::map<HostId, double> led;
+  for (const Group& group : cluster_.groups) {
+    ++led[group.leader];
+    for (const HostId heir : group.replicas) chances[group.leader][heir] += heir == group.leader ? 0 : 0.5;
+  }
+  double largest = 0;
+  for (const auto& [leader, heirs] : chances)
+    largest = std::max(largest, std::ranges::max(std::views::values(heirs)) / led[leader]);
+  EXPECT_LT(largest, 0.2);
+}
+
+TEST_F(PlacementTest, FewShardsOnManyHostsComeToRest) {
+  add_nodes(400);
+  add_shards(2);
+  EXPECT_LE(settle(10), 3);
+}
+
+class LeadersZone : public PlacementTest {
+ protected:
+  LeadersZone() {
+    add_nodes(12);
+    add_shards(600);
+    cluster_.groups.front().id = kCatalogGroup;
+    settle();
+    for (Group& group : cluster_.groups) group.bytes = 1 << 20;
+    for (Host& each : cluster_.hosts) each.far = each.zone != kZones[0];
+  }
+  ptrdiff_t led_from_afar() {
+    return std::ranges::count_if(cluster_.groups, [&](const Group& group) { return host(group.leader).far; });
+  }
+};
+
+TEST_F(LeadersZone, LeadsEveryShardAndTheCatalogueEvenly) {
+  for (Host& each : cluster_.hosts) each.other_load = 0.3;
+  settle();
+  EXPECT_EQ(led_from_afar(), 0);
+  EXPECT_LE(leaders().second, 165);
+  expect_apart(3);
+}
+
+TEST_F(LeadersZone, TakesOnlyWhatItHasRoomFor) {
+  for (Group& group : cluster_.groups) group.load = 0.008;
+  settle();
+  EXPECT_GT(led_from_afar(), 0);
+  EXPECT_LT(led_from_afar(), 400);
+  EXPECT_LE(loads().second, 0.65);
+}
+
+TEST_F(LeadersZone, GivesUpTheShardsOfASlowHost) {
+  settle();
+  host(host_id(3, 0)).slow = true;
+  settle();
+  EXPECT_LE(std::ranges::count(cluster_.groups, host_id(3, 0), &Group::leader), 1);  // The catalogue stays.
 }
 
 TEST_F(PlacementTest, ASilentHostKeepsItsReplicasAndSoDoesADeadOneThatNoneCanReplace) {
@@ -540,7 +639,7 @@ TEST_F(Repair, IsUndoneWithFewCopiesWhenANodeOrAZoneReturns) {
     const size_t rebuilt = settle();
     EXPECT_LE(rebuilt, 3000 / step * 11 / 10);
     cluster_.hosts = all_up;
-    EXPECT_LE(settle(), rebuilt / 10);  // For evenness.
+    EXPECT_LE(settle(), rebuilt / (step == 3 ? 10 : 6));  // For evenness.
     expect_apart(3);
     EXPECT_GE(replicas().first, 88);
   }
