@@ -28,6 +28,7 @@ from servers import Setup, run, running, scratch_folder
 CLONE_NEWNET, TUNSETIFF, BARE_TUN = 0x40000000, 0x400454CA, 0x1001
 MTU = 60_000
 GENERATORS = 0  # The machine whose packets cost it nothing. A node's has the node's number.
+AT_EACH_END, BETWEEN_ZONES = 0, 1  # The seconds that a packet takes.
 KINDS = ("between nodes", "bare acknowledgements between nodes", "to and from clients")
 
 
@@ -55,9 +56,11 @@ def relay(links: list[int], cost: MutableSequence[float], counts: MutableSequenc
         readable.register(link, select.EPOLLIN)
 
     def pay(machine: int, now: float, arrives: bool, packet: bytes) -> None:
-        took = cost[0] * random.expovariate(1) if machine != GENERATORS else 0
+        took = cost[AT_EACH_END] * random.expovariate(1) if machine != GENERATORS else 0
         busy_until[machine] = max(busy_until[machine], now) + took + 1e-9
-        heapq.heappush(waiting, (busy_until[machine], arrives, packet))
+        target = packet[19] - 1
+        crosses = GENERATORS not in (machine, target) and machine % ZONES != target % ZONES
+        heapq.heappush(waiting, (busy_until[machine] + cost[BETWEEN_ZONES] * crosses, arrives, packet))
 
     while True:
         select.select([readable], [], [], max(waiting[0][0] - time.monotonic(), 0) if waiting else None)
@@ -81,7 +84,7 @@ class Tunnelled(Nation):
     def start(self, *options: object) -> None:
         self.programs = ExitStack()
         self.url = f"http://{address(1)}:{self.setup.port}"
-        self.cost = cast(MutableSequence[float], multiprocessing.RawArray("d", 1))
+        self.cost = cast(MutableSequence[float], multiprocessing.RawArray("d", 2))
         self.counts = cast(MutableSequence[int], multiprocessing.RawArray("q", len(KINDS)))
         run([self.program, "init", "--data", self.folder / "node-1"], quiet=True)
         links = []
@@ -131,7 +134,7 @@ def main() -> None:
     with scratch_folder(setup) as folder, running(cluster := Tunnelled(setup, folder, given.nodes)):
         print(f"loaded in {cluster.load():.0f} s into {len(cluster.status()['shards'])} shards")
         cluster.wait_for(lambda status: True)
-        cluster.cost[0] = given.microseconds / 1e6
+        cluster.cost[AT_EACH_END] = given.microseconds / 1e6
         for name in given.runs.split(","):
             print(f"\n{name}", flush=True)
             clients, _, each = name.partition(":")

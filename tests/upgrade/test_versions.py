@@ -35,7 +35,9 @@ def answering(document):
         server.shutdown()
 
 
-@pytest.mark.parametrize(("zones", "warns"), [("aabc", True), ("abca", False), ("aabb", False)])
+@pytest.mark.parametrize(
+    ("zones", "warns"), [("aabc", True), ("abca", False), ("aabb", True), ("aaaa", False)]
+)
 def test_status_warns_of_shards_that_need_one_zone(cluster, zones, warns):
     wait_until(lambda: cluster.status()["replicasDue"] == 3)
     status = cluster.status()

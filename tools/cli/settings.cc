@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "cli/option_values.h"
+#include "map/feature/json.h"
 
 namespace varde {
 namespace {
@@ -52,6 +53,10 @@ void SettingsFlags::add_options(CLI::App& command) {
         ->check((kFlags[i].may_be_zero ? CLI::NonNegativeNumber : CLI::PositiveNumber).description(""))
         ->group("Cluster settings");
   }
+  // Off by default, since that zone then does most of the work. Turn it on where zones are several
+  // milliseconds apart. See journal/far-zones.md.
+  command.add_option("--leader-zone", leader_zone_, "The zone whose nodes lead the shards [none]")
+      ->group("Cluster settings");
   // Off by default, since a new map must open at once. Turn it on for a cluster that a backup goes into, so
   // that no client takes the empty map for an answer. See journal/backup.md.
   add_optional_flag(command, "--restore", awaits_restore_,
@@ -60,7 +65,8 @@ void SettingsFlags::add_options(CLI::App& command) {
 }
 
 Settings SettingsFlags::over_defaults() const {
-  Settings settings{.awaits_restore = awaits_restore_.value_or(false)};
+  Settings settings{.awaits_restore = awaits_restore_.value_or(false),
+                    .leader_zone = leader_zone_.value_or("")};
   for (size_t i = 0; i < kFlags.size(); ++i) {
     if (const auto& value = values_[i]) kFlags[i].apply(settings, *value);
   }
@@ -73,6 +79,7 @@ std::vector<std::string> SettingsFlags::arguments() const {
     if (const auto& value = values_[i]) arguments.push_back(fmt::format("{}={}", kFlags[i].option, *value));
   }
   if (awaits_restore_) arguments.push_back(fmt::format("--restore={}", *awaits_restore_));
+  if (leader_zone_) arguments.insert(arguments.end(), {"--leader-zone", *leader_zone_});
   return arguments;
 }
 
@@ -82,6 +89,7 @@ Bytes SettingsFlags::json() const {
     if (const auto& value = values_[i]) members.push_back(fmt::format(R"("{}":{})", kFlags[i].field, *value));
   }
   if (awaits_restore_) members.push_back(fmt::format(R"("awaitsRestore":{})", *awaits_restore_));
+  if (leader_zone_) members.push_back(R"("leaderZone":)" + json::quote(*leader_zone_));
   return fmt::format("{{{}}}", fmt::join(members, ","));
 }
 

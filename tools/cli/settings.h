@@ -18,6 +18,7 @@ class SettingsFlags {
  private:
   std::array<std::optional<uint64_t>, 11> values_;
   std::optional<bool> awaits_restore_;
+  std::optional<std::string> leader_zone_;
 };
 
 }  // namespace varde

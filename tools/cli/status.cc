@@ -418,13 +418,15 @@ std::vector<std::string> diagnose(const Json& cluster) {
   return problems;
 }
 
-// None with under three zones, where that cannot be helped.
-std::vector<uint64_t> shards_that_need_one_zone(const Json& cluster) {
+void warn_of_zones(const Json& cluster, std::vector<std::string>& warnings) {
   std::map<std::string_view, std::set<uint64_t>> zones;
   for (const Element node : cluster["nodes"]) zones[text_or_empty(node["zone"])].insert(node["id"]);
   zones.erase("");
+  if (const std::string_view wanted = text_or_empty(cluster["settings"]["leaderZone"]);
+      !wanted.empty() && !zones.contains(wanted))
+    warnings.push_back(fmt::format("No node is in the leaders' zone {:?}, so every zone leads.", wanted));
+  if (zones.size() < 2 || uint64_t(cluster["replicasDue"]) < 3) return;
   std::vector<uint64_t> shards;
-  if (zones.size() < 3 || uint64_t(cluster["replicasDue"]) < 3) return shards;
   for (const Element shard : cluster["shards"]) {
     const std::vector<uint64_t> replicas = ids_in(shard["replicas"]);
     const auto has_most = [&](const auto& zone) {
@@ -432,7 +434,10 @@ std::vector<uint64_t> shards_that_need_one_zone(const Json& cluster) {
     };
     if (std::ranges::any_of(zones, has_most)) shards.push_back(shard["id"]);
   }
-  return shards;
+  if (shards.empty()) return;
+  warnings.push_back(fmt::format(
+      "{} shards ({}) have most of their replicas in one zone, and would stop with it.{}", shards.size(),
+      some_of(shards), zones.size() == 2 ? " With only two zones that cannot be helped: add a third." : ""));
 }
 
 // What has gone wrong, but keeps nothing from serving now.
@@ -453,11 +458,7 @@ std::vector<std::string> warnings_in(const Json& cluster) {
                       simdjson::minify(area["keys"]), simdjson::minify(area["bbox"])));
     }
   }
-  if (const std::vector<uint64_t> shards = shards_that_need_one_zone(cluster); !shards.empty()) {
-    warnings.push_back(
-        fmt::format("{} shards ({}) have most of their replicas in one zone, and would stop with it.",
-                    shards.size(), some_of(shards)));
-  }
+  warn_of_zones(cluster, warnings);
   return warnings;
 }
 

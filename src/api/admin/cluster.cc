@@ -81,6 +81,7 @@ JsonText describe(const Settings& settings) {
                            {"repairSeconds", seconds(settings.repair_after)},
                            {"fewestReaders", settings.fewest_readers},
                            {"mostReaders", settings.most_readers},
+                           {"leaderZone", settings.leader_zone},
                            {"awaitsRestore", settings.awaits_restore ? JsonText(true) : JsonText()}});
 }
 
@@ -89,7 +90,7 @@ Result<Settings> patched(Settings settings, BytesView patch) {
   const JsonObject body = TRY(JsonObject::parse(
       parser, patch,
       {"replicas", "shardFeatures", "shardBytes", "copyBytes", "recentSeconds", "retrySeconds", "undoSeconds",
-       "undeleteSeconds", "repairSeconds", "fewestReaders", "mostReaders", "awaitsRestore"}));
+       "undeleteSeconds", "repairSeconds", "fewestReaders", "mostReaders", "leaderZone", "awaitsRestore"}));
   for (const auto& [name, count] : {std::pair("replicas", &settings.replicas),
                                     {"fewestReaders", &settings.fewest_readers},
                                     {"mostReaders", &settings.most_readers}}) {
@@ -104,6 +105,7 @@ Result<Settings> patched(Settings settings, BytesView patch) {
   settings.undo_window = TRY(body.find<Duration>("undoSeconds")).value_or(settings.undo_window);
   settings.undelete_window = TRY(body.find<Duration>("undeleteSeconds")).value_or(settings.undelete_window);
   settings.repair_after = TRY(body.find<Duration>("repairSeconds")).value_or(settings.repair_after);
+  settings.leader_zone = TRY(body.find<std::string_view>("leaderZone")).value_or(settings.leader_zone);
   settings.awaits_restore = TRY(body.find<bool>("awaitsRestore")).value_or(settings.awaits_restore);
   return settings;
 }
@@ -290,12 +292,17 @@ Reply patch_settings(Call& call) {
     const Settings settings = CO_TRY(patched(call.catalog.view().settings, call.request.body));
     const bool names_readers =
         settings.fewest_readers != 0 || settings.most_readers != Settings().most_readers;
-    if (names_readers && call.catalog.format() < kReadersFormat) {
+    const std::string& zone = settings.leader_zone;
+    if ((names_readers || !zone.empty()) && call.catalog.format() < kReadersFormat) {
       CO_TRY(co_await call.catalog.refresh(deadline));
       if (call.catalog.format() >= kReadersFormat) continue;
-      co_return Error{Errc::unavailable,
-                      "standing readers need every node to be upgraded; see `varde status`"};
+      co_return Error{
+          Errc::unavailable,
+          "standing readers and a leaders' zone need every node to be upgraded; see `varde status`"};
     }
+    if (!zone.empty() && zone != call.catalog.view().settings.leader_zone &&
+        std::ranges::count(call.admin.known_nodes(), zone, &NodeInfo::zone) == 0)
+      co_return fail(Errc::unprocessable, "no node is in a zone called {:?}", zone);
     const Status changed =
         co_await call.admin.change_settings(settings, call.errand(deadline, describe(settings).text()));
     if (changed.is(Errc::stale)) continue;

@@ -98,6 +98,13 @@ std::vector<placement::Host> Dispatcher::survey_hosts() const {
     if (record.report.busy > 0) hosts.back().other_load = record.report.other;
     hosts.back().overhead = record.report.overhead;
   }
+  const std::string& wanted = state_.view.settings.leader_zone;
+  const auto can_lead = [&](const placement::Host& host) {
+    return host.zone == wanted && host.up && !host.leaving;
+  };
+  if (!wanted.empty() && std::ranges::any_of(hosts, can_lead)) {
+    for (placement::Host& host : hosts) host.far = host.zone != wanted;
+  }
   return hosts;
 }
 

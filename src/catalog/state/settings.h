@@ -22,6 +22,7 @@ struct Settings {
   // large cluster adds them where they pay. Raise it to spread the searches of a small map that is hardly
   // written (journal/readers.md).
   uint32_t fewest_readers = 0, most_readers = 9;
+  std::string leader_zone;  // Its nodes lead all that they have room for. Empty for every zone alike.
   static constexpr std::tuple kAdded{Added{2, &Settings::undo_window}, Added{4, &Settings::awaits_restore},
                                      Added{6, &Settings::fewest_readers}};
 
