@@ -90,8 +90,7 @@ std::optional<Grant> ReaderCopy::take(ReaderFeed feed) {
   if (!waiting_.empty() && working_.size() == 0) working_.spawn(work());
   if (feed.popular) context_.router.popularity().note(id_, env_.now());
   // A deletion is acknowledged once every voter has heard of it, or will find it in its log.
-  const bool is_informed =
-      context_.fence.definitions().revision >= feed.revision || !enforced("reader-fence");
+  const bool is_informed = context_.fence.definitions().revision >= feed.revision;
   if (!is_informed || lineage_ != lineage_of(context_.catalog.view())) return std::nullopt;
   if (feed.grant && !enforced("reader-grant")) feed.grant->until = feed.grant->until + 2 * kGrantGap;
   return std::move(feed.grant);

@@ -155,14 +155,27 @@ TEST_F(NarrowReaders, InUseGetLogAndGrantInOneMessageAndAskForNothing) {
 }
 
 TEST_F(NarrowReaders, FollowASplitAndGoOnWithBothParts) {
-  build_and_search(10, kEast, {kWest, kEast});
-  sent_.clear();
+  ASSERT_EQ(change_settings(R"({"fewestReaders":4})"), 200);
+  stage_.world.run_for(5s);
+  for (const std::vector<NodeId> readers = all_readers().front(); const NodeId node : readers) {
+    reader_ = node;
+    build_and_search(10, kEast, {kWest, kEast});
+  }
   stage_.split_at(4, 4);
+  build_and_search(5, kEast, {kWest});
+  stage_.world.run_for(2s);
+  // The parts have moved apart, and some readers have come to vote.
+  const std::vector<std::vector<NodeId>> readers = all_readers();
+  const auto reads_both = [&](NodeId node) {
+    return std::ranges::count(readers[1], node) > 0 && std::ranges::count(shard_.replicas, node) == 0;
+  };
+  const auto both = std::ranges::find_if(readers[0], reads_both);
+  ASSERT_NE(both, readers[0].end());
+  reader_ = *both;
   build_and_search(30, kEast, {kWest});
   build_and_search(30, kEast, {kWest, kEast});
-  expect_answer(reader_, 70, kEast);
-  expect_answer(reader_, 70);
-  EXPECT_EQ((sent_[{reader_, replica::ReadSnapshot::kVerb}]), 0);
+  expect_answer(reader_, 105, kEast);
+  expect_answer(reader_, 105);
 }
 
 TEST_F(NarrowReaders, MakeUpForFeedsThatAreLost) {
@@ -253,6 +266,35 @@ TEST_F(StandingReaders, FollowMerges) {
   ASSERT_LT(readers.size(), kTowns);
   for (const NodeId node : readers.front()) expect_answer(node, 1);
   for (const NodeId node : readers.back()) expect_answer(node, 1, town(kTowns - 1));
+}
+
+TEST_F(StandingReaders, ForgetWhatAnOverrideHasLost) {
+  std::vector<NodeId> lost = shard_.replicas;
+  const NodeId survivor = lost[lost[0] == shard_.leader ? 1 : 0];
+  std::erase(lost, survivor);
+  stage_.cluster.node(survivor).crash(Crash::process);
+  stage_.world.run_for(3s);
+  for (int i = 0; i < 3; ++i) build();
+  expect_answer(reader_, 3);
+  for (const NodeId node : lost) {
+    stage_.cluster.node(node).crash(Crash::process);
+    stage_.cluster.node(node).replace_disks();
+  }
+  for (const NodeId node : shard_.replicas) stage_.cluster.node(node).start();
+  stage_.world.run_for(5s);
+  for (const NodeId node : shard_.replicas)
+    stage_.ask(reader_,
+               check::post(fmt::format("/cluster/nodes/{}/trust-disk", node), R"({"acceptLoss":true})"));
+  ASSERT_LT(stage_.time_until_writable(survivor, town(0)), 1min);
+  history_.reads.clear();
+  history_.transactions.clear();
+  for (size_t houses = 2; houses < 12; ++houses) {
+    ASSERT_EQ(stage_.commit(survivor, {house_in(town(0))}).status, 200);
+    EXPECT_EQ(search_afresh_at(reader_).houses, houses);
+    stage_.world.run_for(1s);
+  }
+  expect_answer(all_readers().front().front(), 11);
+  history_.reads.clear();
 }
 
 // Nobody counts on a reader's having heard of it, as on a voter's.
