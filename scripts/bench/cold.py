@@ -8,13 +8,15 @@ and several programs take turns. It needs the right to join the control group an
 import argparse
 import json
 import os
+import shlex
 import shutil
+import statistics
 import subprocess
 import time
 from dataclasses import dataclass, replace
 from pathlib import Path
 
-from servers import Setup, Varde, limit_memory, running
+from servers import Setup, Varde, in_background, limit_memory, p99, run, running, scratch_folder
 
 NODES_SHARE = 567  # Operations a second: 68,000 over 120 nodes.
 
@@ -89,8 +91,8 @@ def fio(setup: Setup, kept: Path) -> str:
     batch = ["--ioengine=libaio", "--iodepth=10", "--iodepth_batch=10", "--iodepth_batch_complete=10"]
     command = setup.as_client("fio", *job, *batch, "--runtime=2", "--time_based", "--output-format=json")
     read = json.loads(subprocess.check_output(command))["jobs"][0]["read"]
-    p50, p99 = (read["clat_ns"]["percentile"][rank] / 1e6 for rank in ("50.000000", "99.000000"))
-    return f"fio p50 {p50:.2f} ms, p99 {p99:.2f}, {read['bw_bytes'] / 1e6:.0f} MB/s"
+    median, tail = (read["clat_ns"]["percentile"][rank] / 1e6 for rank in ("50.000000", "99.000000"))
+    return f"fio p50 {median:.2f} ms, p99 {tail:.2f}, {read['bw_bytes'] / 1e6:.0f} MB/s"
 
 
 def search_alone(node: Node, searches: int, seed: int) -> str:
@@ -105,11 +107,25 @@ def search_alone(node: Node, searches: int, seed: int) -> str:
 def mix(node: Node, given: argparse.Namespace, seed: int) -> str:
     before = node.costs()
     timing = ("--seconds", given.seconds, "--opening", given.opening, "--warm-up", given.warm_up)
-    [report] = node.bench("--rate", given.rate, "--seed", seed, "--samples", 20, "--audit", 200, *timing)
+    checking = ("--seed", seed, "--samples", 20, "--audit", 200)
+    [report] = node.bench("--rate", given.rate, *checking, *timing, *shlex.split(given.traffic))
+    seconds = [p99(second, "search") for second in report["timeline"]]
     times = ("{} p50 {p50:.1f} ms, p99 {p99:.1f}".format(kind, **report[kind]) for kind in ("search", "fix"))
     each = node.costs_of_each(before, given.rate * (given.seconds + given.warm_up))
     checks = f"{report['failed']} failed, {report['wrong']} of {report['checked']} wrong"
-    return f"{'; '.join(times)}; {checks}; each, with long edits: {each}"
+    course = f"search p99 of a second {statistics.median(seconds):.1f}, at worst {max(seconds):.0f}"
+    return f"{'; '.join(times)}; {course}; {checks}; each, with long edits: {each}"
+
+
+def floor(setup: Setup, rate: int, reply_bytes: int) -> None:
+    """The same arrivals and reply sizes, from a server that reads nothing."""
+    address = f"127.0.0.1:{setup.port}"
+    load = ("--rate", rate, "--seconds", 15, "--warm-up", 2, "--threads", setup.threads)
+    server = setup.as_server(Varde.program, "floor", "--listen", address, "--scratch")
+    with scratch_folder(setup) as folder, in_background([*server, str(folder)]):
+        time.sleep(1)
+        target = ("--floor", f"http://{address}", "--reply-bytes", reply_bytes)
+        run(setup.as_client(Varde.program, "bench", *target, *load))
 
 
 def main() -> None:
@@ -126,6 +142,9 @@ def main() -> None:
     parser.add_argument("--opening", type=int, default=10, help="seconds for long edits [%(default)s]")
     parser.add_argument("--warm-up", type=int, default=10, help="[%(default)s]")
     parser.add_argument("--node-threads", type=int, help="[one for lean, or else four]")
+    parser.add_argument("--threads", type=int, default=8, help="of the load generator [%(default)s]")
+    parser.add_argument("--traffic", default="", help="more options of varde bench, as in --traffic='--edits 0'")
+    parser.add_argument("--floor", type=int, metavar="BYTES", help="end with the floor, at this mean reply")
     parser.add_argument("--port", type=int, default=7500, help="[%(default)s]")
     parser.add_argument("--server-cpus", help="pin the node to these, such as 0-3")
     parser.add_argument("--client-cpus", help="pin the load generator and fio to these")
@@ -138,7 +157,7 @@ def main() -> None:
         given.port,
         given.server_cpus,
         given.client_cpus,
-        threads=2,
+        threads=given.threads,
         memory_mb=2048,
         heavy=case.heavy,
         node_threads=given.node_threads or case.threads,
@@ -171,6 +190,8 @@ def main() -> None:
             finally:
                 shutil.rmtree(folder)
             print(*(f"{program}, round {seed}: {result}" for result in results), sep="\n", flush=True)
+    if given.floor:
+        floor(roomy, given.rate, given.floor)
 
 
 if __name__ == "__main__":

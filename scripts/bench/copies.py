@@ -60,11 +60,11 @@ def main() -> None:
 
         def end_phase(name: str, result: str = "") -> None:
             phases.append((name, phases[-1][2] if phases else began, time.time(), result))
+            print(name, result, flush=True)
 
         cluster.load()
-        cluster.wait_for(lambda _: True)
         time.sleep(given.calm)  # For the last merges.
-        with under_load(cluster, given.rate, warm_up=20) as report:
+        with under_load(cluster, given.rate, "--samples", 5, "--audit", 200, warm_up=20) as report:
             began = time.time()
             time.sleep(given.calm)
             end_phase("calm")

@@ -85,12 +85,12 @@ def lose_and_regain(cluster: Varde, ids: range) -> None:
 
 
 @contextmanager
-def under_load(cluster: Varde, rate: int, warm_up: int = 1) -> Iterator[Report]:
+def under_load(cluster: Varde, rate: int, *options: object, warm_up: int = 1) -> Iterator[Report]:
     """Fills in the report at the end."""
     reports = cluster.folder / "reports.json"
     load = ["--rate", rate, "--seconds", 3600, "--warm-up", warm_up, "--threads", cluster.setup.threads]
     report: Report = {}
-    with in_background(cluster.setup.as_client(*cluster.generator(), *load, "--json", reports)):
+    with in_background(cluster.setup.as_client(*cluster.generator(), *load, *options, "--json", reports)):
         time.sleep(warm_up + 2)
         yield report
     report.update(json.loads(reports.read_text().splitlines()[-1]))
