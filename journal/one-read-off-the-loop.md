@@ -71,3 +71,22 @@ three quarters of the memory unused, and every restart cold. They are worth anot
   each request fetched 2 MB, passed an empty stretch before the rows, and ended because it had waited. Now a request that has waited ends at its next miss, once it has passed some rows.
 - Thirty-two counts that shared one read all resumed in one step. All but the first now resume from timers.
 - A vote that compared a change took an image that it had missed for an absent one, which would have been a needless conflict.
+- **A void attempt set the clock back.** Once an attempt has missed, every test of a pending part within it says yes. So a vote could find no obstacle, then miss, and take a rival's open window for its lower bound.
+  The vote was discarded, but it had shown the clock the end of time. The clock wrapped round and resumed at the wall clock, 85 ms behind reads that it had answered, and the next commit went beneath them.
+  One seed in about two thousand found it. An attempt must change nothing, and we had not counted the clock as a thing.
+- A search by distance looked for landed workspaces outside any attempt when it widened its circle. All three blocking reads in those seeds were that one.
+
+## At full size
+
+`scripts/bench/cold.py heavy`: 16 million features (45 GB) in 5 GB, four loops, on a quiet virtual machine of 32 AMD EPYC cores. One run each, of 25 to 45 s, at 567 operations a second.
+
+| | Search p50; p99, ms | Fix p99 | Generator late at p99, ms | A search alone, p50 |
+| --- | --- | --: | --: | --: |
+| Two threads in the generator | 1.3; 23.0 | 50.2 | 4.5 | 1.34 |
+| Eight | 1.4; 10.5 | 11.3 | 1.5 | 1.34 |
+| ... without long edits | 1.3; 10.0 | 10.5 | 1.6 | |
+| ... and a further reading thread for each 128 KB, not 512 | 1.5; 10.8 | 11.3 | 1.7 | 1.47 |
+
+Half of the tail that we had blamed on the node went with more threads in the generator, which also draws the long edits' heavy features. Long edits add little, and more reading threads gain nothing.
+A search alone takes 0.45 ms of its loop and 0.75 of other threads, for 400 KB, where fio takes 0.18 ms for a round. So the processor is the limit, and not the disk. Direct reads saved a third of that time above, and are the next thing to try.
+The slowest thousandth of searches took 52 to 95 ms, for a reason that we have not found.
