@@ -92,7 +92,7 @@ class Signage final : public SideShow {
     by_uuid_ = random.chance(0.5);
     on_way_ = std::array{"refuse", "clear", "cascade"}[random.below(3)];
     on_sign_ = random.chance(0.5) ? "clear" : "cascade";
-    const bool from_the_start = random.chance(0.7);
+    const bool from_the_start = random.chance(0.8);
     const auto create = [&](bool of_signs, const std::string& more) {
       return settle(
           admin,
@@ -104,11 +104,26 @@ class Signage final : public SideShow {
                     R"(,"schema":{"properties":{"uuid":{"x-varde-generated":"uuid"},"kind":{"default":7},)"
                     R"("at":{"x-varde-generated":"modified"},"metres":{"x-varde-generated":"length"}}})");
     co_await create(true, from_the_start ? "," + references() : "");
+    co_await settle(admin, post("/transactions", body_of(first_writes(random))), {200});
     opened_ = true;
-    keep_busy(admin, 5, [this](User& user) { return bound_from_ ? look(user) : bind(user); });
+    keep_busy(admin, 3, [this](User& user) { return bound_from_ ? look(user) : bind(user); });
     for (const auto way : {&Signage::transact, &Signage::transact, &Signage::transact, &Signage::work_apart,
                            &Signage::work_apart, &Signage::sync, &Signage::revert})
-      keep_busy(add_user(random.chance(0.5)), 2, [this, way](User& user) { return (this->*way)(user); });
+      keep_busy(add_user(random.chance(0.5)), 1, [this, way](User& user) { return (this->*way)(user); });
+  }
+
+  // Pairs of ways that can be joined, with a sign on each.
+  [[nodiscard]] std::vector<std::string> first_writes(Random& random) const {
+    const int half = std::max(recorder_.options.map_size / 2 - 1, 1);
+    std::vector<std::string> writes;
+    for (int n = 0; n < static_cast<int>(kWays); ++n) {
+      const Fields fields{{"b", "1"}, {"uuid", fmt::format(R"("{:036}")", n)}};
+      const Change way = added(random, false, {n / 2, n % 2 * half, (n % 2 + 1) * half, fields});
+      writes.push_back(write_of(way, false));
+      writes.push_back(
+          write_of(added(random, true, {n, n, n, {{"way", name_of(way.id, *way.after)}}}), false));
+    }
+    return writes;
   }
 
   // It first takes the orphans away, while others make more.
@@ -212,7 +227,7 @@ class Signage final : public SideShow {
     const int x = place();
     Change sign = random.below(kSigns) < seen.signs.size() ? kept(seen.signs, true, random)
                                                            : added(random, true, {place(), x, x});
-    if (sign.before && random.chance(0.4)) return {true, sign.id, sign.before};
+    if (sign.before && random.chance(0.3)) return {true, sign.id, sign.before};
     sign.after->fields["way"] = name_of(way.id, *way.before);
     if (!seen.signs.empty() && random.chance(0.3))
       sign.after->fields["beside"] = in_quotes(kept(seen.signs, true, random).id);
@@ -220,8 +235,10 @@ class Signage final : public SideShow {
     return sign;
   }
 
-  // Writers who draw at about the same time want the same way.
-  Intent draw(User& user, const Snapshot& seen, std::string how) const {
+  [[nodiscard]] Duration round() const { return 6 * recorder_.options.think_time; }
+
+  // Writers who draw in the same round want the same way. One who duels deletes it, or refers to it.
+  Intent draw(User& user, const Snapshot& seen, std::string how, bool duels = false) const {
     Random& random = user.random();
     const int size = std::max(recorder_.options.map_size, 4);
     Intent intent{.seen = seen.at, .way = std::move(how)};
@@ -232,23 +249,25 @@ class Signage final : public SideShow {
     if (seen.ways.size() < 2 || (seen.ways.size() < kWays && random.chance(0.2)))
       return become(Kind::add, {added(random, false,
                                       {static_cast<int>(random.below(size)), 0, size - 1, {{"b", "1"}}})});
-    Random shared(recorder_.options.seed + recorder_.gateway.now() / (10 * recorder_.options.think_time));
-    Change way = kept(seen.ways, false, random.chance(0.7) ? shared : random);
+    Random shared(recorder_.options.seed + recorder_.gateway.now() / round());
+    Change way = kept(seen.ways, false, duels || random.chance(0.7) ? shared : random);
     Thing& after = *way.after;
-    const uint64_t kind = random.below(20);
-    if (kind < 7) return become(Kind::sign, {draw_sign(random, seen, way)});
-    if (kind < 10) return become(Kind::erase, {{false, way.id, way.before}});
-    for (const auto& [id, next] : seen.ways) {
-      if (kind >= 14 || next.y != after.y || next.to != after.from) continue;
-      Thing joined = next;
-      joined.to = after.to;
-      return become(Kind::join, {{false, id, next, joined}, {false, way.id, way.before}});
+    const uint64_t kind = random.below(duels ? 6 : 20);
+    if (kind < 3 || kind == 6) return become(Kind::sign, {draw_sign(random, seen, way)});
+    if (kind < 6 && (duels || kind == 3)) return become(Kind::erase, {{false, way.id, way.before}});
+    for (const auto& [id, west] : seen.ways) {
+      for (const auto& [other, east] : seen.ways) {
+        if (kind >= 10 || west.y != east.y || west.to != east.from) continue;
+        Thing joined = east;
+        joined.from = west.from;
+        return become(Kind::join, {{false, other, east, joined}, {false, id, west}});
+      }
     }
     if (kind < 16 && after.to - after.from > 1) {
       const int cut = after.from + 1 + static_cast<int>(random.below(after.to - after.from - 1));
       Thing piece = after;  // With all its fields, as a GIS copies them.
       after.to = piece.from = cut;
-      if (kind < 15) return become(Kind::split, {way, added(random, false, piece)});
+      if (kind < 12) return become(Kind::split, {way, added(random, false, piece)});
       return become(Kind::reshape, {way});
     }
     after.fields[random.chance(0.5) ? "a" : "b"] = std::to_string(2 + random.below(kValueLimit));
@@ -349,7 +368,12 @@ class Signage final : public SideShow {
   Task<> transact(User& user) {
     const std::optional<Snapshot> seen = co_await read(user);
     if (!seen) co_return;
-    const Intent intent = draw(user, *seen, "a transaction");
+    const bool duels = user.random().chance(0.5);
+    if (duels) co_await recorder_.gateway.sleep(round() - recorder_.gateway.now() % round());
+    const Intent intent = draw(user, *seen, "a transaction", duels);
+    // A deletion takes longer, and is to end between the other's look at the way and its commit.
+    if (duels && intent.kind == Kind::sign)
+      co_await recorder_.gateway.sleep(Duration(user.random().below((round() / 8).count())));
     const std::vector<std::string> writes = writes_of(intent, intent.kind != Kind::erase);
     const size_t at_once = intent.kind == Kind::split && user.random().chance(0.5) ? 1 : writes.size();
     for (size_t next = 0; next < writes.size(); next += at_once) {
