@@ -28,3 +28,6 @@ Among several heirs they take the largest. The nearest would suit signs, but a r
 
 The manual has the times. The nodes' processor time for a fix of a field was 2.0-2.7 ms without rules and 2.9-3.1 with all of them, for an insert 1.7-2.9 and 3.8-7.2, and for a deletion 1.9-2.2 and 6.6-8.4.
 An insert pays for searching every host for a UUID that the server has only just made. Leaving that out is the next step, and was not tried.
+A fix without rules took 4.4-6.3 ms, against 4.9-5.6 before this work, in turn. That is within the machine's noise.
+
+The first seeds rarely caught a missing premise. A deletion searches longer than a new sign looks, so the two seldom overlap unless they are made to. Writers now meet in rounds, and each premise's absence shows in roughly one seed in ten.
