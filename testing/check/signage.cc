@@ -120,6 +120,7 @@ class Signage final : public SideShow {
       const Fields fields{{"b", "1"}, {"uuid", fmt::format(R"("{:036}")", n)}};
       const Change way = added(random, false, {n / 2, n % 2 * half, (n % 2 + 1) * half, fields});
       writes.push_back(write_of(way, false));
+      if (!has_client_ids_ && !by_uuid_) continue;  // The server has yet to give the way its id.
       writes.push_back(
           write_of(added(random, true, {n, n, n, {{"way", name_of(way.id, *way.after)}}}), false));
     }
