@@ -84,6 +84,12 @@ void Links::receive(HostId from, const Relayed& relayed) {
     if (relayed.from == from) rpc_.env().network().send(relayed.to, rpc_.frame_of(relayed));
     return;
   }
+  // The sender may have tried the link with another thread of this node, but the answer must go round too.
+  const auto verb = Decoder(relayed.frame).read<Verb>();
+  if (verb != Probe::kVerb && verb != Echo::kVerb) {
+    resting_until_.erase(node_of(relayed.from));
+    doubt(relayed.from);
+  }
   passed_on_by_ = from;
   rpc_.deliver(relayed.from, relayed.frame);
   passed_on_by_ = kNoHost;
@@ -114,7 +120,8 @@ HostId Links::next_helper(NodeId to) {
 void Links::probe(const Trial& trial, bool lives) {
   Network& network = rpc_.env().network();
   const bool failing = trial.strikes >= kStrikes / 2;
-  network.send(trial.host, rpc_.frame_of(Probe{failing, padding(lives)}));
+  if (failing || !lives) network.send(trial.host, rpc_.frame_of(Probe{failing}));
+  if (lives) network.send(trial.host, rpc_.frame_of(Probe{failing, padding(true)}));
   const bool may_be_sound = trial.has_lived ? lives && trial.is_heard && !failing : round_ == trial.alive_at;
   if (may_be_sound) return;
   const bool helps = trial.helper != kNoHost && round_ <= trial.helped_at + 2;

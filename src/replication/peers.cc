@@ -10,6 +10,10 @@ namespace {
 // Both outlast a stall of 700 ms. A leader at work pings twice a tick, so that a successor serves within a
 // second.
 constexpr Duration kSilence = 1s, kBriskSilence = 840ms;
+// Between two hosts that never rest, a silence is more likely a long turn, and a successor would do no
+// better.
+constexpr Duration kSilenceOfTheSwamped = 4s;
+constexpr double kSwamped = 0.95;
 // With more followers it does so only while that adds little to its packets.
 constexpr uint64_t kFewFollowers = 2, kBatchesToAPing = 8;
 constexpr uint32_t kSilentTicks = 3;
@@ -96,7 +100,10 @@ void Peers::suspect_the_silent() {
   Instant next = Instant::max();
   for (auto& [host, peer] : peers_) {
     if (!peer.audible() || peer.silent_ticks < kSilentTicks) continue;
-    const Duration limit = peer.ping && peer.ping->brisk ? kBriskSilence : kSilence;
+    const bool both_are_swamped = std::min(vitals_.load(), load(host).value_or(0)) >= kSwamped;
+    const Duration limit = both_are_swamped                ? kSilenceOfTheSwamped
+                           : peer.ping && peer.ping->brisk ? kBriskSilence
+                                                           : kSilence;
     peer.silent = now >= peer.heard_at + limit;
     if (peer.silent) {
       ++silences_;

@@ -16,6 +16,7 @@ namespace {
 constexpr int kSerialBits = 12;
 constexpr int kTurnTimePerSliceTime = 9;  // While both are waiting.
 constexpr size_t kFewSlices = 4;
+constexpr Duration kTimeForOrdinaryInput = 20ms;  // Or as long as the other input took.
 constexpr Duration kLongestDelay = 24h * 365 * 10;
 
 }  // namespace
@@ -88,7 +89,7 @@ struct WatchState {
       Side& side = sides[write];
       if (!side.armed || (events & ((write ? EPOLLOUT : EPOLLIN) | EPOLLERR | EPOLLHUP)) == 0) continue;
       if (side.waiter) {
-        wake_from(loop.input_, write);
+        wake_from(preferred || write ? loop.input_ : loop.ordinary_input_, write);
       } else {
         side.armed = false;
         control(EPOLL_CTL_MOD);
@@ -112,7 +113,7 @@ struct WatchState {
 
   Loop& loop;
   int fd;
-  bool added = false;
+  bool added = false, preferred = false;
   std::array<Side, 2> sides;
   Instant check_at = Instant::max();
   Loop::TimerId timer = 0;
@@ -122,7 +123,8 @@ Loop::Loop() : reactor_(std::make_unique<Reactor>()) {}
 Loop::~Loop() {
   // Destroying one callback may cancel a timer or post another.
   while (!timers_.empty()) timers_.extract(timers_.begin());
-  for (auto* queue : {&mailbox_, &input_, &turn_end_, &flushes_, &posted_}) std::exchange(*queue, {});
+  for (auto* queue : {&mailbox_, &input_, &ordinary_input_, &turn_end_, &flushes_, &posted_})
+    std::exchange(*queue, {});
   std::exchange(slices_, {});
 }
 
@@ -135,7 +137,7 @@ void Loop::run() {
       if (std::exchange(filling_, false)) idle_time_ += took;
       continue;
     }
-    run_all(input_);
+    take_input();
     run_timers(turn_began_);
     const Duration took = finish_turn();
     owed_to_slices_ += took / kTurnTimePerSliceTime;
@@ -143,6 +145,15 @@ void Loop::run() {
     if (slices_.empty()) owed_to_slices_ = std::min(owed_to_slices_, 0ns);
   }
   stopped_ = false;
+}
+
+void Loop::take_input() {
+  run_all(input_);
+  if (ordinary_input_.empty()) return;
+  const Instant began = now(), end = began + std::max(kTimeForOrdinaryInput, began - turn_began_);
+  for (size_t taken = 0; taken < ordinary_input_.size() && (taken == 0 || now() < end); ++taken)
+    ordinary_input_[taken]();
+  ordinary_input_.clear();
 }
 
 Duration Loop::finish_turn() {
@@ -164,8 +175,8 @@ Duration Loop::run_slice() {
 }
 
 bool Loop::has_work(Instant at) const {
-  return !input_.empty() || !posted_.empty() || !turn_end_.empty() || !flushes_.empty() ||
-         (!timers_.empty() && due(timers_.begin()->first) <= at);
+  return !input_.empty() || !ordinary_input_.empty() || !posted_.empty() || !turn_end_.empty() ||
+         !flushes_.empty() || (!timers_.empty() && due(timers_.begin()->first) <= at);
 }
 
 void Loop::run_all(std::vector<Callback>& queue) {
@@ -199,16 +210,26 @@ void Loop::post_from_any_thread(Callback callback) {
   eventfd_write(reactor_->bell.get(), 1);
 }
 
+void Loop::take_mail() {
+  const std::lock_guard lock(mailbox_mutex_);
+  std::ranges::move(mailbox_, std::back_inserter(input_));
+  mailbox_.clear();
+}
+
 void Loop::wait_for_input() {
   const bool idle = slices_.empty() && !has_work(turn_ended_);
   if (idle) reactor_->ring_at(timers_.empty() ? Instant::max() : due(timers_.begin()->first));
-  for (const epoll_event& event : reactor_->poll(idle)) {
+  const std::span<const epoll_event> events = reactor_->poll(idle);
+  // The kernel reports a crowd in turn, and may come to the others only many turns later.
+  if (events.size() == reactor_->events.size()) {
+    take_mail();
+    for (WatchState* watch : preferred_) watch->wake_from(input_, /*write=*/false);
+  }
+  for (const epoll_event& event : events) {
     if (event.data.ptr == &reactor_->alarm) {
       reactor_->alarm_at = Instant::max();
     } else if (event.data.ptr == &reactor_->bell) {
-      const std::lock_guard lock(mailbox_mutex_);
-      std::ranges::move(mailbox_, std::back_inserter(input_));
-      mailbox_.clear();
+      take_mail();
     } else {
       static_cast<WatchState*>(event.data.ptr)->report(event.events);
     }
@@ -219,7 +240,13 @@ void Loop::wait_for_input() {
 
 Watch::Watch(Loop& loop, int fd) : state_(std::make_unique<State>(loop, fd)) {}
 
+void Watch::prefer() {
+  state_->preferred = true;
+  state_->loop.preferred_.insert(state_.get());
+}
+
 Watch::~Watch() {
+  if (state_->preferred) state_->loop.preferred_.erase(state_.get());
   state_->loop.cancel_timer(state_->timer);
   if (state_->added) state_->control(EPOLL_CTL_DEL);
   state_->loop.unwatched_.push_back(std::move(state_));

@@ -1,6 +1,8 @@
 // A single-threaded event loop that works in turns. One turn takes in all the input that is ready, runs
 // the timers that are due and everything that those post, then the turn-end callbacks, and last the
 // flushes. So work batches by itself: the busier the loop, the more each turn carries.
+// Clients' input is the exception: what does not fit in its share of a turn waits for the next, so that a
+// crowd cannot keep a node from hearing and answering its peers.
 // Slices of bulky work run between turns, each like a turn of its own.
 #pragma once
 
@@ -10,6 +12,7 @@
 #include <map>
 #include <memory>
 #include <mutex>
+#include <set>
 #include <vector>
 
 #include "base/types.h"
@@ -57,6 +60,8 @@ class Loop {
   struct Reactor;
 
   void wait_for_input();
+  void take_input();
+  void take_mail();
   [[nodiscard]] bool has_work(Instant at) const;
   Duration finish_turn();
   Duration run_slice();
@@ -70,6 +75,8 @@ class Loop {
   Duration idle_time_{};
   bool stopped_ = false, filling_ = false;
   std::vector<Callback> posted_, turn_end_, flushes_, input_, running_;
+  std::vector<Callback> ordinary_input_;  // Those that are not run are reported again.
+  std::set<WatchState*> preferred_;
   std::vector<std::unique_ptr<WatchState>> unwatched_;  // This turn's callbacks may still point to them.
   std::deque<Callback> slices_;
   Duration owed_to_slices_{};
@@ -112,6 +119,8 @@ class Watch {
 
   Wait readable(Instant deadline = Instant::max()) { return {*state_, false, deadline}; }
   Wait writable(Instant deadline = Instant::max()) { return {*state_, true, deadline}; }
+  // Its input is taken in every turn, however much other input there is. Its reader may be woken for nothing.
+  void prefer();
   // The writer waits for this turn's flushes.
   Wait flush() { return {*state_, true, kFlush}; }
 

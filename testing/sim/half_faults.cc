@@ -62,7 +62,7 @@ class HalfFaults {
     for (const HttpRequest& request : {check::post("/snapshots", R"({"seconds":1})"), large_request()}) {
       std::string why = "nothing";
       for (;; world_.run_for(100ms)) {
-        const Result<HttpResponse> reply = *cluster_.run(cluster_.send(node - 1, request, 2s));
+        const Result<HttpResponse> reply = *cluster_.run(cluster_.send(node - 1, request, 10s));
         if (reply && reply->status < 300) break;
         if (reply) why = reply->body;
         if (world_.now() >= end)
@@ -87,6 +87,11 @@ class HalfFaults {
 };
 
 }  // namespace
+
+void lose_what_goes_round(World& world) {
+  constexpr Verb kRelayed = 202;  // As in replication/links.cc.
+  world.lost_kind = encode(kRelayed).front();
+}
 
 std::vector<check::Violation> play_half_faults(Cluster& cluster, int faults) {
   if (faults == 0) return {};

@@ -8,4 +8,7 @@ namespace varde::sim {
 
 std::vector<check::Violation> play_half_faults(Cluster& cluster, int faults);
 
+// From now on, nothing goes round a cut by way of a third node.
+void lose_what_goes_round(World& world);
+
 }  // namespace varde::sim

@@ -12,6 +12,7 @@
 #include "sim/backup.h"
 #include "sim/catalogue_copies.h"
 #include "sim/copies_aside.h"
+#include "sim/half_faults.h"
 #include "sim/revival.h"
 #include "sim/rolling_upgrade.h"
 #include "sim/torn_commits.h"
@@ -55,6 +56,15 @@ Task<Result<Backup>> back_up_after(Cluster& cluster, Duration delay) {
 bool has_a_large_catalogue(const Scenario& scenario) {
   const bool changes = scenario.zoning || scenario.succession || scenario.indexes;
   return Random(hash64("catalogue", scenario.seed)).chance(changes ? 0.15 : 0.01);
+}
+
+// They take many seconds, so only where clients are slow.
+int half_faults_in(const Scenario& scenario) {
+  const check::WorkloadOptions& workload = scenario.workload;
+  const bool has_three = scenario.cluster.nodes >= 3 && scenario.cluster.release.format == kFormat;
+  const bool is_light = workload.think_time >= 60ms && workload.ballast + workload.crowd == 0;
+  const bool has_faults = !scenario.plan.faults.empty();
+  return has_three && is_light && has_faults && Random(hash64("half", scenario.seed)).chance(0.15) ? 2 : 0;
 }
 
 void inspect_archive(const Scenario& scenario, Cluster& cluster, const Future<Status>& starting,
@@ -195,6 +205,7 @@ std::string Scenario::describe() const {
   if (cluster.settings.fewest_readers > 0) names.emplace_back("readers");
   if (workload.history > 0s) names.emplace_back("history");
   if (zone_outages > 0) names.emplace_back("zone-outages");
+  if (half_faults_in(*this) > 0) names.emplace_back("half-faults");
   if (archive) names.emplace_back("archive");
   if (zoning) names.emplace_back("zoning");
   if (succession) names.emplace_back("succession");
@@ -261,6 +272,7 @@ Verdict play(const Scenario& scenario) {
       archiving = start(cluster.clients(), scope, start_archive(cluster, *scenario.archive));
     if (upgrades) upgrade.emplace(cluster, scenario.seed, scenario.duration, /*planned=*/options.calm);
     aside = play_zone_outages(cluster, scenario.zone_outages);
+    std::ranges::move(play_half_faults(cluster, half_faults_in(scenario)), std::back_inserter(aside));
     nemesis.rage(scenario.plan, scenario.duration);
     workload.stop();
     for (const auto& show : side_shows) show->stop();

@@ -83,6 +83,7 @@ void World::transmit(HostId from, HostId to, SimEnv::Packet packet, Duration hel
   if (reachable(from, to) == nullptr || (remote && random_.chance(network.loss))) return;
   if (constexpr size_t kFullPacket = 1400; narrow_.contains(std::minmax({node_of(from), node_of(to)})))
     std::erase_if(packet, [](const Bytes& message) { return message.size() > kFullPacket; });
+  if (lost_kind) std::erase_if(packet, [&](const Bytes& message) { return message.starts_with(*lost_kind); });
   const auto shared = std::make_shared<const SimEnv::Packet>(std::move(packet));
   const int copies = remote && random_.chance(network.repeat) ? 2 : 1;
   for (int copy = 0; copy < copies; ++copy) {

@@ -79,6 +79,7 @@ class World {
   void reset_connections(HostId from);
   // Sees every message that leaves a host. It must not act on the world except through after().
   std::function<void(HostId from, HostId to, BytesView message)> watch;
+  std::optional<char> lost_kind;  // Every message that starts with this byte is lost.
 
   // Of every event's time and every message's bytes: equal for equal runs.
   [[nodiscard]] uint64_t trace_hash() const { return trace_hash_; }

@@ -123,7 +123,9 @@ bool Replica::is_badly_placed() const {
 }
 
 bool Replica::would_suit(HostId heir) const {
-  return !hub_.peers.is_sated(heir) && obstacles(heir) <= obstacles(hub_.self);
+  constexpr double kHalfIdle = 0.5;
+  const bool is_needed = hub_.vitals.load() > kSaturatedHost && hub_.peers.load(heir) < kHalfIdle;
+  return (is_needed || !hub_.peers.is_sated(heir)) && obstacles(heir) <= obstacles(hub_.self);
 }
 
 Future<Status> Replica::hand_over(HostId to) {
@@ -190,7 +192,15 @@ Task<> Replica::prepare_handover() {
 }
 
 void Replica::avoid_broken_links() {
-  if (is_badly_placed()) abdicate(obstacles(hub_.self) - 1);
+  if (!is_badly_placed()) return;
+  const auto is_in_reach = [&](HostId voter) { return !hub_.links.is_broken(node_of(voter)); };
+  if (core_.log().members().is_majority(is_in_reach)) {
+    abdicate(obstacles(hub_.self) - 1);
+    return;
+  }
+  // No heir could be brought up to date.
+  core_.resign();
+  hub_.advance_soon(*this);
 }
 
 bool Replica::abdicate(size_t most_obstacles) {

@@ -30,7 +30,7 @@ void Link::accept(Connection connection, const Hello& theirs) {
   address = theirs.address;
   precedence = theirs.precedence;
   owner_.greeted(theirs);
-  stream_.emplace(loop_, std::move(connection));
+  stream_.emplace(loop_, std::move(connection)).prefer();
   open_ = true;
   flush();
   tasks_.spawn(read_frames());
@@ -39,7 +39,7 @@ void Link::accept(Connection connection, const Hello& theirs) {
 Task<> Link::run_dialled(Task<Result<Connection>> connecting) {
   Result<Connection> connection = co_await connecting;
   if (!connection) co_return end(Io::failed);
-  stream_.emplace(loop_, *std::move(connection));
+  stream_.emplace(loop_, *std::move(connection)).prefer();
   const Instant deadline = Loop::now() + kPatience;
   if (const Io status = co_await stream_->handshake(deadline); status != Io::ok) co_return end(status);
   open_ = true;

@@ -35,6 +35,7 @@ class Stream {
 
   Stream(Loop& loop, Connection connection);
   Connection release() &&;
+  void prefer() { watch_->prefer(); }
 
   [[nodiscard]] bool secure() const { return connection_.tls != nullptr; }
   [[nodiscard]] CertificateId peer_certificate() const { return connection_.peer_certificate(); }

@@ -1,7 +1,11 @@
 #include "runtime/loop.h"
 
 #include <gmock/gmock.h>
+#include <sys/eventfd.h>
+#include <sys/resource.h>
 
+#include "base/task.h"
+#include "runtime/posix.h"
 #include "runtime/workers.h"
 
 namespace varde {
@@ -43,6 +47,35 @@ TEST(Loop, LetsWaitingWorkGoBetweenSlices) {
   });
   loop.run();
   EXPECT_THAT(ran, ElementsAre("slice", "input", "second slice"));
+}
+
+TEST(Loop, HearsAPeerInEachShortTurnBehindACrowdThatAllGetTheirTurns) {
+  constexpr size_t kCrowd = 1100;  // More than one poll reports.
+  rlimit files{};
+  getrlimit(RLIMIT_NOFILE, &files);
+  files.rlim_cur = files.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &files);
+  Loop loop;
+  size_t served = 0, heard_after = 0, longest_gap = 0;
+  const auto client = [&]() -> Task<> {
+    const Fd ready(eventfd(1, 0));
+    Watch watch(loop, ready.get());
+    co_await watch.readable();
+    std::this_thread::sleep_for(500us);
+    if (++served == kCrowd) loop.stop();
+  };
+  const auto peer = [&]() -> Task<> {
+    const Fd ready(eventfd(1, 0));
+    Watch watch(loop, ready.get());
+    watch.prefer();
+    while (co_await watch.readable())
+      longest_gap = std::max(longest_gap, served - std::exchange(heard_after, served));
+  };
+  Scope tasks;
+  while (tasks.size() < kCrowd) tasks.spawn(client());
+  tasks.spawn(peer());
+  loop.run();
+  EXPECT_LT(std::max(longest_gap, kCrowd - heard_after), kCrowd / 2);
 }
 
 TEST(Loop, RunsSlicesThoughItIsNeverIdle) {

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "shard/protocol/messages.h"
+#include "sim/half_faults.h"
 #include "sim/stage.h"
 
 namespace varde::sim {
@@ -119,6 +120,7 @@ TEST(Recovery, AsksByWayOfAThirdNodeWhenTwoLeadersAreCutApart) {
   while (other < kTowns && leader_of(other) == leader_of(0)) ++other;
   ASSERT_LT(other, kTowns);
   const NodeId near = leader_of(0), far = leader_of(other), third = 6 - near - far;
+  lose_what_goes_round(stage.world);
   stage.world.cut(near, far);
   stage.world.cut(far, near);
   EXPECT_EQ(stage.commit(near, {house_in(town(0)), house_in(town(other))}).status, 504);

@@ -1,6 +1,7 @@
 // Links that half work: requests go round them, leaders leave them, and /cluster names them.
 #include <gmock/gmock.h>
 
+#include "sim/half_faults.h"
 #include "sim/stage.h"
 
 namespace varde::sim {
@@ -84,6 +85,16 @@ TEST(Links, ANodeBehindASmallMtuStopsLeadingAndIsNotReady) {
   stage.world.heal();
   stage.world.run_for(5s);
   EXPECT_EQ(readiness(stage, victim), 200);
+}
+
+TEST(Links, EveryNodeServesBesideFaultsThatHalfWork) {
+  for (uint64_t seed = 1; seed <= 20; ++seed) {
+    Stage stage(
+        {.nodes = static_cast<uint32_t>(3 + seed % 4), .lanes = static_cast<uint8_t>(1 + seed % 3 / 2)},
+        seed);
+    for (const auto& [promise, what] : play_half_faults(stage.cluster, 4))
+      ADD_FAILURE() << seed << ": " << what;
+  }
 }
 
 TEST(Links, ADeadPausedOrSlowNodeBreaksNone) {

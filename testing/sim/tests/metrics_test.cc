@@ -1,6 +1,7 @@
 // The cluster's metrics while replicas wait.
 #include <gtest/gtest.h>
 
+#include "sim/half_faults.h"
 #include "sim/stage.h"
 
 namespace varde::sim {
@@ -21,6 +22,7 @@ TEST(Metrics, CountTheReplicasThatWaitOnANodeWhoseOthersServe) {
   });
   const NodeId one = steering % 3 + 1, other = one % 3 + 1;
   EXPECT_EQ(gauge(stage, steering, "replicas_missing"), 0);
+  lose_what_goes_round(stage.world);
   stage.world.cut(one, other);
   stage.world.cut(other, one);
   stage.world.run_for(5s);

@@ -4,6 +4,7 @@
 #include "replication/protocol.h"
 #include "shard/protocol/messages.h"
 #include "sim/backup.h"
+#include "sim/half_faults.h"
 #include "sim/leaps.h"
 #include "sim/rolling_upgrade.h"
 
@@ -216,6 +217,7 @@ class NarrowAndStaged : public Narrow {
 // each time for less than the recent window, which a single request could not outlast.
 TEST_F(NarrowAndStaged, RowsAreDroppedBeforeTheirCommit) {
   World& world = stage_.world;
+  lose_what_goes_round(world);
   for (Duration outage = kWindow / 4; outage < kWindow; outage += kWindow / 8) {
     const ShardState shard = stage_.shard_of(0);
     const NodeId coordinator = stranger_to(shard);
