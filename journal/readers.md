@@ -43,3 +43,33 @@ We first gave them a header of their own. Putting them at the end of `Varde-Read
 | `reader-gap`: it skips a lost feed | Yes | None in two minutes |
 
 Our first script for the split caught nothing: the planner had moved the parts apart, and made the reader a voter. No test fails without the check of the fence's revision.
+
+## A busy village, in the simulator
+
+450 nodes and a map of 20 million features, thinned a hundredfold, in 5,312 shards. They got 14,242 readers. One village of 13 shards takes 32,000 searches a second from rest, which is its share of three times the day.
+There are **no fixes and no other traffic**, so the mean is of a cluster that is otherwise idle. One seed, and no answer is checked.
+
+```sh
+varde-scale day --nodes 450 --features 20000000 --settle 100 --hot-city --rank 110 --rate 32000 --fixes 0 --seconds 5 --most-readers 9   # or 0
+```
+
+| | Without | With |
+| --- | --: | --: |
+| Hosts that hold the village; the smallest, of 4 shards | 39; 12 | 87; 48 |
+| Searches done in the first second | 25,400 | 31,741 |
+| Saturated hosts, in each second | 10, 23, 18, 11, 5 | none |
+| Search p50; p99 in the first second, ms | 106; 3,506 | 20; 557 |
+| The same in the whole run | 24; 2,949 | 1.9; 377 |
+| The most asked host over the mean, in each second | 17, 16, 24, 13, 10 | 10, 15, 18, 21, 9 |
+| Messages for an operation, with the pings of 450 hosts | 2.36 | 2.10 |
+| Of those, a second: feeds, subscriptions and requests of readers | | 1,852; 190; 178 |
+| Splits in 5 s | 30 | 21 |
+
+Readers keep up from the first second, and **still miss the gate of 10 ms by far.** What stands in the way:
+
+- **Crossing.** For each two searches, more than one more goes to another host, with readers as without. The readers of adjoining shards hardly ever share a host, so the circles cost more than we had guessed.
+  Try a place's readers in runs on hosts of their own next, since an idle pair now costs so little.
+- **Loads are stated late.** A host measures over half a second, and until then its leader gets everything. That is probably the first second's tail.
+- **Leaders still split, and the planner still moves them,** though nothing is saturated. The most asked host was worst in the seconds in which they did.
+- **Fixes.** With the usual mix at 36,000 a second, we stopped both runs after over ten minutes, in which neither had finished the operations of its first second. So we did at 204,000 a second over all towns.
+  We did not find the cause. A thinned village has under 300 features for 4,000 fixes a second, so it may be their conflicts. **The day with a village is not measured.**
