@@ -90,3 +90,6 @@ three quarters of the memory unused, and every restart cold. They are worth anot
 Half of the tail that we had blamed on the node went with more threads in the generator, which also draws the long edits' heavy features. Long edits add little, and more reading threads gain nothing.
 A search alone takes 0.45 ms of its loop and 0.75 of other threads, for 400 KB, where fio takes 0.18 ms for a round. So the processor is the limit, and not the disk. Direct reads saved a third of that time above, and are the next thing to try.
 The slowest thousandth of searches took 52 to 95 ms, for a reason that we have not found.
+
+The lean node of 50 million features loaded, and then failed the script's first command in 768 MB. Its log was lost, so we do not know whether it was slow to start or out of memory.
+With 2 million features in shards of 1,200 it runs, and peaks at 517 MB. The padded map loaded, at 45 GB for 6.7 million features, and its run was cut off.

@@ -143,7 +143,7 @@ def main() -> None:
     parser.add_argument("--warm-up", type=int, default=10, help="[%(default)s]")
     parser.add_argument("--node-threads", type=int, help="[one for lean, or else four]")
     parser.add_argument("--threads", type=int, default=8, help="of the load generator [%(default)s]")
-    parser.add_argument("--traffic", default="", help="more options of varde bench, as in --traffic='--edits 0'")
+    parser.add_argument("--traffic", default="", help="for varde bench, as in --traffic='--edits 0'")
     parser.add_argument("--floor", type=int, metavar="BYTES", help="end with the floor, at this mean reply")
     parser.add_argument("--port", type=int, default=7500, help="[%(default)s]")
     parser.add_argument("--server-cpus", help="pin the node to these, such as 0-3")
