@@ -1,14 +1,14 @@
-# Any thread searches any replica: the design
+# Any thread searches any replica
 
-**Nothing here is built.** It settles how, so that [the cache](cold-reads.md) and grants can be changed with it in mind.
+[Cells](../docs/internals/storage.md#cells) and [guests](../src/shard/README.md#reads-by-guests-guestguestscc) are built, and are the default.
+**Threads are now even. No gain in rate has been shown,** since every figure here is from five cores of a machine at a load of 50 to 130 on 32. An operation cost 300 to 500 µs there, and about 120 on a quiet one.
 
 ## The problem
 
-After a change of towns the busiest of twelve threads gets 3.3 times the mean, and three nodes of four threads pass about twice the rate of three of one.
-An edited map also costs 12% more after two minutes. An independent study (by a model) measured both, and took 7 to 12% off an aged map with a prototype of flat grid cells that commits patched in place.
-That prototype had one cell size, no eviction and one thread.
+After a change of towns the busiest of twelve threads got 3.3 times the mean of the searches, and three nodes of four threads passed about twice the rate of three of one.
+An edited map also cost 12% more after two minutes. An independent study (by a model) measured both, and took 7 to 12% off an aged map with a prototype of flat grid cells that commits patched in place.
 
-In a profile of the saturated mix after 70 s with 600 long edits, finding and copying rows took 23%, and writing checkpoints, which searches ask for, 8%. So **three quarters of a search need no shard at all.**
+In a profile of the saturated mix, finding and copying rows took 23%. So **three quarters of a search need no shard at all.**
 
 ## Options
 
@@ -19,49 +19,56 @@ In a profile of the saturated mix after 70 s with 600 long edits, finding and co
 | A lock on a host's stores, which guests try | Little code | The owner holds pointers into the cache for whole turns. So the lock is taken just when the owner is busy, which is when guests are needed |
 | A view of the whole store | A memtable that can be read while it grows, dead bitmaps copied on write, child pointers and eviction that tolerate readers, misses fetched for another thread | Every structure of the read side becomes concurrent, and an aged map stays as slow |
 | Cells patched in place, as in the prototype | Atomics in the inner loop, and epochs to free rows | The simulator cannot interleave within a turn, so it would test none of it |
-| **Immutable cells of hot areas, and the owner for all else** | One new structure | Chosen. Only hot areas make threads uneven, and cells served 97% of the prototype's searches |
+| **Immutable cells of hot areas, and the owner for all else** | One new structure | Chosen |
 
-## The design
+## Where the first design changed
 
-**A cell** is a square of the Z curve, of any level, in one collection of the live map. It holds every version whose box touches it and that is alive at or after the cell's `since`. It has two immutable blocks.
+- **No base and patch.** A cell is an index over slabs of rows. A change copies the index only if it has been shared since, so a node of one thread copies nothing. A full cell is dropped and made again from the store, which leaves one way to make one.
+- **The atlas is an array.** A persistent quadtree came first. Its twenty scattered levels took 2.1% of a node for searches, and changes took 2.9%. The array, with a coder kept for each dictionary, took 1.3% and 2.3%. Sharing copies it, and replaced cells wait in a chain that views hold.
+- **Views lie on a board, and are no messages.** That wakes no guest, withdraws a view at once, and needs no new format. The simulator reads the same board.
+- **Cells are no blocks of the cache,** but borrow from its budget, as indexes do.
+- **The owner checks history once for each view.** A view has its own rows, so the verdict cannot go stale.
+- **Guests answer only where a follower could.** By default a calm leader still answers itself, and a search without a token goes to the owner or the leader as before.
 
-- The *base* is about 256 rows as coded leaves, laid out as `CachedLeaf`, with their dictionary. So the box tests and `CompactWriter` serve it as they are, and a page uses few dictionaries.
-- The *patch* lists the base's rows that have ended, with their times, and the versions that have been added. A commit copies only the patch, which is a few hundred bytes.
-  At 32 entries the owner makes a new base from both, without the store, and raises `since` to a second ago.
+## Cells alone
 
-Rebuilding a cell at each change would not do. The mix has a fix for every 7.5 searches, and I estimate that this would take back half of the gain.
+Three nodes of one thread, a million features, a closed loop without long edits. Percent of the nodes' samples, one profile each:
 
-A row that touches several cells is reported by the one that has the lowest corner of its part of the area. A row of over 4 KB is a block of its own that cells share, so a river is held once.
+| | Without: searching | With: searching | ... making cells | ... changing them |
+| --- | --: | --: | --: | --: |
+| The first version, 20 s old | 20.2 | 17.0 | 1.1 | 2.9 |
+| The array, half a minute after a start, on an edited map | 21.6 | 20.4 | 4.0 | 2.3 |
+| Made at the 16th search, a minute later | 19.7, and 3.6 for merges | 14.3, and 1.6 for merges | 0.8 | 1.1 |
 
-**An atlas** is a persistent quadtree of one replica's cells, in which a change copies one path. A gap in it means "ask the store". Levels follow density: a base that grows past 512 rows is cut in four.
+Searching includes making cells. So a warm map gains up to 6% of a node, and a map that is warming up gains nothing or loses 1%. I had expected the prototype's 7 to 12%.
+CPU for an operation, in turn, was 197, 189, 187 and 215 µs without and 231, 181, 196 and 220 with the first version, which shows only the noise. The third row's runs cost 152 and 194 just before their profiles, and 322 and 582 during them, while the machine's load rose.
+**That is no proof that one thread is never slower.** The threshold is now 32, since a cell cost nearer 100 µs than the 40 that I had guessed. An aged map was not timed against a fresh one.
 
-**A view** is an atlas, the grant beneath which it was taken, and what the follower's check reads of the ledger. The owner takes it when it has applied the grant's index, and posts it to the node's other lanes.
-A leader grants itself one, and only while the shard is popular. A guest runs **the follower's own check** on it, which must therefore become a pure function of a grant, a ledger's few fields and a request.
-If the check fails or the atlas has a gap, the search goes to the owner as today, and that is also what makes the owner build cells.
+Followers with few searches paid for every change, and so a cell now goes after 24 changes that nobody has read.
 
-A search without a session needs a grant that was asked for after it came. The guest sends the owner that wish, and gets the next view. Those wishes batch, and no rows travel.
+## Guests
 
-**A view is never wrong, only old.** It holds all that was committed at or below its time, and its own rows. So clean-up, merges of files and splits need not reach it.
-It ends at the age at which a grant does. Only what makes a follower refuse at once needs a message: damage, divergence and the replica's removal. The guest checks history against its own copy of the catalogue.
+One node of four threads. Two or three clusters ran at once on the same cores, with one seed. "Busiest" is the median second's ratio of that thread's CPU to the mean. No checked answer was wrong.
 
-**Changes.** `Store::Impl::add`, `end` and `insert_next` patch the cells that they touch. `absorb`, `adopt`, `split` and `forget` drop the atlas. An unfolded landing makes gaps of the cells that it touches, until it is folded.
-A build that met a block that was not in memory is void.
+| | Without guests: µs | With | Without: busiest | With |
+| --- | --- | --- | --- | --- |
+| 1,200 a second, five runs from a cold start, against the program before cells | 389, 404, 399, 409, 413 | 597, 516, 461, 453, 509 | 1.45 to 1.85 | 1.10 to 1.17 |
+| ... with cells made at the eighth search, not the second | | 634, 571, 528, 490, 473 | | 1.10 to 1.22 |
+| 2,000 a second, three runs from a cold start, where only the client differs | 399, 375, 356 | 739, 444, 371 | 1.22 to 1.42 | 1.16 to 1.22 |
+| A closed loop on one town, seven runs, likewise | 374 (342 to 423) | 377 (352 to 414) | 1.73, then 1.18 to 1.24 | 1.55, then 1.06 to 1.08 |
 
-**Memory.** Bases and patches are blocks of the one cache, counted atomically, so a view keeps them past eviction for no longer than its own life. Eviction leaves a gap.
-Guests write nothing shared but counts of references, once for each view. They note the cells that they used and send that with their next wish, and the owner marks those as used.
-Leaves under a cell are no longer used, and so leave the cache by themselves. Visits to them no longer count towards merges.
+On a warm town guests answered 95 to 97% of the searches that they tried. On three nodes of four threads, with other towns each second, the busiest thread had 1.37 (worst 1.57) against 1.50 (1.83), in one run each.
+Twelve threads on five crowded cores flatten both. In a closed loop there, the new program cost 932 to 1,429 µs against 843 to 1,202, while replicas were moving and guests answered 2% of the operations.
 
-**Testing.** Views cross lanes as posted messages, so the simulator orders them as it does packets, and the history checker sees guests' answers like any other. ThreadSanitizer then has only the counts and the mailbox to check.
-The store's model test compares each search of cells with the same search of the runs.
+**A cold map costs more until its cells are made:** about 8,000 for a million features, of 250 bytes a row. Making them later did not help, since a search that is passed on wakes two threads.
+These runs have a tenth of the searches for each cell that the day has, so they repay a cell that much more slowly. Nodes with guests also split more shards, and each split drops its cells. I did not find out why they do.
 
-## The order of work
+The client first spread searches that had no token too. Guests must pass all of those on, and a closed loop of new sessions cost 5 to 18% more. It now keeps them to the owner.
 
-1. Cells for the owner alone, behind `Store::scan_in_batches`. It must show an aged map within 3% of a fresh one in the same memory, or the design is wrong.
-2. The follower's check as a pure function, and a leader's grants to itself.
-3. Views and guests, in the simulator first. Then clients stop naming threads for searches, and the cutter's fine cuts for threads can go.
+## What is left
 
-## What I do not know
-
-- Whether the gain survives without the prototype's 16-bit boxes, AVX-512 and flat array of cells.
-- What builds cost in the first second after a change of towns, when the owner is at its busiest. They should run in idle slices, and stop while it has none.
-- A fix's own search asks for the leader. That is 8 of 68 operations, and with its commit it may keep the owner of a hot town above 1.4 times the mean.
+- The gated rate and the cost at saturation, on a quiet machine, with one thread and with four. If guests lose there, the client could spread only once a node has stated a load.
+- Keeping the cells that lie wholly on one side of a split.
+- Searches without a token, which is what real clients send. A guest would ask the owner for a view newer than the search, and those wishes would batch.
+- Views of standing readers, and the cutter's fine cuts for threads, which may now be needless.
+- No test has been shown to fail if a guest ignores an unfolded landing: the simulator folds one between two views.

@@ -15,6 +15,10 @@ void correct_route(const Call& call, HttpResponse& response) {
   const bool wants_readers = call.header("varde-readers").has_value();
   const std::optional<Lead> route = near ? call.admin.route_of(*near, wants_readers) : std::nullopt;
   if (!route) return;
+  if (route->searchers > 1) {
+    if (route->is_on_this_node && !wants_readers && call.header("varde-read") == "here") return;
+    response.headers.emplace_back("Varde-Threads", std::to_string(route->searchers));
+  }
   response.headers.emplace_back("Varde-Route", fmt::format("{:016x} {:016x} {}", route->keys.begin,
                                                            route->keys.end, route->leader.url));
   response.headers.emplace_back("Varde-Thread", std::to_string(route->leader.lane));

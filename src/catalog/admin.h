@@ -62,7 +62,9 @@ struct Lead {
   KeyRange keys;
   Place leader;
   std::vector<Place> followers;
-  bool popular = false;  // As in routing/popularity.h.
+  bool popular = false;   // As in routing/popularity.h.
+  uint8_t searchers = 1;  // How many of this node's hosts are worth giving its searches to.
+  bool is_on_this_node = false;
 };
 
 struct NodeAddress {

@@ -141,7 +141,10 @@ std::vector<NodeInfo> ClusterAdmin::known_nodes() const {
 std::optional<Lead> ClusterAdmin::route_of(Key key, bool even_here) const {
   const ShardMap::Cell& cell = router_.map().at(key);
   const ShardInfo& shard = cell.shard;
-  const bool shared = shard.copies() > 1 && router_.popularity().has(shard.id, rpc_.env().now());
+  const bool popular = router_.popularity().has(shard.id, rpc_.env().now());
+  const auto own = popular ? catalog_.state().nodes.find(node_of(rpc_.self())) : catalog_.state().nodes.end();
+  const uint8_t searchers = own != catalog_.state().nodes.end() ? own->second.lanes : 1;
+  const bool shared = popular && (shard.copies() > 1 || searchers > 1);
   if (shard.leader == rpc_.self() && !(even_here && shared)) return std::nullopt;
   const auto place_of = [&](HostId host) -> std::optional<Lead::Place> {
     const auto node = catalog_.state().nodes.find(node_of(host));
@@ -150,7 +153,7 @@ std::optional<Lead> ClusterAdmin::route_of(Key key, bool even_here) const {
   };
   const std::optional<Lead::Place> leader = place_of(shard.leader);
   if (!leader) return std::nullopt;
-  Lead lead{cell.keys, *leader, {}, shared};
+  Lead lead{cell.keys, *leader, {}, shared, searchers, router_.is_on_this_node(shard.leader)};
   for (const HostId host : shard.replicas) {
     if (const auto place = host != shard.leader ? place_of(host) : std::nullopt)
       lead.followers.push_back(*place);

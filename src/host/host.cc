@@ -8,6 +8,7 @@
 #include "coordinator/tokens.h"
 #include "host/readiness.h"
 #include "host/shares.h"
+#include "shard/guest/view_board.h"
 #include "shard/overview/remnants.h"
 #include "shard/shards.h"
 
@@ -41,6 +42,10 @@ std::shared_ptr<MemoryBudget> budget_of(uint64_t memory_bytes) {
   return std::make_shared<MemoryBudget>(memory_bytes / 5);
 }
 
+std::shared_ptr<ViewBoard> view_board_for(uint8_t lanes) {
+  return lanes > 1 ? std::make_shared<ViewBoard>() : nullptr;
+}
+
 struct Host::Parts {
   Parts(Env& env, const HostConfig& config)
       : env(env),
@@ -51,7 +56,7 @@ struct Host::Parts {
         member(rpc, files, member_config(config)),
         shards(rpc, member.router(), member.catalog(), member.replicas().vitals(),
                member.replicas().quorums(), member.replicas().bulletin(),
-               {env, files, make_block_cache(env, cache_bytes(config))}),
+               {env, files, make_block_cache(env, cache_bytes(config))}, config.views),
         readiness(rpc, member, config.lanes) {}
 
   // Whatever may be waiting inside a machine goes before the machines, and they go before their shards.

@@ -11,6 +11,8 @@
 
 namespace varde {
 
+class ViewBoard;
+
 struct HostConfig {
   HostId id = kNoHost;
   uint8_t lanes = 1;  // How many hosts this node runs.
@@ -34,10 +36,12 @@ struct HostConfig {
   // By default these follow from `memory_bytes`.
   std::optional<ReplicaOptions> replicas;
   std::shared_ptr<MemoryBudget> budget;  // The node's. Without it, the host has one of its own.
+  std::shared_ptr<ViewBoard> views;      // The node's, if it has several hosts.
 };
 
 // For the hosts that have so much memory in all.
 std::shared_ptr<MemoryBudget> budget_of(uint64_t memory_bytes);
+std::shared_ptr<ViewBoard> view_board_for(uint8_t lanes);
 
 class Host {
  public:

@@ -130,12 +130,13 @@ Task<Result<bool>> was_ousted(Rpc& rpc, Router& router, Catalog& catalog, replic
 }  // namespace
 
 Shards::Shards(Rpc& rpc, Router& router, Catalog& catalog, Vitals& vitals, Quorums& quorums,
-               replica::Bulletin& bulletin, StoreContext stores)
+               replica::Bulletin& bulletin, StoreContext stores, std::shared_ptr<ViewBoard> views)
     : resolver_(rpc.env(), router),
       compiler_(rpc.env()),
       fence_(catalog, bulletin.newest()),
       context_{rpc, rpc.env(), rpc.clock(), router, catalog, resolver_, compiler_, fence_, standing_grants_},
       overview_(context_, quorums),
+      guests_(context_, std::move(views), [this](GroupId group) { return replica_of(group); }),
       stores_(std::move(stores)),
       vitals_(vitals),
       timer_(rpc.env()),
@@ -228,6 +229,7 @@ void Shards::add(Shard& shard) {
 
 void Shards::remove(Shard& shard) {
   extents_.clear();
+  guests_.withdraw(shard.id());
   std::erase(replicas_, &shard);
   std::erase(awake_, &shard);
   const auto [first, last] = by_group_.equal_range(shard.id());
@@ -330,6 +332,11 @@ Task<Result<SearchReply>> Shards::search(const SearchRequest& request) {
   if (const ReaderCopy* copy = shard == nullptr ? readers_.find(request.replica) : nullptr;
       copy != nullptr && copy->keys().contains(request.key))
     return serve(copy->follower(), request);
+  if (shard != nullptr) {
+    guests_.note_search(request.replica, request);
+  } else if (std::optional<SearchReply> reply = guests_.search(request)) {
+    return [](SearchReply found) -> Task<Result<SearchReply>> { co_return found; }(*std::move(reply));
+  }
   // It may have split since the search began, and this host may lead the other half.
   const bool follows = shard != nullptr && !shard->leader() && !shard->ledger().frozen &&
                        shard->ledger().keys.contains(request.key);

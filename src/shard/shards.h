@@ -4,6 +4,7 @@
 #include <deque>
 
 #include "replication/vitals.h"
+#include "shard/guest/guests.h"
 #include "shard/index/indexer.h"
 #include "shard/overview/overview.h"
 #include "shard/read/standing_grants.h"
@@ -17,7 +18,7 @@ namespace varde {
 class Shards {
  public:
   Shards(Rpc& rpc, Router& router, Catalog& catalog, Vitals& vitals, Quorums& quorums,
-         replica::Bulletin& bulletin, StoreContext stores);
+         replica::Bulletin& bulletin, StoreContext stores, std::shared_ptr<ViewBoard> views = nullptr);
 
   // Destroy the machines before this object.
   Result<std::unique_ptr<Machine>> open(Group& group, const Checkpoint& checkpoint);
@@ -82,6 +83,7 @@ class Shards {
                                     ReaderCopy* copy = readers_.find(request.group);
                                     return copy != nullptr ? copy->cover(request) : kNever;
                                   }};
+  Guests guests_;
   StoreContext stores_;
   FollowerStats follower_stats_;
   std::vector<Shard*> replicas_;

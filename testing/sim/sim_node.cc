@@ -26,6 +26,7 @@ void SimNode::for_each_env(FunctionRef<void(SimEnv&)> visit) {
 void SimNode::start() {
   if (std::exchange(up_, true)) return;
   spdlog::info("node {} starts", id());
+  config_.views = view_board_for(config_.lanes);
   for (Lane& lane : lanes_) {
     lane.env.restart();
     HostConfig config = config_;

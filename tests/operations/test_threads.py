@@ -99,3 +99,16 @@ def test_a_load_spreads_its_towns_over_the_threads_of_one_node(make_cluster):
     shards = requests.get(f"{cluster.url}/cluster/routes", timeout=15).json()["shards"]
     assert len(shards) > 20
     assert {shard["thread"] for shard in shards} == set(range(16))
+
+
+def test_every_thread_searches_a_popular_shard(make_cluster, tmp_path):
+    url = make_cluster(nodes=1, threads=THREADS).url
+    varde("generate", "--url", url, "--features", "20k")
+
+    def guests_have_answered():
+        load = ("--rate", 1000, "--seconds", 1, "--warm-up", 0, "--edits", 0)
+        varde("bench", "--url", url, "--records", tmp_path, *load)
+        metrics = requests.get(f"{url}/metrics", timeout=30).text
+        return int(re.search(r"^varde_guest_searches_total (\d+)", metrics, re.M)[1]) > 100
+
+    wait_until(guests_have_answered)

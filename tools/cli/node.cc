@@ -100,6 +100,12 @@ std::vector<Figure> figures_of(const Host& host) {
       {"varde_cache_misses_total", thread_stats.cache_misses,
        "Blocks that were read from files into the cache."},
       {"varde_cache_bytes", thread_stats.cache_bytes, "Blocks in the cache."},
+      {"varde_cell_bytes", thread_stats.cell_bytes, "Copies of much searched areas, beside the blocks."},
+      {"varde_cell_builds_total", thread_stats.cell_builds, "Such copies that were made."},
+      {"varde_cell_searches_total", thread_stats.cell_searches, "Searches that they answered."},
+      {"varde_guest_searches_total", thread_stats.guest_searches,
+       "Those of them that a thread made of another thread's replica."},
+      {"varde_guest_misses_total", thread_stats.guest_misses, "Searches that it left to that thread."},
       {"varde_disk_reads_total", thread_stats.disk_reads,
        "Reads for requests that missed the kernel's cache too."},
       {"varde_merges_total", thread_stats.merges, "Merges and clean-ups of data files."},
@@ -180,6 +186,7 @@ Status run(const NodeOptions& options) {
   config.seeds = identity.seeds;
   config.memory_bytes = std::max(kLeastLaneMemory, memory / identity.lanes);
   config.budget = budget_of(config.memory_bytes * identity.lanes);
+  config.views = view_board_for(identity.lanes);
   setup.peers.cluster = identity.cluster;
   setup.peers.node = identity.node;
   setup.peers.address = config.peer_address;

@@ -219,7 +219,8 @@ Allowance& Client::allowance_for(const Routes::Trip& trip, Pursuit pursuit) {
 
 Async<Client::Turn> Client::await_turn(const CallOptions& options, Chore chore) {
   for (Allowance* woken_by = nullptr;;) {
-    const Routes::Trip trip = routes_.plan(options.near, options.answerer, now());
+    const bool has_token = options_.session && !(options.token != nullptr ? *options.token : token_).empty();
+    const Routes::Trip trip = routes_.plan(options.near, options.answerer, now(), has_token);
     Allowance& allowance = allowance_for(trip, chore.pursuit);
     const bool room = allowance.try_take(chore);
     if (woken_by) woken_by->wake_if_room();

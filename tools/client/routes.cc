@@ -19,6 +19,7 @@ constexpr size_t kManyRanges = 64;
 constexpr size_t kSuspiciousLoss = 4;
 constexpr Duration kTimeForAProbe = 100ms;
 constexpr size_t kMostGuessedFollowers = 4;
+constexpr double kSharePerPoint = 0.04;  // Of a thread's searches, for each point of load above another's.
 
 std::string_view take_word(std::string_view& text, char end = ' ') {
   const std::string_view word = text.substr(0, text.find(end));
@@ -137,16 +138,33 @@ Routes::Peer* Routes::leader_of(std::optional<Key> key) const {
   return key ? range_of(*key).leader.peer : nullptr;
 }
 
-Routes::Trip Routes::plan(std::optional<Key> near, Answerer answerer, Instant now) {
+Routes::Trip Routes::plan(std::optional<Key> near, Answerer answerer, Instant now, bool has_token) {
+  const auto placed = [&](Trip trip) { return has_token ? to_any_thread(trip, now) : trip; };
   if (!near) answerer = Answerer::unspecified;
   if (const Peer* leader = leader_of(near); leader == nullptr || !leader->reached) {
     if (Peer* way = way_round_a_firewall(now)) return {near, {way}, answerer};
   }
   if (const std::optional<Place> follower =
           answerer == Answerer::quickest ? choose_follower(*near, now) : std::nullopt)
-    return {near, *follower, answerer, /*to_follower=*/true};
+    return placed({near, *follower, answerer, /*to_follower=*/true});
   Peer& peer = choose(near, now);
-  return {near, leader_of(near) == &peer ? range_of(*near).leader : Place{&peer}, answerer};
+  return placed({near, leader_of(near) == &peer ? range_of(*near).leader : Place{&peer}, answerer});
+}
+
+// The thread that has the replica also has its commits, so the busier of two draws passes some searches on.
+Routes::Trip Routes::to_any_thread(Trip trip, Instant now) {
+  Peer* const peer = trip.place.peer;
+  if (trip.answerer != Answerer::quickest || !trip.place.thread || peer->searchers < 2 ||
+      now > range_of(*trip.near).popular_at + kReadersLifetime)
+    return trip;
+  const Place one{peer, random_.below(peer->searchers)}, other{peer, random_.below(peer->searchers)};
+  const auto [delay, load] = known_of(one, now);
+  const auto [other_delay, other_load] = known_of(other, now);
+  const int excess = load - std::max(other_load, kRoomyLoad);
+  const bool is_slower = !choice_.is_prompt(delay) && delay > 2 * other_delay;
+  trip.place = is_slower || random_.chance(kSharePerPoint * excess) ? other : one;
+  trip.to_any_thread = true;
+  return trip;
 }
 
 Headers Routes::begin(Trip& trip, Instant now) {
@@ -163,9 +181,11 @@ Headers Routes::begin(Trip& trip, Instant now) {
 Headers Routes::headers_for_readers(const Trip& trip, Instant now) const {
   if (trip.answerer == Answerer::unspecified) return {};
   if (trip.answerer == Answerer::leader) return {{"varde-read", "leader"}};
-  if (trip.to_follower) return {{"varde-read", "here"}, {"varde-readers", "?"}};
-  if (now > range_of(*trip.near).popular_at + kAskForReadersAfter) return {{"varde-readers", "?"}};
-  return {};
+  Headers headers;
+  if (trip.to_follower || trip.to_any_thread) headers.emplace_back("varde-read", "here");
+  if (trip.to_follower || now > range_of(*trip.near).popular_at + kAskForReadersAfter)
+    headers.emplace_back("varde-readers", "?");
+  return headers;
 }
 
 Routes::Lesson Routes::end(const Trip& trip, const Result<HttpResponse>& reply, bool withdrawn, Instant now) {
@@ -199,9 +219,11 @@ Routes::Lesson Routes::end(const Trip& trip, const Result<HttpResponse>& reply, 
     trip.place.promptness().note_load(parse_number<StatedLoad>(header("varde-load")).value_or(0), now);
   learn_changes(trip.place, header("varde-changes"), now);
   const std::string_view readers = header("varde-readers");
-  Peer* const leader =
-      learn(header("varde-route"), header("varde-thread"),
-            readers.empty() ? header("varde-followers") : readers, readers.empty() ? Instant() : now);
+  const std::optional<uint8_t> searchers = parse_number<uint8_t>(header("varde-threads"));
+  peer.searchers = searchers.value_or(peer.searchers);
+  Peer* const leader = learn(header("varde-route"), header("varde-thread"),
+                             readers.empty() ? header("varde-followers") : readers,
+                             readers.empty() && !searchers ? Instant() : now);
   if (leader != nullptr && trip.near) expect_changes(believed, range_of(*trip.near).leader);
   if (trip.expected == nullptr || trip.expected == leader) return {.deposed = take_deposed(now)};
   const bool deposed = served && trip.expected->silent(now);

@@ -41,6 +41,7 @@ class Routes {
     Instant owes_since;  // Its last reply, or the first request after that.
     Instant bypassed_at, probed_at;
     std::map<uint8_t, Promptness> threads;  // At searches.
+    uint8_t searchers = 1;                  // How many of them can search any popular shard that it has.
     std::map<uint8_t, Changes> changes;
     size_t ranges_lost = 0;  // Since its last reply, by the lists of other nodes.
 
@@ -66,6 +67,7 @@ class Routes {
     bool to_follower = false;
     Peer* expected = nullptr;  // To lead, when it was sent.
     Instant sent;
+    bool to_any_thread = false;
   };
   struct Hedge {
     Trip trip;
@@ -100,7 +102,8 @@ class Routes {
   Peer& choose(std::optional<Key> near, Instant now);
   [[nodiscard]] size_t peer_count() const { return peers_.size(); }
 
-  Trip plan(std::optional<Key> near, Answerer answerer, Instant now);
+  // Without a session token, only the thread that has a replica can answer from it.
+  Trip plan(std::optional<Key> near, Answerer answerer, Instant now, bool has_token = true);
   [[nodiscard]] std::optional<Hedge> hedge_for(const Trip& first, Instant now) const;
   // Returns the headers to add. Each begin() needs an end().
   [[nodiscard]] Headers begin(Trip& trip, Instant now);
@@ -127,6 +130,7 @@ class Routes {
   void expect_changes(const Place& before, const Place& after) const;
   [[nodiscard]] Headers headers_for_readers(const Trip& trip, Instant now) const;
   std::optional<Place> choose_follower(Key key, Instant now);  // Nothing if the leader is the better choice.
+  Trip to_any_thread(Trip trip, Instant now);
   void doubt(Peer& peer, Instant now);
   void note_loss(Peer& peer, Instant now);
   Peer* take_deposed(Instant now);

@@ -12,6 +12,7 @@ constexpr Duration kCostlyHedge = 1s;
 constexpr Duration kSuspectsDelay = 1s;
 constexpr Duration kLateReply = 400ms;  // Pings wait in the same queue, and twice this is taken for a death.
 constexpr Duration kGrantAge = kGrantGap + 10ms;  // At a follower that is given searches.
+constexpr Duration kViewAge = 2 * kViewGap;
 
 }  // namespace
 
@@ -44,6 +45,15 @@ bool ReplicaReads::may_spill(const ShardInfo& shard, ReadFrom from) {
          (from == ReadFrom::here && shard.has_a_copy_at(self_));
 }
 
+HostId ReplicaReads::owner_to_visit(const ShardInfo& shard, ReadFrom from) {
+  const auto owner =
+      std::ranges::find_if(shard.replicas, [&](HostId host) { return router_.is_on_this_node(host); });
+  if (from == ReadFrom::leader || owner == shard.replicas.end() || shard.has_a_copy_at(self_)) return kNoHost;
+  if (!router_.popularity().has(shard.id, env_.now()))
+    return from == ReadFrom::here && *owner == shard.leader ? *owner : kNoHost;
+  return from == ReadFrom::here || may_spill(shard, from) ? *owner : kNoHost;
+}
+
 Task<Timestamp> ReplicaReads::common_time(GridBox area, Timestamp floor, ReadFrom from) {
   boost::container::static_vector<Key, kFewShards> keys;
   for_each_cell(router_, area, {}, [&](Key key, KeyRange /*cell*/) {
@@ -55,7 +65,12 @@ Task<Timestamp> ReplicaReads::common_time(GridBox area, Timestamp floor, ReadFro
   Groups covered;
   for (const Key key : keys) {
     const ShardInfo& shard = router_.map().at(key).shard;
-    if (may_spill(shard, from)) at = std::min(at, std::max(floor, now - kGrantAge));
+    const HostId owner = owner_to_visit(shard, from);
+    if (owner != kNoHost && router_.popularity().has(shard.id, env_.now())) {
+      at = std::min(at, std::max(floor, now - (owner == shard.leader ? kViewAge : kGrantAge + kViewGap)));
+    } else if (may_spill(shard, from)) {
+      at = std::min(at, std::max(floor, now - kGrantAge));
+    }
     if (!has_choice(shard, from) || !shard.has_a_copy_at(self_) || keys.size() == kFewShards) continue;
     const CoverRequest request{key, shard.id, area};
     const Result<Timestamp> until = co_await router_.call_at(self_, request, Instant::max());
@@ -70,17 +85,35 @@ Task<Timestamp> ReplicaReads::common_time(GridBox area, Timestamp floor, ReadFro
 Task<Result<SearchReply>> ReplicaReads::search(SearchRequest request, ReadFrom from, bool quick,
                                                Instant deadline) {
   const ShardInfo& shard = router_.map().at(request.key).shard;
+  if (const HostId owner = owner_to_visit(shard, from);
+      owner != kNoHost && request.compact && !request.needs_witness())
+    return visit(owner, std::move(request), from, quick, deadline);
   if (shard.leader == self_ && from != ReadFrom::leader && shard.copies() > 1 &&
       (from == ReadFrom::here || router_.popularity().has(shard.id, env_.now())))
     request.replica = shard.id;
   if (!has_choice(shard, from)) return router_.call(std::move(request), deadline);
   const bool covered = request.time.mode == ReadTime::Mode::exact && request.time.at == covered_at_ &&
                        std::ranges::count(covered_, shard.id) > 0;
-  return race(std::move(request), covered ? ReadFrom::here : from, quick, deadline);
+  return race(std::move(request), covered ? ReadFrom::here : from, quick, deadline, self_);
 }
 
+// The owner gets what its view cannot answer, which is how it learns what to put there.
+Task<Result<SearchReply>> ReplicaReads::visit(HostId owner, SearchRequest request, ReadFrom from, bool quick,
+                                              Instant deadline) {
+  const GroupId group = request.replica = router_.map().at(request.key).shard.id;
+  Result<SearchReply> reply = co_await router_.call_at(self_, request, deadline);
+  if (!reply) {
+    const ShardInfo& shard = router_.map().at(request.key).shard;
+    reply = co_await (has_choice(shard, from) ? race(std::move(request), from, quick, deadline, owner)
+                                              : router_.call(std::move(request), deadline));
+  }
+  if (reply && reply->popular) router_.popularity().note(group, env_.now());
+  co_return std::move(reply);
+}
+
+// `nearest` is the host that ReadFrom::here means.
 Task<Result<SearchReply>> ReplicaReads::race(SearchRequest request, ReadFrom from, bool quick,
-                                             Instant deadline) {
+                                             Instant deadline, HostId nearest) {
   const ShardInfo& shard = router_.map().at(request.key).shard;
   const bool popular = router_.popularity().has(shard.id, env_.now());
   boost::container::small_vector<HostId, 12> hosts{shard.leader};
@@ -92,7 +125,7 @@ Task<Result<SearchReply>> ReplicaReads::race(SearchRequest request, ReadFrom fro
   });
   boost::container::small_vector<ReaderChoice::Replica, 12> known;
   for (const HostId host : hosts) known.push_back(known_of(host));
-  const auto own = static_cast<size_t>(std::ranges::find(hosts, self_) - hosts.begin());
+  const auto own = static_cast<size_t>(std::ranges::find(hosts, nearest) - hosts.begin());
   const bool here = from == ReadFrom::here && own < hosts.size();
   // A fresh search needs a new grant, and only those of a popular shard can share one.
   const size_t first = here ? own

@@ -31,7 +31,12 @@ class ReplicaReads {
   [[nodiscard]] bool has_choice(const ShardInfo& shard, ReadFrom from) const;
   ReaderChoice::Replica known_of(HostId host);
   bool may_spill(const ShardInfo& shard, ReadFrom from);  // Its searches are likely to go to a follower.
-  Task<Result<SearchReply>> race(SearchRequest request, ReadFrom from, bool quick, Instant deadline);
+  // The other host of this node whose replica it should search as a guest, or kNoHost.
+  HostId owner_to_visit(const ShardInfo& shard, ReadFrom from);
+  Task<Result<SearchReply>> visit(HostId owner, SearchRequest request, ReadFrom from, bool quick,
+                                  Instant deadline);
+  Task<Result<SearchReply>> race(SearchRequest request, ReadFrom from, bool quick, Instant deadline,
+                                 HostId nearest);
   Task<> try_at(HostId host, Race& race);
   Task<Result<SearchReply>> timed(HostId host, Task<Result<SearchReply>> call);
 

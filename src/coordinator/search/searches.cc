@@ -141,8 +141,9 @@ void choose_source(const Context& context, const Search& search, const GridBox& 
   if (follows && view.from == ReadFrom::any && view.time.mode == ReadTime::Mode::fresh &&
       keys.contains(last_key(area)) && context.router.popularity().has(shard.id, context.env.turn_began()))
     view.from = ReadFrom::here;
-  const bool nearby =
-      context.router.is_led_on_this_node(first_key(area)) || (follows && view.from == ReadFrom::here);
+  // A guest has only compact rows.
+  const bool nearby = view.from == ReadFrom::here ? follows || shard.leader == self
+                                                  : context.router.is_on_this_node(shard.leader);
   view.compact = search.compact || (search.compact_from_afar && !nearby);
 }
 

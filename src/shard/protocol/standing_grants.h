@@ -8,6 +8,8 @@ namespace varde {
 // Between the grants of a follower that is given searches. A session whose token is newer than the last waits
 // for one of its own.
 inline constexpr Duration kGrantGap = 50ms;
+// Between the views that a leader posts for the other hosts of its node.
+inline constexpr Duration kViewGap = 10ms;
 
 // To the asker's own host, for a search that crosses into a shard that it follows. The reply is the newest
 // recent time at which it can answer there without asking anyone, or kNever.

@@ -1,6 +1,7 @@
 #include "shard/read/follower.h"
 
 #include "base/rules.h"
+#include "shard/read/granted.h"
 #include "shard/read/staleness.h"
 #include "shard/state/history.h"
 #include "shard/state/known_conversions.h"
@@ -18,14 +19,6 @@ constexpr Duration kCatchUpPatience = 100ms;
 Error ask_the_leader() { return {Errc::moved}; }
 
 }  // namespace
-
-Timestamp covered_by(const Grant& grant, const GridBox& area, Timestamp wanted) {
-  Timestamp at = enforced("grant-limit") ? std::min(wanted, grant.until) : wanted;
-  for (const Grant::Unsettled& part : grant.unsettled) {
-    if (part.bounds.touches(area) && enforced("grant-unsettled")) at = std::min(at, part.earliest - 1ns);
-  }
-  return at;
-}
 
 Follower::Follower(Rpc& rpc, Router& router, const Catalog& catalog, Compiler& compiler, Source& source,
                    const ShardState& state, FollowerStats& stats)
@@ -83,7 +76,8 @@ Task<Result<Timestamp>> Follower::await_time(const SearchRequest& request, const
     CO_TRY(has(request.key));
     const bool answered = asked_.serial >= own_ask;
     const Timestamp floor = !fresh ? kNever : answered ? asked_.until : kForever;
-    if (const std::optional<Timestamp> at = time_for(request, area, floor)) {
+    if (const std::optional<Timestamp> at =
+            held_ ? time_beneath(*held_, request, area, floor, oldest_answer()) : std::nullopt) {
       // A search of several shards has chosen a time that is covered, so few of those need no newer grant.
       const bool was_sent_here = request.time.mode != ReadTime::Mode::exact || answered ||
                                  router_.popularity().has(source_.id(), env_.now());
@@ -102,19 +96,14 @@ Task<Result<Timestamp>> Follower::await_time(const SearchRequest& request, const
 }
 
 Timestamp Follower::covered(Key key, const GridBox& area) const {
-  if (!held_ || !held_->keys.contains(key)) return kNever;
-  const Timestamp at = covered_by(*held_, area, held_->until);
-  return at + stalest_answer(catalog_.view()) < clock_.now() ? kNever : at;
+  return held_ ? newest_covered(*held_, key, area, oldest_answer()) : kNever;
 }
 
-std::optional<Timestamp> Follower::time_for(const SearchRequest& request, const GridBox& area,
-                                            Timestamp floor) const {
-  if (!held_ || !held_->keys.contains(request.key)) return std::nullopt;
-  const bool exact = request.time.mode == ReadTime::Mode::exact;
-  const Timestamp at = exact ? covered_by(*held_, area, request.time.at) : covered(request.key, area);
-  if (at == kNever || at < floor || (at < request.time.at && (exact || enforced("grant-covers-session"))))
-    return std::nullopt;
-  return at;
+Timestamp Follower::oldest_answer() const { return clock_.now() - stalest_answer(catalog_.view()); }
+
+void Follower::count_guest() {
+  router_.popularity().count(source_.id(), tally_, /*follows=*/true, env_.now());
+  expect_more_searches(state_.ledger().keys.begin);
 }
 
 bool Follower::leader_is_silent() const {

@@ -20,9 +20,6 @@ struct FollowerStats {
   uint64_t readers = 0, reader_searches = 0, reader_copies = 0;  // Standing ones. The first is as of now.
 };
 
-// The newest time, up to `wanted`, at which the grant covers a search of the area.
-Timestamp covered_by(const Grant& grant, const GridBox& area, Timestamp wanted);
-
 // A search keeps it alive, but not the shard: after close() nothing else may be touched.
 class Follower {
  public:
@@ -44,6 +41,8 @@ class Follower {
   // Errc::moved if only the leader can answer.
   Task<Result<SearchReply>> serve(const SearchRequest& request);
   [[nodiscard]] Timestamp covered(Key key, const GridBox& area) const;  // As CoverRequest.
+  [[nodiscard]] const std::optional<Grant>& held() const { return held_; }
+  void count_guest();  // A search that a guest has answered beneath that.
   void receive(Grant grant);
   void caught_up();  // With more of the log.
   void report_damage(const Damaged& damage);
@@ -57,8 +56,7 @@ class Follower {
 
   [[nodiscard]] Status has(Key key) const;
   Task<Result<Timestamp>> await_time(const SearchRequest& request, const GridBox& area);
-  [[nodiscard]] std::optional<Timestamp> time_for(const SearchRequest& request, const GridBox& area,
-                                                  Timestamp floor) const;
+  [[nodiscard]] Timestamp oldest_answer() const;
   [[nodiscard]] bool leader_is_silent() const;
   void expect_more_searches(Key key);
   void ask_unless_asking();

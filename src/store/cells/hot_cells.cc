@@ -20,7 +20,7 @@ constexpr Duration kPastInACell = 500ms;  // Before the last change. Followers a
 constexpr size_t kLargeRowBytes = 2 << 10, kMostCopiedBytes = 512 << 10;
 // So many searches that meet a gap have lost about what it costs to fill. One that another thread has had to
 // pass on loses more. See journal/any-thread-searches.md.
-constexpr int kEnoughHeat = 16, kEnoughHeatIfShared = 2;
+constexpr int kEnoughHeat = 32, kEnoughHeatIfShared = 2;
 constexpr int kMostUnreadChanges = 24;
 constexpr int kHeatOfTheHopeless = -1000;
 constexpr Duration kScarceLifetime = 5s, kHeatLifetime = 1min, kLifetime = 10min;

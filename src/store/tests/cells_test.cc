@@ -25,7 +25,7 @@ class Cells : public testing::Test {
     now_ = now_ + 1s;
   }
   // How many rows cells have there, if they answer by the last try.
-  std::optional<size_t> search(const Box& box, int tries = 20) {
+  std::optional<size_t> search(const Box& box, int tries = 40) {
     const auto once = [&] { return store_.cells().search(store_, 1, to_grid(box), now_, kEndKey); };
     for (; tries > 1; --tries) std::ignore = once();
     const storage::CellSearch cells = once();
@@ -104,7 +104,7 @@ TEST_F(ScarceCells, StayWithinTheCacheAndFollowTheSearches) {
     for (double x = 0; x < 150; x += 10) {
       store_.scan(
           kRoads, to_grid(Box{x, y, x + 9, y + 9}), {}, {}, [](const Version&) { return true; }, Form::coded);
-      std::ignore = search({x, y, x + 9, y + 9}, 50);
+      std::ignore = search({x, y, x + 9, y + 9}, 100);
       host_.world.run_for(1ms);
       ASSERT_LE(bytes() + host_.cache->bytes(), kBudget);
     }

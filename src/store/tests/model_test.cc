@@ -279,7 +279,7 @@ class Trial {
     const auto search = [&] {
       return store.cells().search(store, kLayers[0].collection, area, at, keys.end);
     };
-    for (uint64_t earlier = random_.below(20); earlier > 0; --earlier) std::ignore = search();
+    for (uint64_t earlier = random_.below(40); earlier > 0; --earlier) std::ignore = search();
     const storage::CellSearch cells = search();
     if (!cells.is_whole()) return;
     ++searches_of_cells_;

@@ -81,6 +81,42 @@ TEST_F(OneLeader, ThatAnswers503IsAvoidedOnlyIfItIsNotReady) {
   EXPECT_EQ(routes_.choose(5, kNow).url, "http://seed");
 }
 
+class ManyThreads : public testing::Test {
+ protected:
+  ManyThreads() {
+    routes_.learn({0, 0x100}, routes_.peer_at("http://a"), 2);
+    Routes::Trip trip = routes_.plan(5, Answerer::quickest, kNow);
+    std::ignore = routes_.begin(trip, kNow);
+    const Headers popular{{"varde-route", "0000000000000000 0000000000000100 http://a"},
+                          {"varde-thread", "2"},
+                          {"varde-threads", "4"}};
+    routes_.end(trip, HttpResponse{200, popular}, /*withdrawn=*/false, kNow);
+  }
+  // How many of 4,000 searches each thread gets, while the shard's own states this load.
+  std::array<int, 4> shares(Answerer answerer, Instant now, const std::string& load = "0") {
+    std::array<int, 4> searches{};
+    for (int i = 0; i < 4000; ++i) {
+      Routes::Trip trip = routes_.plan(5, answerer, now);
+      const Headers sent = routes_.begin(trip, now);
+      ++searches.at(*trip.place.thread);
+      if (trip.place.thread != 2) EXPECT_EQ(find_header(sent, "varde-read"), "here");
+      routes_.end(trip, HttpResponse{200, {{"varde-load", trip.place.thread == 2 ? load : "0"}}}, false, now);
+    }
+    return searches;
+  }
+
+  Routes routes_{{"http://seed"}, 1};
+};
+
+TEST_F(ManyThreads, ShareThePopularSearchesThatAnyReplicaMayAnswer) {
+  for (const int share : shares(Answerer::quickest, kNow)) EXPECT_NEAR(share, 1000, 100);
+  EXPECT_EQ(shares(Answerer::leader, kNow)[2], 4000);
+  EXPECT_FALSE(routes_.plan(5, Answerer::quickest, kNow, /*has_token=*/false).to_any_thread);
+  EXPECT_EQ(shares(Answerer::quickest, kNow + 4s)[2], 4000);
+}
+
+TEST_F(ManyThreads, SpareABusyOne) { EXPECT_LT(shares(Answerer::quickest, kNow, "80")[2], 400); }
+
 class ManyRanges : public testing::Test {
  protected:
   ManyRanges() {
