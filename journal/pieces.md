@@ -71,3 +71,5 @@ So an edit keeps the time of the map on which it was begun. If its source turns 
 ## A revert against a later join
 
 The neighbour's earlier shape is read from history, just before the join. Subtracting geometry would always work, but gives a shape that nobody drew. Without history `"mine"` is refused.
+
+A revert also leaves out what looks as it did before, unless it has since been tied to other features. That missed pieces which had gone back into their road, after which the road was cut up anew and deleted: it came back over the new pieces. The simulator found it, and the look now goes one step further.

@@ -19,6 +19,7 @@
 #include "api/request_kind.h"
 #include "api/routes.h"
 #include "api/time_limit.h"
+#include "api/write/joints.h"
 #include "api/write/keys.h"
 #include "base/too_old.h"
 #include "catalog/admin.h"
@@ -252,6 +253,7 @@ Reply dispatch(Call& call, TimeLimit& limit) {
         co_return Error{Errc::invalid, "Varde-Batch is for transactions and syncs on the live map"};
       call.session.batch = CO_TRY(parse_batch(*batch));
     }
+    CO_TRY(read_joint_headers(call, route));
     // Not a write, which may be the repeat of a commit that the backup has.
     const bool may_tell = method == "GET" && concerns_the_map(call, route);
     if (may_tell) CO_TRY(tell_of_restore(call));

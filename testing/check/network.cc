@@ -202,6 +202,18 @@ class Network final : public SideShow {
       changes[0].source = changes[1].id;
       intent.absorbed = {changes[1].before->from, changes[1].before->to};
       changes[1].after.reset();
+    } else if (kind == 9 && std::next(chosen) != row.end()) {
+      // A piece is cut from one, and joined to the other.
+      changes.push_back(std::next(chosen)->second);
+      const int cut = whole.from + 1 + static_cast<int>(random.below(changes[1].before->to - whole.from - 1));
+      changes[0].after->to = changes[1].after->from = cut;
+      intent.absorbed = {std::min(cut, whole.to), std::max(cut, whole.to)};
+      if (cut < whole.to) std::swap(changes[0], changes[1]);
+      changes[0].source = changes[1].id;
+      if (cut == whole.to) {
+        changes = {chosen->second};
+        fix(changes[0]);
+      }
     } else if (kind < 6 && whole.to - whole.from > 1) {
       const int cut = whole.from + 1 + static_cast<int>(random.below(whole.to - whole.from - 1));
       std::array halves{whole, whole};

@@ -20,7 +20,8 @@ struct Options {
   std::optional<std::vector<std::string>> faults;
   std::string broken;
   bool trace = false, destroy = false, zoned = false, long_lived_only = false, side_shows = false,
-       wrong_answers_only = false, archive = false, indexes = false, projection = false, pieces = false;
+       wrong_answers_only = false, archive = false, indexes = false, projection = false, pieces = false,
+       joints = false;
   std::string replay;  // The command, up to the seed.
 };
 
@@ -40,6 +41,7 @@ bool passes(uint64_t seed, const Options& options, Totals& totals) {
   if (options.side_shows) scenario.zoning = scenario.succession = scenario.revival = true;
   scenario.indexes |= options.indexes;
   scenario.pieces |= options.pieces;
+  scenario.joints |= options.joints;
   scenario.projection |= options.projection;
   if (options.archive) scenario.add_archive();
   if (options.destroy && !scenario.survives_destruction()) return true;
@@ -139,6 +141,7 @@ int main(int argc, char** argv) {
   app.add_flag("--rules", options.side_shows, "Let rules and deleted collections come and go in every seed");
   app.add_flag("--indexes", options.indexes, "Search by attributes and race for unique keys in every seed");
   app.add_flag("--pieces", options.pieces, "Race splits, joins and fixes in every seed without an upgrade");
+  app.add_flag("--joints", options.joints, "Race edits under the rule of joints in every such seed");
   app.add_flag("--projection", options.projection,
                "Search and edit in other coordinate systems in every seed");
   app.add_flag("--archive", options.archive, "Keep an archive in every seed, and restore it to two moments");
@@ -158,6 +161,7 @@ int main(int argc, char** argv) {
   if (options.side_shows) options.replay += " --rules";
   if (options.indexes) options.replay += " --indexes";
   if (options.pieces) options.replay += " --pieces";
+  if (options.joints) options.replay += " --joints";
   if (options.projection) options.replay += " --projection";
   if (options.archive) options.replay += " --archive";
   if (options.trace) setenv("SPDLOG_LEVEL", "debug", /*replace=*/0);

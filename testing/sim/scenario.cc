@@ -167,6 +167,7 @@ Scenario Scenario::draw(uint64_t seed) {
   scenario.indexes = random.chance(0.12);
   scenario.revival = Random(hash64("revival", seed)).chance(0.12);
   scenario.pieces = Random(hash64("pieces", seed)).chance(0.12);
+  scenario.joints = Random(hash64("joints", seed)).chance(0.1);
   scenario.projection = Random(hash64("projection", seed)).chance(0.06);
   scenario.tablets = scenario.cluster.lanes > 1 && Random(hash64("tablets", seed)).chance(0.2);
   return scenario;
@@ -211,6 +212,7 @@ std::string Scenario::describe() const {
   if (succession) names.emplace_back("succession");
   if (revival) names.emplace_back("revival");
   if (pieces) names.emplace_back("pieces");
+  if (joints) names.emplace_back("joints");
   if (projection) names.emplace_back("projection");
   if (indexes) names.emplace_back("indexes");
   if (has_a_large_catalogue(*this)) names.emplace_back("large-catalogue");
@@ -245,6 +247,7 @@ Verdict play(const Scenario& scenario) {
   if (scenario.indexes) side_shows.push_back(check::make_register(cluster, options));
   if (scenario.pieces && !upgrades) side_shows.push_back(check::make_signage(cluster, options));
   if (scenario.pieces && !upgrades) side_shows.push_back(check::make_network(cluster, options));
+  if (scenario.joints && !upgrades) side_shows.push_back(check::make_joints(cluster, options));
   if (scenario.projection) side_shows.push_back(check::make_projection(cluster, options));
   if (scenario.revival) side_shows.push_back(make_revival(cluster, options));
   std::vector<check::Violation> aside;

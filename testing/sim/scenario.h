@@ -21,7 +21,7 @@ struct Scenario {
   bool destruction = false;  // Just after the healing, one node is lost for good.
   int zone_outages = 0;      // They come before the faults of the plan.
   bool zoning = false, succession = false, indexes = false;  // The workloads of check/side_show.h.
-  bool projection = false, pieces = false;                   // Likewise.
+  bool projection = false, pieces = false, joints = false;   // Likewise.
   bool tablets = false;                                      // As in check/tablet.h.
   bool revival = false;                                      // And that of revival.h.
 

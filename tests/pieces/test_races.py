@@ -1,6 +1,7 @@
 """A split, a join or a fix meets a colleague's, by every way in."""
 
 import pytest
+from service import delete
 from tablet import client
 
 from pieces.test_ways import (
@@ -318,3 +319,17 @@ def test_a_split_that_is_sent_in_parts_gets_their_fix(track, them, tmp_path, mon
     them.fix(speed=30)
     assert not me.land()
     assert track.state() == [(0, 3, 30), (3, 8, 30)]
+
+
+def test_a_revert_does_not_bring_back_a_road_that_has_returned_and_been_cut_up_again(track, them):
+    def cut_up(at):
+        one = track.at(0)
+        halves = (track.new(half, **one["properties"]) for half in ((0, at), (at, 8)))
+        return them.write(delete(track.name, one["id"]), *halves)
+
+    commit = cut_up(3)
+    assert not undoing(track, commit).land()
+    cut_up(5)
+    edit = undoing(track, commit)
+    assert not edit.land() or not edit.land("mine")
+    assert track.state() == [(0, 8, 50)]

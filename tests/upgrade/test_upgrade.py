@@ -240,6 +240,7 @@ def test_field_rules_wait_for_the_last_node(make_cluster):
         {"schema": {"properties": {"uuid": {"x-varde-generated": "uuid"}}}},
         {"schema": {"properties": {"lanes": {"oneOf": [{"const": 2, "title": "Two"}]}}}},
         {"schema": defaults},
+        {"joints": [name]},
     ]
 
     def upgrade(node):

@@ -128,7 +128,7 @@ void FileEdits::survey(uint64_t number, Feature in_file, BytesView text) {
   renumbering_.survey(Feature(named), base_->find(id));
 }
 
-Status FileEdits::end_survey(Timestamp began) {
+Status FileEdits::end_survey(Timestamp began, bool keeps_junctions) {
   if (!base_) return Done{};
   if (was_given_geometry_ && !has_geometry_) {
     return Error{Errc::unprocessable,
@@ -153,7 +153,7 @@ Status FileEdits::end_survey(Timestamp began) {
     worded_ = std::move(both);
   }
   name_additions(began);
-  splits_.end_survey();
+  splits_.end_survey(keeps_junctions);
   may_be_a_copy_ = std::ranges::any_of(edited_again_, [&](const Row& row) {
     return base_->find(Feature(row.first).id())->is_taken_back_by(as_edited(row));
   });

@@ -61,7 +61,7 @@ class FileEdits {
 
   void survey(uint64_t number, Feature in_file, BytesView text);
   // `began` is the same in every run of this import and in no other.
-  Status end_survey(Timestamp began);
+  Status end_survey(Timestamp began, bool keeps_junctions);
   // After that: what earlier imports have added, if the file's lack of it would make some edit a clash. If
   // the map still has any of it, the file may be another copy of the export.
   [[nodiscard]] std::vector<Feature> telling_absences() const;

@@ -226,7 +226,8 @@ class Import {
     };
     visit_features(*first_chunk_, survey);
     TRY(visit_later_features(survey));
-    TRY(edits_->end_survey(logbook_->opened()));
+    TRY(edits_->end_survey(logbook_->opened(),
+                           collection_.has_joints && !options_.atomic && workspace_.empty()));
     for (uint64_t number = 0; number <= last && !has_splits_; ++number)
       has_splits_ = edits_->splits().split_of(number).has_value();
     return block_on(io, follow_absences(*edits_, client, options_.collection));
@@ -344,6 +345,12 @@ class Import {
   }
 
   LoadMode load_mode() {
+    Headers joints;
+    if (const ExportBase* base = edits_ ? edits_->base() : nullptr;
+        base != nullptr && !base->about("snapshot").empty())
+      joints.emplace_back("varde-seen", json::unquote(base->about("snapshot")));
+    if (!options_.part_ends.empty() && !options_.atomic)
+      joints.emplace_back("varde-parts", options_.part_ends);
     return {workspace_,
             options_.upsert,
             logbook_->earlier_runs(),
@@ -354,6 +361,7 @@ class Import {
             logbook_->session(),
             edits_ ? &*edits_ : nullptr,
             options_.overwrite_all,
+            std::move(joints),
             collection_.filler};
   }
 
@@ -367,7 +375,8 @@ class Import {
       for (LoadRecord& record : records) {
         if (broken_splits_.contains(split))
           TRY(refuse(record.number,
-                     {Errc::unprocessable, "it is part of a split, of which another part was refused"}));
+                     {Errc::unprocessable,
+                      "it is part of a split or a junction, of which another part was refused"}));
         if (const Feature feature(record.feature); is_new(feature) && record.new_id == FeatureId{})
           record.new_id = content_ids_.next(feature);
       }
@@ -637,7 +646,7 @@ Status import_features(const ImportOptions& options) {
   if (own.id().empty()) return stored;
   print_when_interrupted("the import may have landed; to be sure that it has, run: varde workspace commit " +
                          own.id());
-  if (Status committed = own.commit(); !committed) {
+  if (Status committed = own.commit(options.part_ends); !committed) {
     if (edits) std::ignore = edits->note_end(Landed::perhaps, /*finished=*/true, own.id());
     return committed;
   }

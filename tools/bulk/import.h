@@ -22,6 +22,7 @@ struct ImportOptions {
   bool overwrite_all = false;  // An export counts as any other file, so all its features are written.
   bool duplicates = false;     // Adds features although the collection has their equals.
   std::string workspace;       // Empty for the live map.
+  std::string part_ends;       // For Varde-Parts.
   bool atomic = false;         // Loads into a new workspace, and commits that if every record was stored.
 };
 

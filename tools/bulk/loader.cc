@@ -86,6 +86,7 @@ HttpRequest transaction_request(const std::string& workspace, std::string retry_
 HttpRequest Loader::request_for(std::string retry_key, const binary::Transaction& transaction) {
   HttpRequest request = transaction_request(mode_.workspace, std::move(retry_key), transaction);
   if (!mode_.batch.empty()) request.headers.emplace_back("varde-batch", mode_.batch);
+  std::ranges::copy(mode_.joints, std::back_inserter(request.headers));
   if (session_.empty()) session_ = mode_.session;
   return request;
 }
@@ -263,6 +264,7 @@ Async<Result<HttpResponse>> Loader::sync(const SyncedEdits& edits, std::span<con
                       {{"content-type", "application/json"}, {"idempotency-key", client_.new_retry_key()}},
                       edits.body()};
   if (!mode_.batch.empty()) request.headers.emplace_back("varde-batch", mode_.batch);
+  std::ranges::copy(mode_.joints, std::back_inserter(request.headers));
   if (session_.empty()) session_ = mode_.session;
   note_outcome(records, Landed::perhaps);
   Result<HttpResponse> reply = co_await client_.send(std::move(request), {.token = &session_});

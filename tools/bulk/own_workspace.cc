@@ -8,9 +8,11 @@
 namespace varde {
 
 // Returns one member of the reply.
-Result<std::string> OwnWorkspace::post(std::string target, Bytes body, std::string_view member) {
+Result<std::string> OwnWorkspace::post(std::string target, Bytes body, std::string_view member,
+                                       const std::string& part_ends) {
   HttpRequest request = json_request("POST", std::move(target), std::move(body));
   request.headers.emplace_back("idempotency-key", client_->new_retry_key());
+  if (!part_ends.empty()) request.headers.emplace_back("varde-parts", part_ends);
   const Bytes reply = TRY(block_on(io_, client_->fetch(std::move(request))));
   simdjson::dom::parser parser;
   std::string_view text;
@@ -25,8 +27,8 @@ Status OwnWorkspace::open(const ClientOptions& cluster, std::string_view name) {
   return Done{};
 }
 
-Status OwnWorkspace::commit() {
-  const Result<std::string> at = post(fmt::format("/workspaces/{}/commit", id_), {}, "commit");
+Status OwnWorkspace::commit(const std::string& part_ends) {
+  const Result<std::string> at = post(fmt::format("/workspaces/{}/commit", id_), {}, "commit", part_ends);
   if (at) {
     print_note("committed at " + *at);
     return Done{};

@@ -10,11 +10,12 @@ class OwnWorkspace {
   Status open(const ClientOptions& cluster, std::string_view name);
   [[nodiscard]] const std::string& id() const { return id_; }  // Empty until it is open.
   // If it cannot land, it stays, and the error says how to go on.
-  Status commit();
+  Status commit(const std::string& part_ends);
   void discard();  // Says so if it cannot.
 
  private:
-  Result<std::string> post(std::string target, Bytes body, std::string_view member);
+  Result<std::string> post(std::string target, Bytes body, std::string_view member,
+                           const std::string& part_ends = {});
 
   boost::asio::io_context io_{1};
   std::optional<Client> client_;

@@ -7,11 +7,33 @@
 #include "bulk/loader.h"
 #include "map/feature/geojson.h"
 #include "map/feature/json.h"
+#include "map/rules/ends.h"
 
 namespace varde {
 namespace {
 
 std::string etag_json(Timestamp version) { return fmt::format(R"("\"{:016x}\"")", raw(version)); }
+
+// Those whose ends leave one place or come to one, and the added lines that end at such a place.
+void for_each_joined_pair(std::span<const SharedReshaping> all, FunctionRef<void(uint64_t, uint64_t)> visit) {
+  std::map<rules::End, uint64_t> movers;
+  for (const SharedReshaping& one : all) {
+    if (!one->before) continue;
+    const auto change = rules::EndChange::between(rules::ends_of(Feature(*one->before)),
+                                                  rules::ends_of(Feature(*one->after)));
+    for (const rules::Ends* ends : {&change.lost, &change.gained}) {
+      for (const rules::End end : *ends) {
+        if (const auto [first, is_new] = movers.try_emplace(end, one->id.tag); !is_new)
+          visit(first->second, one->id.tag);
+      }
+    }
+  }
+  for (const SharedReshaping& one : all) {
+    for (const rules::End end : one->before ? rules::Ends() : rules::ends_of(Feature(*one->after))) {
+      if (const auto mover = movers.find(end); mover != movers.end()) visit(mover->second, one->id.tag);
+    }
+  }
+}
 
 }  // namespace
 
@@ -22,7 +44,7 @@ void SplitFinder::survey(uint64_t number, std::optional<Feature> exported, Featu
       Bytes(in_file.bytes())));
 }
 
-void SplitFinder::end_survey() {
+void SplitFinder::end_survey(bool keeps_junctions) {
   std::vector<SharedReshaping> all = std::exchange(reshapings_, {});
   std::ranges::sort(all, {}, [](const SharedReshaping& one) { return Recogniser::place_of(*one); });
   Recogniser recogniser;
@@ -32,13 +54,15 @@ void SplitFinder::end_survey() {
       number = splits_[number] = splits_[splits_[number]];
     return number;
   };
+  const auto unite = [&](uint64_t one, uint64_t other) {
+    const uint64_t head = head_of(one);
+    splits_[head_of(other)] = head;
+  };
+  if (keeps_junctions) for_each_joined_pair(all, unite);
   for (const SharedReshaping& one : all) {
     const Suspicion suspicion = recogniser.around(one);
     if (suspicion.size() == 0) continue;
-    for (const auto& [source, heir] : suspicion.links()) {
-      const uint64_t head = head_of(source.tag);
-      splits_[head_of(heir.tag)] = head;
-    }
+    for (const auto& [source, heir] : suspicion.links()) unite(source.tag, heir.tag);
   }
   for (auto& [number, head] : splits_) head = head_of(number);
 }

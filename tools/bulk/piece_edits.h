@@ -16,7 +16,7 @@ struct LoadRecord;
 class SplitFinder {
  public:
   void survey(uint64_t number, std::optional<Feature> exported, Feature in_file);
-  void end_survey();
+  void end_survey(bool keeps_junctions);  // If so, also the lines whose ends leave one place.
   [[nodiscard]] std::optional<uint64_t> split_of(uint64_t number) const;  // The same for all its records.
 
  private:

@@ -119,7 +119,8 @@ Async<Result<CollectionShape>> describe_collection(Client& client, std::string n
       fillings.push_back({json::unquote(key), Filling::Kind::by_default, Bytes(value)});
   }
   co_return CollectionShape{std::move(name), text_of("ids") == "client",
-                            short_crs_name(text_of("storageCrs")), rules::Filler(std::move(fillings))};
+                            short_crs_name(text_of("storageCrs")), rules::Filler(std::move(fillings)),
+                            root["joints"].is_array()};
 }
 
 Async<Result<CollectionShape>> ensure_collection(Client& client, CollectionShape wanted) {

@@ -13,6 +13,7 @@ struct CollectionShape {
   bool client_ids = false;
   std::string crs;       // Such as "EPSG:3067", or empty for longitude and latitude.
   rules::Filler filler;  // To compare and merge by. It lacks what it would need to fill anything in.
+  bool has_joints = false;
 };
 
 // "EPSG:3067" from any of the usual ways to write it, and empty for longitude and latitude. A system of

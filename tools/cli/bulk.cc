@@ -46,6 +46,7 @@ void add_import_command(CLI::App& app) {
                 "Write all of an export, whatever has changed on the map since")
       ->needs(upsert)
       ->excludes(overwrite);
+  command.add_option("--part-ends", options->part_ends, kPartEndsHelp);
   command.add_flag("--allow-duplicates", options->duplicates, "Add features that the collection already has");
   CLI::Option* workspace =
       command.add_option("--workspace", options->workspace, "Load into this workspace, and leave it open")

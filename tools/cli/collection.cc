@@ -24,7 +24,7 @@ struct Options {
   std::optional<std::string> confirmation;
   std::string schema_file;
   std::optional<bool> enforce, no_overlap, approval;
-  std::optional<std::vector<std::string>> crossers;
+  std::optional<std::vector<std::string>> crossers, joints;
   std::string refer, key, on_delete = "refuse";  // The first is FIELD=COLLECTION.
   std::vector<std::string> dropped_references;
   std::optional<uint64_t> history_seconds;
@@ -172,18 +172,21 @@ Result<Bytes> references_body(const Options& options) {
   return references.finish();
 }
 
+Bytes list_of_names(const std::vector<std::string>& given) {
+  std::vector<Bytes> names;
+  for (const std::string& name : given) {
+    if (!name.empty()) names.push_back(json::quote(name));
+  }
+  return fmt::format("[{}]", fmt::join(names, ","));
+}
+
 Result<Bytes> rules_body(const Options& options) {
   json::ObjectWriter body;
   if (options.enforce) body.add({R"("enforce")", fmt::to_string(*options.enforce)});
   if (options.no_overlap) body.add({R"("noOverlap")", fmt::to_string(*options.no_overlap)});
   if (options.approval) body.add({R"("requireApproval")", fmt::to_string(*options.approval)});
-  if (options.crossers) {
-    std::vector<Bytes> names;
-    for (const std::string& name : *options.crossers) {
-      if (!name.empty()) names.push_back(json::quote(name));
-    }
-    body.add({R"("notCrossedBy")", fmt::format("[{}]", fmt::join(names, ","))});
-  }
+  if (options.crossers) body.add({R"("notCrossedBy")", list_of_names(*options.crossers)});
+  if (options.joints) body.add({R"("joints")", list_of_names(*options.joints)});
   if (const Bytes references = TRY(references_body(options)); references != "{}")
     body.add({R"("references")", references});
   if (!options.schema_file.empty()) {
@@ -232,11 +235,13 @@ void print_rules(simdjson::dom::element rules) {
   if (rules["noOverlap"].get_bool().value()) fmt::print("Polygons must not overlap.\n");
   for (const std::string_view lines : rules["notCrossedBy"])
     fmt::print("Polygons must not be crossed by '{}'.\n", lines);
+  if (const std::vector<std::string_view> joined = texts_in(rules["joints"]); !joined.empty())
+    fmt::print("Ends of lines in '{}' that meet must go on meeting.\n", fmt::join(joined, "', '"));
 }
 
 std::string rules_in(simdjson::simdjson_result<simdjson::dom::element> proposed) {
   std::string text;
-  for (const char* name : {"noOverlap", "notCrossedBy", "indexes", "generated", "references"}) {
+  for (const char* name : {"noOverlap", "notCrossedBy", "joints", "indexes", "generated", "references"}) {
     if (simdjson::dom::element member; proposed[name].get(member) == simdjson::SUCCESS)
       text += simdjson::minify(member);
   }
@@ -390,6 +395,11 @@ void add_collection_command(CLI::App& app) {
       ->add_option_function<std::vector<std::string>>(
           "--not-crossed-by", [options](const auto& names) { options->crossers = names; },
           "The collections whose lines must keep out of its polygons, or '' for none")
+      ->delimiter(',');
+  command
+      ->add_option_function<std::vector<std::string>>(
+          "--joints", [options](const auto& names) { options->joints = names; },
+          "The collections, with itself, in which ends of lines that meet must go on meeting, or '' for none")
       ->delimiter(',');
   CLI::Option* refer = command->add_option("--refer", options->refer,
                                            "FIELD=COLLECTION: the field must name one of its features");

@@ -8,6 +8,8 @@
 
 namespace varde {
 
+inline constexpr const char* kPartEndsHelp = "Under the rule of joints: all, or the tokens from a refusal";
+
 void add_check_command(CLI::App& app);
 void add_account_command(CLI::App& app);
 void add_admin_command(CLI::App& app);

@@ -10,7 +10,7 @@ using api::JsonText;
 
 struct Options {
   Remote remote;
-  std::string path, bbox, bbox_crs, filter, keep;
+  std::string path, bbox, bbox_crs, filter, keep, part_ends;
   std::vector<std::string> collections, mine, theirs, reviewers;
   bool json = false;
 };
@@ -56,6 +56,7 @@ void add_offline_commands(CLI::App& app) {
   add_list(sync, "--mine", options->mine, "COLLECTION/ID: my change wins what is contested");
   add_list(sync, "--theirs", options->theirs, "COLLECTION/ID: drop my changes");
   add_list(sync, "--reviewer", options->reviewers, "Who may approve, where that is required [every editor]");
+  sync.add_option("--part-ends", options->part_ends, kPartEndsHelp);
   sync.add_flag("--json", options->json, "Print the result, or each clash, as a line of JSON");
   sync.callback([options] {
     exit_on_error(run("sync", *options,
@@ -63,6 +64,7 @@ void add_offline_commands(CLI::App& app) {
                        {"mine", options->mine},
                        {"theirs", options->theirs},
                        {"reviewers", options->reviewers},
+                       {"part_ends", options->part_ends},
                        {"as_json", options->json}}));
   });
 }

@@ -104,7 +104,10 @@ Result<HttpResponse> Remote::send(HttpRequest& request) const {
 }
 
 Result<Json> Remote::call(std::string method, std::string target, Bytes body) const {
-  HttpRequest request = json_request(std::move(method), std::move(target), std::move(body));
+  return call(json_request(std::move(method), std::move(target), std::move(body)));
+}
+
+Result<Json> Remote::call(HttpRequest request) const {
   const HttpResponse reply = TRY(send(request));
   if (reply.status >= 400) return error_of(reply);
   return Json::parse(reply.body.empty() ? "null" : BytesView(reply.body));

@@ -36,6 +36,7 @@ struct Remote {
   [[nodiscard]] Result<HttpResponse> send(HttpRequest& request) const;
   // A status of 400 or above is an error.
   [[nodiscard]] Result<Json> call(std::string method, std::string target, Bytes body = {}) const;
+  [[nodiscard]] Result<Json> call(HttpRequest request) const;
   Status show(std::string method, std::string target, Bytes body = {}) const;  // Prints the reply, if any.
 };
 

@@ -13,7 +13,7 @@ constexpr int kMaxRebases = 10;
 
 struct Options {
   Remote remote;
-  std::string id, name, up_to, keep, shown, owner, message;
+  std::string id, name, up_to, keep, shown, owner, message, part_ends;
   std::vector<double> bbox, track_area;
   std::vector<std::string> reviewers, editors, track_collections, track_fields;
   std::vector<std::string> merge, mine, theirs;  // COLLECTION/ID
@@ -227,7 +227,9 @@ Status commit(const Options& options) {
   const Bytes body =
       options.message.empty() ? "" : fmt::format(R"({{"message":{}}})", json::quote(options.message));
   for (int rebases = 0;; ++rebases) {
-    const Result<Json> committed = options.call("POST", "/commit", body);
+    HttpRequest request = json_request("POST", fmt::format("/workspaces/{}/commit", options.id), body);
+    if (!options.part_ends.empty()) request.headers.emplace_back("varde-parts", options.part_ends);
+    const Result<Json> committed = options.remote.call(std::move(request));
     if (committed) {
       fmt::print("{}\n", text((*committed)["commit"]));
       return Done{};
@@ -346,6 +348,7 @@ void add_workspace_command(CLI::App& app) {
   command->add_option("-m,--message", options->message, "What it was for; history and the feed show this");
   command->add_option("--keep", options->keep, "Answer every clash this way, unseen, until it lands")
       ->check(side);
+  command->add_option("--part-ends", options->part_ends, kPartEndsHelp);
   add_step("discard", "Throw a workspace and its edits away", discard);
 }
 

@@ -11,6 +11,7 @@ from urllib.parse import quote
 
 from .definitions import Definitions
 from .history import History
+from .joints import Parting
 from .map import Map
 from .mirror import Mirror
 from .offline import Synced, check_out, synchronise
@@ -138,6 +139,7 @@ class Client(Definitions, History, Map):
         answers: Mapping[tuple[str, FeatureId], Keep] | None = None,
         reviewers: Sequence[str] | None = None,
         file_coordinates: bool = False,
+        part_ends: Parting = False,
     ) -> Synced:
         """Lands a checkout's edits as one commit, and brings in the map's changes. Repeat it after any error.
 
@@ -150,7 +152,7 @@ class Client(Definitions, History, Map):
         shared = None if reviewers is None else list(reviewers)
         crs = None if file_coordinates else self._crs or "OGC:CRS84"
         with self._transport.following_restores():
-            return synchronise(self._transport, os.fspath(path), keep, named, shared, crs)
+            return synchronise(self._transport, os.fspath(path), keep, named, shared, crs, part_ends)
 
     def changes(
         self,

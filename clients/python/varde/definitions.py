@@ -36,7 +36,7 @@ class Definitions:
             "enforce": described.get("enforce", False),
             "no_overlap": described.get("noOverlap", False),
             "not_crossed_by": described.get("notCrossedBy", []),
-        }
+        } | ({"joints": described["joints"]} if "joints" in described else {})
 
     def set_rules(
         self,
@@ -46,9 +46,11 @@ class Definitions:
         schema: Json | None = None,
         no_overlap: bool | None = None,
         not_crossed_by: str | Sequence[str] | None = None,
+        joints: str | Sequence[str] | None = None,
     ) -> None:
         """Makes a collection refuse what breaks its JSON Schema, is no valid geometry, or is in the way.
 
+        `joints` names the collections, with itself, in which ends of lines that meet must go on meeting.
         What is left out stays as it was, and `enforce=False` ends every rule. It waits until the existing
         features have been checked, and raises RuleBroken, changing nothing, if some are against it.
         """
@@ -59,6 +61,8 @@ class Definitions:
             "noOverlap": no_overlap,
             "notCrossedBy": None if crossers is None else list(crossers),
         }
+        if joints is not None:
+            body["joints"] = [joints] if isinstance(joints, str) else list(joints)
         self._propose(collection, body)
 
     def set_schema(self, collection: str, schema: Json) -> None:

@@ -9,6 +9,7 @@ from typing import Any, cast
 from urllib.parse import quote
 
 from .errors import Conflict, NotFound, OutcomeUnknown, VardeError
+from .joints import Parting, joint_headers
 from .pages import MEDIA_TYPE, VERSION, Page, read_page
 from .routing import key_of
 from .transport import Transport, Tries, back_off, encoded, next_cursor
@@ -228,6 +229,7 @@ class Transaction(_Reader):
         self._near: int | None = None
         self._tries = Tries()
         self._sent: str | None = None  # A repeat is recognised by its key and its body.
+        self._joints: dict[str, str] = {}
         self._is_committed = False
 
     @property
@@ -302,11 +304,15 @@ class Transaction(_Reader):
     def delete(self, collection: str, id: FeatureId, *, if_match: str | None = _ANY) -> None:
         self._write("delete", collection, if_match, id=id)
 
-    def commit(self) -> Commit:
-        """Raises Conflict. After OutcomeUnknown, call it again: it applies at most once."""
-        headers = {"Content-Crs": self._wire_crs} if self._wire_crs else {}
+    def commit(self, *, part_ends: Parting = False, seen: str | None = None) -> Commit:
+        """Raises Conflict. After OutcomeUnknown, call it again: it applies at most once.
+
+        The rest is for the rule of joints. `seen` is the snapshot that it was drawn on, if it has no reads.
+        """
         if self._sent is None:
+            self._joints = joint_headers(part_ends, seen)
             self._sent = f'{{"reads":{encoded(self._receipts)},"writes":[{",".join(self._writes)}]}}'
+        headers = self._joints | ({"Content-Crs": self._wire_crs} if self._wire_crs else {})
         try:
             reply = self._transport.send(
                 "POST",

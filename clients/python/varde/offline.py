@@ -23,6 +23,7 @@ from .columns import Kind
 from .errors import Conflict, HistoryGone, Unavailable, VardeError
 from .exchange import Edit, Holding, body_of, in_parts, read_reply, still_wanted
 from .geopackage import common_shape, create_table
+from .joints import Parting, joint_headers
 from .ledger import Ledger
 from .pages import MEDIA_TYPE
 from .projected import in_system
@@ -212,9 +213,10 @@ class _Sync:
         answers: Mapping[tuple[str, str], Keep],
         reviewers: list[str] | None,
         crs: str | None,
+        part_ends: Parting,
     ) -> None:
         """`crs` is that of the clashes, or None for the file's."""
-        self._crs = crs
+        self._crs, self._part_ends = crs, part_ends
         self._transport, self._ledger, self._state = transport, ledger, ledger.state
         self._keep, self._answers, self._reviewers = keep, dict(answers), reviewers
         self._named = set(answers)  # `keep` is never for these.
@@ -238,12 +240,19 @@ class _Sync:
         result = self._result
         result.snapshot = self._download.finish()
         with self._ledger.transaction():
+            seen = self._seen()
             result.received, result.waiting, result.unsent = self._ledger.catch_up(
                 self._download.holdings, self._download.restores
             )
+            self._state["seen"] = seen if result.unsent or result.waiting else None
             if not result.unsent:
                 self._state.pop("sharing", None)
         return result
+
+    def _seen(self) -> str | None:
+        """The map that the oldest unsent edit may have been drawn on."""
+        times = [about["since"] for about in self._state["layers"].values() if about["since"]]
+        return self._state.get("seen") or min(times, default=None)
 
     def _step(self) -> bool:
         """Returns whether all the edits that it found have got as far as they can."""
@@ -357,6 +366,7 @@ class _Sync:
             query=query,
             headers=self._download.headers(query)
             | self._ledger.copies.headers()
+            | joint_headers(path == "/sync" and self._part_ends, self._seen())
             | {"Content-Encoding": "gzip"},
             tries=tries,
             settles=settles,
@@ -548,7 +558,7 @@ class _Sync:
         root = f"/workspaces/{batch['workspace']}"
         if not is_wanted and self._discard(batch, "has an edit that the file has changed or taken back"):
             return False
-        reply = send("POST", f"{root}/commit")
+        reply = send("POST", f"{root}/commit", headers=joint_headers(self._part_ends))
         if reply.status == 200:
             self._note_landed(batch, reply.json["commit"])
             return is_current
@@ -670,9 +680,10 @@ def synchronise(
     answers: Mapping[tuple[str, str], Keep],
     reviewers: list[str] | None,
     crs: str | None = None,
+    part_ends: Parting = False,
 ) -> Synced:
     if not os.path.exists(path):
         raise VardeError("invalid", f"there is no file {path}")
     transport.connect_ahead()
     with _opened(path) as ledger:
-        return _Sync(transport, ledger, keep, answers, reviewers, crs).run()
+        return _Sync(transport, ledger, keep, answers, reviewers, crs, part_ends).run()

@@ -6,6 +6,7 @@ from dataclasses import dataclass
 from typing import Literal, TypeVar
 
 from .errors import Conflict, NotFound, OutcomeUnknown, Unavailable, VardeError
+from .joints import Parting, joint_headers
 from .map import Map
 from .transport import Transport, Tries, next_cursor
 from .values import Clash, Feature, FeatureId, Json, Keep, Review, Ties
@@ -130,7 +131,9 @@ class Workspace(Map):
     def release(self) -> None:
         self._transport.send("DELETE", f"{self._root}/hold").checked()
 
-    def commit(self, message: str = "", *, shown: Differences | None = None) -> str:
+    def commit(
+        self, message: str = "", *, shown: Differences | None = None, part_ends: Parting = False
+    ) -> str:
         """Returns the commit's timestamp, also when repeated. Conflict leaves the workspace intact.
 
         It raises Stale if the changes are no longer those that were `shown`.
@@ -145,6 +148,7 @@ class Workspace(Map):
             f"{self._root}/commit",
             body or None,
             query={"crs": self._wire_crs},
+            headers=joint_headers(part_ends),
             tries=self._commit,
             patience=_COMMIT_PATIENCE_SECONDS,
             grows_to=_LONGEST_COMMIT_SECONDS,
@@ -152,7 +156,9 @@ class Workspace(Map):
         self._landed |= reply.status == 200
         return str(reply.checked()["commit"])
 
-    def land(self, resolve: Resolver, *, rebases: int = 10, message: str = "") -> str:
+    def land(
+        self, resolve: Resolver, *, rebases: int = 10, message: str = "", part_ends: Parting = False
+    ) -> str:
         """Commits, answering clashes with `resolve` until none is left.
 
         The first round blocks nobody, so `resolve` may take its time over the backlog. Later rounds take
@@ -162,7 +168,7 @@ class Workspace(Map):
         try:
             for done in range(rebases):
                 with suppress(Conflict):
-                    return self.commit(message)
+                    return self.commit(message, part_ends=part_ends)
                 if done > 0:
                     with suppress(Unavailable, OutcomeUnknown, Conflict):
                         self.hold()
@@ -175,7 +181,7 @@ class Workspace(Map):
                         raise
                 except OutcomeUnknown:
                     pass
-            return self.commit(message)
+            return self.commit(message, part_ends=part_ends)
         except Exception:
             with suppress(VardeError):
                 self.release()

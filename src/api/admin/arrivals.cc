@@ -76,25 +76,37 @@ JsonText warning_of_undeletion(const CatalogView& view, CollectionId id, const s
                      fmt::join(names, ", "));
 }
 
-Status find_lines(const CatalogView& view, NameOf name_of, Crs storage, Rules& rules) {
-  constexpr std::string_view kOtherwise = "Under another name it comes without that rule";
-  for (const CollectionId former : std::exchange(rules.not_crossed_by, {})) {
+constexpr std::string_view kOtherwise = "Under another name it comes without that rule";
+
+Status find_named(const CatalogView& view, NameOf name_of, Crs storage, std::string_view rule,
+                  std::set<CollectionId>& named) {
+  for (const CollectionId former : std::exchange(named, {})) {
+    if (former == Reference::kItself) {
+      named.insert(former);
+      continue;
+    }
     const std::string name = name_of(former);
     if (name.empty())
-      return fail(Errc::unprocessable, "its rule notCrossedBy names a purged collection. {}", kOtherwise);
+      return fail(Errc::unprocessable, "its rule {} names a purged collection. {}", rule, kOtherwise);
     const auto ours = view.collections.find(name);
     if (ours == view.collections.end()) {
       return fail(Errc::unprocessable,
-                  "its rule notCrossedBy needs a collection '{}': first bring that back, or create it. {}",
-                  name, kOtherwise);
+                  "its rule {} needs a collection '{}': first bring that back, or create it. {}", rule, name,
+                  kOtherwise);
     }
     const Crs theirs = Description::of(ours->second).storage;
     TRY(check_undamaged(ours->second, theirs));
     if (theirs.epsg != storage.epsg)
-      return fail(Errc::unprocessable, "its rule notCrossedBy needs '{}' to have the same storageCrs. {}",
-                  name, kOtherwise);
-    rules.not_crossed_by.insert(ours->second.id);
+      return fail(Errc::unprocessable, "its rule {} needs '{}' to have the same storageCrs. {}", rule, name,
+                  kOtherwise);
+    named.insert(ours->second.id);
   }
+  return Done{};
+}
+
+Status find_lines(const CatalogView& view, NameOf name_of, Crs storage, Rules& rules) {
+  TRY(find_named(view, name_of, storage, "notCrossedBy", rules.not_crossed_by));
+  TRY(find_named(view, name_of, storage, "joints", rules.joints));
   for (Reference& reference : rules.references) {
     if (reference.target == Reference::kItself) continue;
     const std::string name = name_of(reference.target);

@@ -272,7 +272,7 @@ Reply create_collection(Call& call) {
   const JsonObject body = CO_TRY(JsonObject::parse(
       parser, call.request.body,
       {"id", "ids", "storageCrs", "title", "description", "schema", "enforce", "noOverlap", "notCrossedBy",
-       "historySeconds", "requireApproval", "tiles", "indexes", "references"}));
+       "historySeconds", "requireApproval", "tiles", "indexes", "references", "joints"}));
   Collection wanted = CO_TRY(parse_collection(body));
   CO_TRY(require_role(call.session, Account::Role::editor, wanted.name));
   // Even without a key it must tell this collection from one that a restore has lost, and that had its
@@ -303,10 +303,11 @@ Reply get_collection(Call& call) {
 Reply patch_collection(Call& call) {
   const Instant deadline = call.deadline();
   JsonParser parser;
-  const Result<JsonObject> body = JsonObject::parse(
-      parser, call.request.body,
-      {"title", "description", "schema", "enforce", "noOverlap", "notCrossedBy", "historySeconds",
-       "requireApproval", "tiles", "indexes", "addIndexes", "dropIndexes", "storageCrs", "references"});
+  const Result<JsonObject> body =
+      JsonObject::parse(parser, call.request.body,
+                        {"title", "description", "schema", "enforce", "noOverlap", "notCrossedBy",
+                         "historySeconds", "requireApproval", "tiles", "indexes", "addIndexes", "dropIndexes",
+                         "storageCrs", "references", "joints"});
   std::optional<CollectionId> id;
   if (call.earlier) id = static_cast<CollectionId>(parse_hex(call.earlier->note).value_or(0));
   for (;;) {

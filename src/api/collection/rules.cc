@@ -6,6 +6,7 @@
 #include "api/routes.h"
 #include "coordinator/backup/manifest.h"
 #include "coordinator/rules/suspect.h"
+#include "shard/protocol/pedigree.h"
 
 namespace varde::api {
 namespace {
@@ -20,6 +21,15 @@ std::vector<JsonText::Member> members_of(const Violation::Culprit& culprit) {
 // A writer must learn that something is in the way, but not what.
 Violations as_shown_to(const Session& session, Violations violations) {
   for (Violation& violation : violations) {
+    const auto is_hidden = [&](const Violation::Culprit& one) { return !session.may_read(one.collection); };
+    if (violation.junction && std::erase_if(violation.junction->features, is_hidden) > 0) {
+      violation.other.reset();
+      violation.detail = fmt::format(
+          "{}: its end leaves a junction that has a feature which you may not read. If that is meant, part "
+          "the "
+          "ends there with the token {:016x}",
+          varde::describe(violation.feature), violation.junction->token);
+    }
     if (!violation.other) continue;
     if (!session.may_read(violation.feature.collection)) std::swap(violation.feature, *violation.other);
     if (session.may_read(violation.other->collection)) continue;
@@ -34,16 +44,26 @@ Violations as_shown_to(const Session& session, Violations violations) {
   return violations;
 }
 
+JsonText junction_of(const Violation::Junction& junction) {
+  const auto text_of = [](const Violation::Culprit& one) { return JsonText::object(members_of(one)); };
+  const std::string at =
+      fmt::format("[{},{}]", std::bit_cast<double>(junction.x), std::bit_cast<double>(junction.y));
+  return JsonText::object({{"at", JsonText::raw(at)},
+                           {"token", format_hex(junction.token)},
+                           {"features", JsonText::array_of(junction.features, text_of)}});
+}
+
 JsonText list_of(const Call& call, const Violations& violations) {
   return JsonText::array_of(as_shown_to(call.session, violations), [](const Violation& violation) {
-    constexpr std::array<std::string_view, 8> kRules{"schema",    "geometryType", "validity",
+    constexpr std::array<std::string_view, 9> kRules{"schema",    "geometryType", "validity",
                                                      "noOverlap", "notCrossedBy", "unique",
-                                                     "reference", "generated"};
+                                                     "reference", "generated",    "joints"};
     std::vector<JsonText::Member> members = members_of(violation.feature);
     members.insert(members.end(),
                    {{"field", violation.field},
                     {"rule", kRules.at(static_cast<size_t>(violation.rule))},
                     {"other", violation.other ? JsonText::object(members_of(*violation.other)) : JsonText()},
+                    {"junction", violation.junction ? junction_of(*violation.junction) : JsonText()},
                     {"detail", violation.detail}});
     return JsonText::object(members);
   });
@@ -51,7 +71,8 @@ JsonText list_of(const Call& call, const Violations& violations) {
 
 std::vector<JsonText::Member> describe(const Call& call, const Collection& collection, const Rules& rules) {
   const auto name_of = [&](CollectionId id) {
-    const Collection* lines = call.catalog.view().collection_with(id);
+    const Collection* lines =
+        id == Reference::kItself ? &collection : call.catalog.view().collection_with(id);
     return lines != nullptr && call.session.may_read(lines->name) ? JsonText(lines->name) : JsonText();
   };
   std::vector<JsonText::Member> members = describe_field_rules(call, collection, rules);
@@ -60,6 +81,7 @@ std::vector<JsonText::Member> describe(const Call& call, const Collection& colle
   members.insert(members.end(), {{"enforce", true},
                                  {"noOverlap", rules.no_overlap},
                                  {"notCrossedBy", JsonText::array_of(rules.not_crossed_by, name_of)}});
+  if (!rules.joints.empty()) members.emplace_back("joints", JsonText::array_of(rules.joints, name_of));
   return members;
 }
 
@@ -68,11 +90,11 @@ std::optional<Rules> latest_rules(const Collection& collection) {
   return is_being_checked(collection) ? collection.proposal->rules : collection.rules;
 }
 
-Result<std::set<CollectionId>> find_crossers(const Call& call, const std::vector<std::string>& names,
-                                             const Collection& polygons) {
+Result<std::set<CollectionId>> find_lines(const Call& call, std::string_view rule,
+                                          const std::vector<std::string>& names, const Collection& own,
+                                          const std::set<CollectionId>& known) {
   if (names.size() > kMostCrossers)
-    return fail(Errc::too_large, R"("notCrossedBy" may name {} collections at most)", kMostCrossers);
-  const std::set<CollectionId> known = latest_rules(polygons).value_or(Rules{}).not_crossed_by;
+    return fail(Errc::too_large, R"("{}" may name {} collections at most)", rule, kMostCrossers);
   // The caller was not shown those that it may not read, so it has not left them out.
   std::set<CollectionId> ids = known;
   std::erase_if(ids, [&](CollectionId id) {
@@ -80,16 +102,30 @@ Result<std::set<CollectionId>> find_crossers(const Call& call, const std::vector
     return lines == nullptr || call.session.may_read(lines->name);
   });
   for (const std::string& name : names) {
-    if (name == polygons.name)
-      return Error{Errc::unprocessable, R"("notCrossedBy" must name other collections)"};
+    if (name == own.name) return fail(Errc::unprocessable, R"("{}" must name other collections)", rule);
     const Dataset lines = TRY(find_dataset(call, name));
     // The rule binds the writers of the lines too.
     if (!known.contains(lines.id)) TRY(require_role(call.session, Account::Role::editor, name));
-    if (lines.storage.epsg != Dataset::of(polygons).storage.epsg)
-      return fail(Errc::unprocessable, R"("notCrossedBy" needs '{}' to have the same storageCrs)", name);
+    if (lines.storage.epsg != Dataset::of(own).storage.epsg)
+      return fail(Errc::unprocessable, R"("{}" needs '{}' to have the same storageCrs)", rule, name);
     ids.insert(lines.id);
   }
   return ids;
+}
+
+Task<Result<std::set<CollectionId>>> find_joined(Call& call, std::vector<std::string> names,
+                                                 const Collection& own, const std::set<CollectionId>& known) {
+  const bool is_wanted = !names.empty();
+  if (is_wanted && call.catalog.format() < kPiecesFormat) {
+    CO_TRY(harmless(co_await call.catalog.refresh(call.deadline())));
+    if (call.catalog.format() < kPiecesFormat)
+      co_return Error{Errc::unavailable, "joints need every node to be upgraded; see `varde status`"};
+  }
+  std::erase(names, own.name);
+  std::set<CollectionId> ids =
+      CO_TRY(co_await look_up(call, [&] { return find_lines(call, "joints", names, own, known); }));
+  if (is_wanted || !ids.empty()) ids.insert(Reference::kItself);
+  co_return ids;
 }
 
 // What the body leaves out stays as it was.
@@ -101,9 +137,11 @@ Task<Result<std::optional<Rules>>> wanted_rules(Call& call, const JsonObject& bo
   if (latest && latest->only_indexes) latest.reset();
   const auto no_overlap = CO_TRY(body.find<bool>("noOverlap"));
   const auto crossers = CO_TRY(body.find<std::vector<std::string>>("notCrossedBy"));
+  const auto joints = CO_TRY(body.find<std::vector<std::string>>("joints"));
   if (!CO_TRY(body.find<bool>("enforce")).value_or(latest.has_value())) {
     if (no_overlap == true || (crossers && !crossers->empty()))
       co_return Error{Errc::unprocessable, R"("noOverlap" and "notCrossedBy" need "enforce": true)"};
+    if (joints && !joints->empty()) co_return Error{Errc::unprocessable, R"("joints" needs "enforce": true)"};
     Rules rest{.indexes = indexes, .only_indexes = true};
     CO_TRY(co_await amend_field_rules(call, body, collection, description, known, rest));
     co_return rest == Rules{.only_indexes = true} ? std::nullopt : std::optional(std::move(rest));
@@ -122,8 +160,9 @@ Task<Result<std::optional<Rules>>> wanted_rules(Call& call, const JsonObject& bo
   }
   rules.no_overlap = no_overlap.value_or(rules.no_overlap);
   if (crossers)
-    rules.not_crossed_by =
-        CO_TRY(co_await look_up(call, [&] { return find_crossers(call, *crossers, collection); }));
+    rules.not_crossed_by = CO_TRY(co_await look_up(
+        call, [&] { return find_lines(call, "notCrossedBy", *crossers, collection, known.not_crossed_by); }));
+  if (joints) rules.joints = CO_TRY(co_await find_joined(call, *joints, collection, known.joints));
   CO_TRY(co_await amend_field_rules(call, body, collection, description, known, rules));
   co_return rules;
 }
@@ -138,7 +177,8 @@ bool may_loosen(const std::optional<Rules>& wanted, const Rules& known) {
   if (known.only_indexes) return false;
   return !wanted || wanted->only_indexes || wanted->properties != known.properties ||
          wanted->keywords != known.keywords || (known.no_overlap && !wanted->no_overlap) ||
-         !std::ranges::includes(wanted->not_crossed_by, known.not_crossed_by);
+         !std::ranges::includes(wanted->not_crossed_by, known.not_crossed_by) ||
+         !std::ranges::includes(wanted->joints, known.joints);
 }
 
 Error only_admins() {
@@ -183,7 +223,8 @@ Reply list_violations(Call& call) {
 }
 
 Task<Status> add_rules(Call& call, const JsonObject& body, Collection& wanted) {
-  if (CO_TRY(body.find<JsonElement>("notCrossedBy")) || CO_TRY(body.find<JsonElement>("references")))
+  if (CO_TRY(body.find<JsonElement>("notCrossedBy")) || CO_TRY(body.find<JsonElement>("references")) ||
+      CO_TRY(body.find<JsonElement>("joints")))
     CO_TRY(harmless(co_await call.catalog.refresh(call.deadline())));
   wanted.rules = CO_TRY(co_await wanted_rules(call, body, wanted, Description::of(wanted)));
   // The writers of the other collections must first hear of it.
@@ -205,6 +246,7 @@ Task<Result<Asked>> change_rules(Call& call, const JsonObject& body, Collection&
   const bool is_asked = CO_TRY(body.find<bool>("enforce")) || CO_TRY(body.find<bool>("noOverlap")) ||
                         CO_TRY(body.find<JsonElement>("notCrossedBy")) ||
                         CO_TRY(body.find<JsonElement>("references")) ||
+                        CO_TRY(body.find<JsonElement>("joints")) ||
                         CO_TRY(body.find<JsonElement>("schema")) || concerns_indexes(body);
   if (!is_asked) co_return Asked{};
   const std::optional<Rules> rules = CO_TRY(co_await wanted_rules(call, body, collection, description));
@@ -284,7 +326,8 @@ bool has_sound_rules(const Collection& collection) {
   };
   const auto binds = [&](const Rules* rules) {
     return is_sound(*rules) && rules->not_crossed_by.size() <= kMostCrossers &&
-           check_indexes(rules->indexes) && has_sound_field_rules(*rules);
+           rules->joints.size() <= kMostCrossers + 1 && check_indexes(rules->indexes) &&
+           has_sound_field_rules(*rules);
   };
   return std::ranges::all_of(collection.binding_rules(), binds) &&
          (!collection.proposal || are_sound(collection.proposal->violations));

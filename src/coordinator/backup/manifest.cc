@@ -201,8 +201,10 @@ bool are_sound(const Violations& violations) {
     return sound(culprit.collection) && (culprit.id.empty() || make_feature({}, "null", culprit.id));
   };
   return std::ranges::all_of(violations, [&](const Violation& violation) {
-    return violation.rule <= Violation::Rule::generated && names(violation.feature) &&
-           (!violation.other || names(*violation.other)) && sound(violation.field) && sound(violation.detail);
+    return violation.rule <= Violation::Rule::joints &&
+           (!violation.junction || std::ranges::all_of(violation.junction->features, names)) &&
+           names(violation.feature) && (!violation.other || names(*violation.other)) &&
+           sound(violation.field) && sound(violation.detail);
   });
 }
 

@@ -60,6 +60,12 @@ Task<Status> StagedWrites::add_to(Plan& plan) {
   co_return Done{};
 }
 
+Task<Status> StagedWrites::add_notes(std::vector<Change> notes, Plan& plan) {
+  staging_->revise();
+  CO_TRY(co_await staging_->add(std::move(notes)));
+  co_return co_await staging_->complete(plan);
+}
+
 Task<Status> StagedWrites::stage_all() {
   staging_.emplace(context_, committer_, kLiveMap, deadline_);
   held_since_.reset();

@@ -23,6 +23,7 @@ class StagedWrites {
 
   // For each attempt. It stages the writes once, and later only those whose features have changed.
   Task<Status> add_to(Plan& plan);
+  Task<Status> add_notes(std::vector<Change> notes, Plan& plan);  // After that. As in Inspection.
   [[nodiscard]] const TiesByFeature& ties() const { return ties_; }
 
  private:

@@ -164,6 +164,7 @@ class ShortTransaction {
     Meter meter(context_.env);
     const bool may_be_wide = context_.router.map().cells().size() > kOrdinaryShards;
     std::vector<GridBox> areas;
+    Timestamp oldest = kForever;
     for (const std::string& text : transaction_.receipts) {
       co_await meter.pace();
       charge(1us + Duration(4ns) * text.size());
@@ -173,8 +174,11 @@ class ShortTransaction {
                         "a receipt is only good where it was read: in its workspace, or on the live map"};
       }
       context_.clock.observe(receipts_.back().at);
+      oldest = std::min(oldest, receipts_.back().at);
       if (may_be_wide) areas.push_back(Predicate::area_of(receipts_.back().query));
     }
+    if (session_.seen == kNever && !receipts_.empty() && transaction_.workspace == kLiveMap)
+      session_.seen = oldest;
     reader_.allow_time_for(areas);
     if (session_.unkeyed) session_.unkeyed->extend(reader_.deadline() - deadline_);
     rewriter_.set_deadline(deadline_ = reader_.deadline());
@@ -404,7 +408,11 @@ class ShortTransaction {
     const Status checked =
         co_await rewriter_.inspection().check_neighbours(plan, Leeway(headway_), is_large_);
     rewriter_.set_deadline(deadline_);
-    co_return checked;
+    CO_TRY(checked);
+    std::vector<Change> notes = co_await rewriter_.inspection().notes();
+    if (staged_ && !notes.empty()) co_return co_await staged_->add_notes(std::move(notes), plan);
+    std::ranges::move(notes, std::back_inserter(plan.changes));
+    co_return Done{};
   }
 
   Task<Result<Plan>> plan(ApprovalGuard& guard, std::optional<Vote::Kind> refusal) {

@@ -298,6 +298,7 @@ Task<Status> Rewriter::inspect(std::span<const Rewrite> done) {
   for (const Rewrite& one : done) {
     Inspection::Item& item = items.emplace_back(one.key, std::nullopt, std::nullopt, one.write, one.new_id);
     if (one.was.visible()) item.before = one.was.visible()->feature();
+    if (one.was.visible()) item.replaced = one.was.visible()->version;
     if (one.image) item.after = Feature(*one.image);
   }
   co_return co_await inspection_.add(items, deadline_);

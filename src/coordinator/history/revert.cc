@@ -254,7 +254,9 @@ class Reverter {
         bool has_passed_on = false;
         if (const auto pedigree = pedigrees.find(keys[i]); pedigree != pedigrees.end()) {
           const Ties ties = reversed(pedigree->second, batch[i]);
-          has_passed_on = has_later_ties(pedigree->second, ties, draft.record.about.base);
+          if (ties.is_needed())
+            has_passed_on = CO_TRY(co_await has_passed_ground_on(reader, keys[i].collection, pedigree->second,
+                                                                 draft.record.about.base));
           draft.tie(keys[i], std::nullopt, ties);
         }
         if (session_.rights) CO_TRY(co_await check_rights(batch[i]));
@@ -275,17 +277,36 @@ class Reverter {
     return batch_ == 0 ? event.at == at_ : event.batch == batch_;
   }
 
-  // With features that the commit did not tie to it. Then it may look as it did before, and yet nothing is
-  // undone.
-  [[nodiscard]] bool has_later_ties(const Pedigree& pedigree, const Ties& own, Timestamp until) const {
-    const auto is_a_stranger = [&](const auto& one) {
-      return !own.sources.contains(one.first) && !own.heirs.contains(one.first);
-    };
-    return own.is_needed() && std::ranges::any_of(pedigree.events, [&](const Pedigree::Event& event) {
-             return event.at > at_ && event.at <= until && !is_undone(event) &&
-                    (std::ranges::any_of(event.ties.heirs, is_a_stranger) ||
-                     std::ranges::any_of(event.ties.sources, is_a_stranger));
-           });
+  // Those that it has been tied to since the commit, by whether the commit had tied them to it too.
+  [[nodiscard]] std::map<FeatureId, bool> later_ties(const Pedigree& pedigree, Timestamp until) const {
+    std::set<FeatureId> own;
+    std::map<FeatureId, bool> later;
+    for (const Pedigree::Event& event : pedigree.events) {
+      for (const Relations* relations : {&event.ties.sources, &event.ties.heirs}) {
+        charge(Duration(100ns) * relations->size());
+        for (const FeatureId id : std::views::keys(*relations)) {
+          if (is_undone(event)) own.insert(id);
+          if (!is_undone(event) && event.at > at_ && event.at <= until) later[id];
+        }
+      }
+    }
+    for (auto& [id, is_own] : later) is_own = own.contains(id);
+    return later;
+  }
+
+  // To a feature that the commit did not tie to it, also by way of one that it did. Then it may look as it
+  // did before, and yet nothing is undone.
+  Task<Result<bool>> has_passed_ground_on(Reader& reader, CollectionId collection, const Pedigree& pedigree,
+                                          Timestamp until) const {
+    std::vector<FeatureKey> relatives;
+    for (const auto& [id, is_own] : later_ties(pedigree, until)) {
+      if (!is_own) co_return true;
+      relatives.push_back({collection, id});
+    }
+    const auto theirs = CO_TRY(co_await read_pedigrees(reader, relatives, until));
+    co_return std::ranges::any_of(theirs, [&](const auto& one) {
+      return std::ranges::any_of(later_ties(one.second, until), [](const auto& tie) { return !tie.second; });
+    });
   }
 
   // To undo a split is to join its pieces, and the other way round.

@@ -25,6 +25,14 @@ bool moves(const Inspection::Item& item) {
   return !item.before || !item.after || packed_geometry_of(*item.before) != packed_geometry_of(*item.after);
 }
 
+std::string without_names(const Violations& violations) {
+  using enum Violation::Rule;
+  const Violation& first = violations.front();
+  if (first.rule == joints) return "ends that met must still meet";
+  if (!first.other || first.rule == unique) return refusal_of(violations).detail;
+  return first.rule == reference ? "a reference must name a feature" : "features may not overlap or cross";
+}
+
 }  // namespace
 
 void Inspection::restart() {
@@ -62,6 +70,39 @@ void Inspection::check_filled(const Item& item, const Suspect& written) {
                          std::move(detail)});
 }
 
+Task<> Inspection::add_ends(const Item& item, std::shared_ptr<const Ruling> ruling) {
+  constexpr size_t kMemoryPerEnd = 400;
+  Junctions::Line line;
+  if (moves(item)) {
+    const rules::Ends before = co_await Junctions::ends_of(context_.env, item.before);
+    line.ends = rules::EndChange::between(before, co_await Junctions::ends_of(context_.env, item.after));
+  }
+  if (const size_t ends = line.ends.lost.size() + line.ends.gained.size(); ends > 0) {
+    const Feature feature = item.after ? *item.after : *item.before;
+    Timestamp seen = item.edit ? decode_trusted<Edit>(item.edit->payload()).since : session_.seen;
+    if (item.edit && seen == kNever) seen = landing_.base;
+    line = {std::move(ruling),
+            culprit_of(context_.catalog.view(), item.key, feature.client_id(), item.new_id, item.write),
+            std::move(line.ends),
+            !item.before,
+            seen,
+            item.replaced,
+            item.written,
+            size_of(feature.box())};
+    memory_ += kMemoryPerEnd * ends;
+    if (!neighbourhood_) neighbourhood_ = std::make_unique<Neighbourhood>(context_);
+  }
+  if (!neighbourhood_) co_return;
+  Junctions& junctions = neighbourhood_->junctions(session_);
+  junctions.set_landing(landing_);
+  junctions.replace(item.key, std::move(line));
+}
+
+Task<std::vector<Change>> Inspection::notes() {
+  if (!neighbourhood_) co_return std::vector<Change>();
+  co_return co_await neighbourhood_->notes();
+}
+
 Task<Status> Inspection::add(std::span<const Item> items, Instant deadline) {
   constexpr size_t kMemoryPerFeature = 512;
   std::vector<SharedSuspect> suspects;
@@ -92,6 +133,7 @@ Task<Status> Inspection::add(std::span<const Item> items, Instant deadline) {
       if (!keys_) keys_ = std::make_unique<UniqueKeys>(context_);
       keys_->replace(item.key, *ruling, item.before, written, violations_);
     }
+    if (reach_ == Reach::neighbours && !ruling->network.empty()) co_await add_ends(item, ruling);
     if (reach_ != Reach::neighbours || !ruling->concerns_neighbours()) continue;
     if (!neighbourhood_) neighbourhood_ = std::make_unique<Neighbourhood>(context_);
     // The commit checks that `before` is what it replaces, so a geometry that stays is like any neighbour's.
@@ -110,6 +152,8 @@ Task<Status> Inspection::add(std::span<const Item> items, Instant deadline) {
 }
 
 Task<Status> Inspection::add_edits_of(const Draft& draft, std::span<const Item> merged, Instant deadline) {
+  landing_ = {draft.id(), draft.at(), draft.record.about.base, draft.record.has_ties,
+              draft.record.undone ? draft.record.undone->second : 0};
   if (edits_added_ == draft.revision() && !has_old_rules() && violations_.empty())
     co_return co_await add(merged, deadline);
   restart();
@@ -133,7 +177,9 @@ Task<Status> Inspection::add_edits_of(const Draft& draft, std::span<const Item> 
         items.push_back({.key = keys[first + items.size()],
                          .before = feature_in(lookup.base),
                          .after = feature_in(lookup.image),
-                         .edit = feature_in(lookup.edit)});
+                         .edit = feature_in(lookup.edit),
+                         .replaced = lookup.base ? lookup.base->version : kNever,
+                         .written = lookup.edit ? lookup.edit->version : kNever});
       }
       CO_TRY(co_await add(items, deadline));
       co_return violations_.size() < kMostViolations;
@@ -236,12 +282,7 @@ Task<Result<bool>> Inspection::is_outdated(Instant deadline) {
   if (const Status refreshed = co_await context_.catalog.refresh(deadline); !refreshed) {
     // The caller may have no right to read a neighbour.
     co_return fail(Errc::unavailable, "it breaks a rule, unless that has ended, and {}. The rule: {}",
-                   refreshed.error().detail,
-                   violations_.front().other && violations_.front().rule != Violation::Rule::unique
-                       ? violations_.front().rule == Violation::Rule::reference
-                             ? "a reference must name a feature"
-                             : "features may not overlap or cross"
-                       : refusal_of(violations_).detail);
+                   refreshed.error().detail, without_names(violations_));
   }
   if (std::exchange(has_refreshed_, true)) co_return has_old_rules();
   co_return context_.catalog.view().definitions.revision != revision_;

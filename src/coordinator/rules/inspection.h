@@ -18,7 +18,8 @@ class Inspection {
     std::optional<Feature> before, after;
     std::optional<uint32_t> write;
     bool new_id = false;
-    std::optional<Feature> edit;  // A workspace's note of it, which may be older than the rules.
+    std::optional<Feature> edit;      // A workspace's note of it, which may be older than the rules.
+    Timestamp replaced{}, written{};  // The versions of `before` and `edit`.
   };
   // Within a workspace, features may be in each other's way until it lands.
   enum class Reach : uint8_t { features, neighbours };
@@ -45,6 +46,8 @@ class Inspection {
   // Once all are added and obey. If their neighbours, and those with the same keys, allow them, the plan is
   // made to rest on that.
   Task<Status> check_neighbours(Plan& plan, Leeway leeway, bool is_large = false);  // As in stranded.h.
+  // What the plan must write too, after that.
+  Task<std::vector<Change>> notes();
 
   [[nodiscard]] const Violations& violations() const { return violations_; }
   [[nodiscard]] Status verdict() const {
@@ -64,6 +67,7 @@ class Inspection {
   }
   void check_filled(const Item& item, const Suspect& written);
   Task<Result<Violations>> look_for_keys(Timestamp at, Leeway leeway);
+  Task<> add_ends(const Item& item, std::shared_ptr<const Ruling> ruling);
   Task<Result<Violations>> look_around(bool fresh, Leeway leeway);
   Task<Status> look_until_current(Leeway leeway);
   Task<Status> check_keys(Plan& plan, Leeway leeway);
@@ -83,6 +87,7 @@ class Inspection {
   std::optional<Cleared> cleared_;  // The last check that found nothing.
   Timestamp edits_added_{};         // The revision of the workspace whose edits it has, all of them.
   std::map<CollectionId, std::shared_ptr<const Ruling>> rulings_;  // Of those edits, as it first found them.
+  Junctions::Landing landing_;
   int attempts_ = 0;
   ZoneHoldRequest hold_;
 };

@@ -15,6 +15,8 @@ namespace {
 constexpr double kSlack = 32;
 constexpr size_t kPatchesInAZone = 512, kZonesAtOnce = 16, kMostPremises = 1024;
 constexpr uint32_t kRowsInAPage = 1000;
+// Many junctions are read together, as if each were as large as a line that ends there, up to this.
+constexpr double kLargestJunction = 1 << 24;
 
 uint64_t digest_of(const FeatureKey& key, const SharedSuspect& written) {
   const BytesView geometry = written ? packed_geometry_of(written->feature()) : BytesView();
@@ -59,7 +61,8 @@ void Neighbourhood::restore(const FeatureKey& key) {
 }
 
 Task<> Neighbourhood::prepare() {
-  if (prepared_) co_return;
+  if (prepared_ && (!junctions_ || junctions_->is_prepared())) co_return;
+  if (junctions_) co_await junctions_->prepare();
   Meter meter(context_.env);
   // In an order that does not depend on the table's, and that keeps neighbours in one batch.
   std::vector<std::pair<Key, FeatureKey>> order;
@@ -97,22 +100,28 @@ Task<std::vector<Neighbourhood::Zone>> Neighbourhood::draw_zones(double slack, s
   std::vector<Zone> zones;
   std::map<CollectionId, size_t> growing;
   Meter meter(context_.env);
+  const auto cover = [&](CollectionId collection, const GridBox& box, double needed) {
+    charge(50ns);
+    if (const auto last = growing.find(collection); last != growing.end()) {
+      Zone& zone = zones[last->second];
+      const Zone grown{collection, zone.box.merged(box), zone.needed + needed, zone.patches + 1};
+      if (grown.patches <= most_patches && size_of(grown.box) <= slack * grown.needed) {
+        zone = grown;
+        return;
+      }
+    }
+    growing[collection] = zones.size();
+    zones.push_back({collection, box, needed, 1});
+  };
+  const std::span spots = junctions_ ? std::span(junctions_->spots()) : std::span<const Junctions::Spot>();
+  for (const Junctions::Spot& spot : spots) {
+    if (meter.spent()) co_await meter.refill();
+    const double needed = spots.size() > kZonesAtOnce ? std::min(spot.size, kLargestJunction) : 1;
+    for (const CollectionId collection : *spot.network) cover(collection, spot.box, needed);
+  }
   for (const Patch& patch : patches_) {
     if (meter.spent()) co_await meter.refill();
-    const auto add = [&](CollectionId collection) {
-      charge(50ns);
-      if (const auto last = growing.find(collection); last != growing.end()) {
-        Zone& zone = zones[last->second];
-        const Zone grown{collection, zone.box.merged(patch.box), zone.needed + size_of(patch.box),
-                         zone.patches + 1};
-        if (grown.patches <= most_patches && size_of(grown.box) <= slack * grown.needed) {
-          zone = grown;
-          return;
-        }
-      }
-      growing[collection] = zones.size();
-      zones.push_back({collection, patch.box, size_of(patch.box), 1});
-    };
+    const auto add = [&](CollectionId collection) { cover(collection, patch.box, size_of(patch.box)); };
     const Suspect& subject = *subjects_[patch.subject];
     if (subject.ruling->no_overlap) add(subject.key.collection);
     std::ranges::for_each(subject.ruling->crossers, add);
@@ -148,6 +157,7 @@ std::vector<uint32_t> Neighbourhood::near(Feature feature, size_t end) const {
 void Neighbourhood::meet(CollectionId collection, Feature neighbour, Encounters& encounters) {
   const FeatureKey key{collection, neighbour.id()};
   charge(100ns);
+  if (subjects_.empty()) return;
   if (!may_contain(neighbour, GeometryType::polygon) && !may_contain(neighbour, GeometryType::line_string))
     return;
   if (written_.contains(key) || !encounters.is_first_sight_of(key)) return;
@@ -158,7 +168,19 @@ void Neighbourhood::meet(CollectionId collection, Feature neighbour, Encounters&
   }
 }
 
+Task<Result<Violations>> Neighbourhood::conclude(Encounters& encounters, Timestamp at, Leeway leeway) {
+  Violations violations = CO_TRY(co_await encounters.finish());
+  if (!junctions_ || !violations.empty()) co_return violations;  // It may then not have seen everything.
+  co_return co_await junctions_->judge(at, leeway);
+}
+
+Task<std::vector<Change>> Neighbourhood::notes() {
+  if (!junctions_) co_return std::vector<Change>();
+  co_return co_await junctions_->notes();
+}
+
 Task<Result<Violations>> Neighbourhood::check(Timestamp at, Leeway leeway) {
+  if (junctions_) co_await junctions_->forget_all();
   Encounters encounters(context_, leeway);
   // The live map first, while that time is recent.
   std::deque<std::pair<const Zone*, Position>> unread;
@@ -174,7 +196,9 @@ Task<Result<Violations>> Neighbourhood::check(Timestamp at, Leeway leeway) {
       unread.pop_front();
       if (page.next) unread.emplace_back(zone, *page.next);
       for (BytesView rows = page.rows; !rows.empty() && !encounters.has_enough();) {
-        meet(zone->collection, take_row(rows).first, encounters);
+        const auto [feature, version] = take_row(rows);
+        meet(zone->collection, feature, encounters);
+        if (junctions_) co_await junctions_->see(zone->collection, feature, version);
         if (encounters.needs_a_pause()) CO_TRY(co_await encounters.pause());
       }
     }
@@ -187,10 +211,11 @@ Task<Result<Violations>> Neighbourhood::check(Timestamp at, Leeway leeway) {
       encounters.add(subjects_[later], subjects_[earlier]);
     if (encounters.needs_a_pause()) CO_TRY(co_await encounters.pause());
   }
-  co_return co_await encounters.finish();
+  co_return co_await conclude(encounters, at, leeway);
 }
 
 Task<Result<Violations>> Neighbourhood::check_changes(Timestamp since, Timestamp at, Leeway leeway) {
+  if (junctions_ && junctions_->judged_at() != since) co_return Error{Errc::history_gone};
   std::map<CollectionId, GridBox> bounds;
   for (const Zone& zone : locked_) {
     GridBox& box = bounds.try_emplace(zone.collection, zone.box).first->second;
@@ -205,12 +230,17 @@ Task<Result<Violations>> Neighbourhood::check_changes(Timestamp since, Timestamp
         CO_TRY(co_await Reader(context_, leeway).while_wanted(read_feed(context_, session, feed)));
     for (const FeedEntry& change : page.changes) {
       if (change.kind == FeedEntry::Kind::put) meet(change.collection, Feature(change.feature), encounters);
+      if (junctions_ && change.kind == FeedEntry::Kind::put) {
+        co_await junctions_->see(change.collection, Feature(change.feature), change.version);
+      } else if (junctions_) {
+        junctions_->forget({change.collection, change.id});
+      }
       if (encounters.needs_a_pause()) CO_TRY(co_await encounters.pause());
     }
     feed.cursor = std::move(page.next);
     if (!feed.cursor.empty()) leeway.note_progress();
   } while (!feed.cursor.empty() && !encounters.has_enough());
-  co_return co_await encounters.finish();
+  co_return co_await conclude(encounters, at, leeway);
 }
 
 void Neighbourhood::add_premises(Timestamp at, std::vector<Premise>& premises) const {

@@ -8,6 +8,7 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 
 #include "coordinator/rules/encounters.h"
+#include "coordinator/rules/junctions.h"
 #include "map/geo/box_index.h"
 
 namespace varde {
@@ -19,7 +20,10 @@ class Neighbourhood {
   // The live version of that feature no longer counts. `written` is null if nothing takes its place.
   void replace(const FeatureKey& key, SharedSuspect written);
   void restore(const FeatureKey& key);  // Undoes that.
-  [[nodiscard]] size_t size() const { return written_.size(); }
+  Junctions& junctions(const Session& session) {
+    return junctions_ ? *junctions_ : junctions_.emplace(context_, session);
+  }
+  [[nodiscard]] size_t size() const { return std::max(written_.size(), junctions_ ? junctions_->size() : 0); }
   [[nodiscard]] uint64_t digest() const {
     return digest_;
   }  // Of what has been replaced, and by which geometry.
@@ -30,6 +34,7 @@ class Neighbourhood {
   Task<Result<Violations>> check(Timestamp at, Leeway leeway);
   // For one that had no violation at `since`, it looks only at what has changed.
   Task<Result<Violations>> check_changes(Timestamp since, Timestamp at, Leeway leeway);
+  Task<std::vector<Change>> notes();  // As in Junctions.
   void add_premises(Timestamp at, std::vector<Premise>& premises) const;
   [[nodiscard]] std::map<CollectionId, std::vector<GridBox>> outline() const;  // A few boxes around those.
 
@@ -56,6 +61,7 @@ class Neighbourhood {
   // The subjects below `end` whose covers touch the feature's.
   [[nodiscard]] std::vector<uint32_t> near(Feature feature, size_t end) const;
   void meet(CollectionId collection, Feature neighbour, Encounters& encounters);
+  Task<Result<Violations>> conclude(Encounters& encounters, Timestamp at, Leeway leeway);
 
   const Context& context_;
   boost::unordered_flat_map<FeatureKey, SharedSuspect, FeatureKeyHash> written_;
@@ -65,6 +71,7 @@ class Neighbourhood {
   std::vector<Patch> patches_;
   BoxIndex index_;  // Of the patches.
   std::vector<Zone> zones_, locked_;
+  std::optional<Junctions> junctions_;
 };
 
 }  // namespace varde

@@ -41,10 +41,29 @@ std::shared_ptr<const Ruling> RuleBook::compile(const CatalogView& view, Collect
   }
   if (const Collection* collection = view.collection_with(id)) ruling.filler = filler_of(*collection);
   if (ruling.filler && ruling.filler->fillings().empty()) ruling.filler.reset();
-  if (ruling.schemas.empty() && ruling.obstacles.empty() && ruling.unique_keys.empty() && !ruling.filler &&
-      ruling.referrals.empty())
+  ruling.network = network_of(id);
+  if (ruling.schemas.empty() && ruling.network.empty() && ruling.obstacles.empty() &&
+      ruling.unique_keys.empty() && !ruling.filler && ruling.referrals.empty())
     return nullptr;
   return std::make_shared<const Ruling>(std::move(ruling));
+}
+
+// Rules that name a collection in common make one network.
+std::set<CollectionId> RuleBook::network_of(CollectionId id) const {
+  std::set<CollectionId> network;
+  for (std::vector<CollectionId> next{id}; !next.empty();) {
+    const CollectionId member = next.back();
+    next.pop_back();
+    charge(20ns * binding_.size());
+    for (const auto& [collection, rules, stands] : binding_) {
+      if (collection != member && !rules.joints.contains(member)) continue;
+      for (const CollectionId named : rules.joints) {
+        const CollectionId other = named == Reference::kItself ? collection : named;
+        if (network.insert(other).second) next.push_back(other);
+      }
+    }
+  }
+  return network;
 }
 
 rules::Schema schema_of(const Rules& rules) {
@@ -70,6 +89,7 @@ void RuleBook::follow(const CatalogView& view) {
     if (both[0] == both[1]) continue;
     rulings_.erase(collection);
     for (const Binding& one : both | std::views::join) {
+      if (!one.rules.joints.empty()) rulings_.clear();
       for (const CollectionId other : one.rules.others()) rulings_.erase(other);
     }
   }

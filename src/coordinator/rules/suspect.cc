@@ -33,10 +33,15 @@ Violation::Rule rule_of(rules::Fault::Kind kind) {
 }  // namespace
 
 Violation::Culprit culprit_of(const CatalogView& view, const Suspect& suspect) {
-  const Collection* collection = view.collection_with(suspect.key.collection);
-  Bytes id(suspect.feature().client_id());
-  if (id.empty() && !suspect.new_id) id = json::quote(format_id(suspect.key.id));
-  return {collection != nullptr ? collection->name : "", std::move(id), suspect.write};
+  return culprit_of(view, suspect.key, suspect.feature().client_id(), suspect.new_id, suspect.write);
+}
+
+Violation::Culprit culprit_of(const CatalogView& view, const FeatureKey& key, BytesView client_id,
+                              bool new_id, std::optional<uint32_t> write) {
+  const Collection* collection = view.collection_with(key.collection);
+  Bytes id(client_id);
+  if (id.empty() && !new_id) id = json::quote(format_id(key.id));
+  return {collection != nullptr ? collection->name : "", std::move(id), write};
 }
 
 std::string describe(const Violation::Culprit& culprit) {

@@ -19,6 +19,8 @@ struct Suspect {
 using SharedSuspect = std::shared_ptr<const Suspect>;
 
 Violation::Culprit culprit_of(const CatalogView& view, const Suspect& suspect);
+Violation::Culprit culprit_of(const CatalogView& view, const FeatureKey& key, BytesView client_id,
+                              bool new_id = false, std::optional<uint32_t> write = {});
 std::string describe(const Violation::Culprit& culprit);
 // Errc::unprocessable. Requires that there are some.
 Error refusal_of(const Violations& violations);

@@ -100,6 +100,10 @@ class Draft {
   void write_back(const FeatureKey& key, const Lookup& was, std::optional<Bytes> image,
                   std::optional<Edit::Older> older, std::vector<Edit::Writer> writers,
                   GeneratedFields generated);
+  // Its next new edits continue one that was begun on the map of that time, as in Edit::since.
+  void date_back(Timestamp since) {
+    if (seen_ && since != kNever) seen_ = std::min(*seen_, since);
+  }
   void unwrite(const FeatureKey& key, const Lookup& was);
   void tie(const FeatureKey& key, std::optional<Row> was, const Ties& ties);
   // The workspace keeps features with these homes that its base no longer has.

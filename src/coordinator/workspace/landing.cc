@@ -82,13 +82,15 @@ Task<Status> Lander::inspect(const Draft& draft, std::span<const Merge> merges, 
     merged.push_back({.key = merge.key,
                       .before = merge.theirs.feature(),
                       .after = std::optional<Feature>(merge.image),
-                      .edit = merge.mine.edit ? std::optional(merge.mine.edit->feature()) : std::nullopt});
+                      .edit = merge.mine.edit ? std::optional(merge.mine.edit->feature()) : std::nullopt,
+                      .replaced = merge.theirs.version,
+                      .written = merge.mine.edit ? merge.mine.edit->version : kNever});
   CO_TRY(co_await inspection_.add_edits_of(draft, merged, deadline_));
   co_return co_await inspection_.check_neighbours(plan, leeway());
 }
 
 // They land on top of the workspace. A later attempt stages only those that have changed again.
-Task<Status> Lander::stage(std::vector<Merge> merges, Plan& plan) {
+Task<Status> Lander::stage(std::vector<Merge> merges, std::vector<Change> notes, Plan& plan) {
   if (staging_ && !staging_->lapsed()) {
     staging_->revise();
     staging_->allow_time_until(deadline_);
@@ -98,6 +100,12 @@ Task<Status> Lander::stage(std::vector<Merge> merges, Plan& plan) {
   }
   std::vector<Change> changes;
   Meter meter(context_.env);
+  for (Change& note : notes) {
+    if (meter.spent()) co_await meter.refill();
+    charge(200ns);
+    if (staged_.try_emplace({note.row.layer.collection, note.row.id}).second)
+      changes.push_back(std::move(note));
+  }
   for (Merge& merge : merges) {
     co_await meter.pace();
     charge(500ns);
@@ -197,8 +205,9 @@ Task<Result<Plan>> Lander::plan_landing() {
   for (const Merge& merge : merges)
     bytes += merge.theirs.bytes.size() + (merge.image ? merge.image->size() : 0);
   Plan staged;
-  if (Staging::is_needed(context_, merges.size(), bytes)) {
-    const Status stored = co_await stage(std::exchange(merges, {}), staged);
+  std::vector<Change> notes = co_await inspection_.notes();
+  if (Staging::is_needed(context_, merges.size() + notes.size(), bytes)) {
+    const Status stored = co_await stage(std::exchange(merges, {}), std::exchange(notes, {}), staged);
     if (stored.is(Errc::too_large)) co_return plan_denial(std::move(draft), stored.error());
     CO_TRY(stored);
   }
@@ -212,6 +221,7 @@ Task<Result<Plan>> Lander::plan_landing() {
     plan.changes.push_back(
         {{live_layer(merge.key.collection), merge.key.id}, std::move(merge.theirs), std::move(merge.image)});
   }
+  std::ranges::move(notes, std::back_inserter(plan.changes));
   plan.landing = Landing{id_, reviewed_};
   if (record.written_is_whole)
     std::ranges::copy(std::views::keys(record.written), std::back_inserter(plan.landing->written.emplace()));

@@ -72,6 +72,7 @@ class Lander {
   // Moves the draft's base, laying its edits over each finding except those that it gives up.
   Task<Status> move_base(Draft& draft, Timestamp up_to, const Findings& findings, const Kindred& kindred,
                          const std::set<FeatureKey>& given_up);
+  Task<Status> note_given_up_ends(Draft& draft, const std::map<FeatureKey, Bytes>& images);
   // Applies the answers, or else sets `refused` and fails.
   Task<Status> check_may_answer(const Draft& draft, Timestamp up_to, Findings answered);
   Task<Status> answer(Draft& draft, Timestamp up_to, const Rebase& rebase, std::optional<Conflicts>& refused);
@@ -100,7 +101,7 @@ class Lander {
   Task<Result<std::vector<Merge>>> work_out_merges(const Draft& draft);
   Task<Status> check_rights(const Draft& draft, std::span<const Merge> merges);
   Task<Status> inspect(const Draft& draft, std::span<const Merge> merges, Plan& plan);
-  Task<Status> stage(std::vector<Merge> merges, Plan& plan);
+  Task<Status> stage(std::vector<Merge> merges, std::vector<Change> notes, Plan& plan);
   void credit(WorkspaceRecord record, Plan& plan) const;
   Task<Result<Plan>> plan_landing();
   Task<Result<Outcome>> try_to_land();

@@ -3,6 +3,7 @@
 
 #include "base/hash.h"
 #include "base/rules.h"
+#include "coordinator/pieces/fetch_each.h"
 #include "coordinator/rights.h"
 #include "coordinator/workspace/landing.h"
 #include "coordinator/workspace/merging.h"
@@ -85,6 +86,30 @@ Task<Result<Findings>> Lander::needing_work(const Draft& draft, Findings finding
   co_return std::move(needed);
 }
 
+// Other edits may have been snapped to them. See coordinator/rules/junctions.h.
+Task<Status> Lander::note_given_up_ends(Draft& draft, const std::map<FeatureKey, Bytes>& images) {
+  std::set<FeatureKey> places;
+  Meter meter(context_.env);
+  for (const auto& [key, image] : images) {
+    for (const rules::End end : co_await Junctions::ends_of(context_.env, Feature(image))) {
+      if (meter.spent()) co_await meter.refill();
+      charge(200ns);
+      places.insert(Junctions::note_of(key.collection, end));
+    }
+  }
+  const std::vector keys(places.begin(), places.end());
+  std::vector<std::optional<Row>> known(keys.size());
+  Reader reader(context_, leeway());
+  CO_TRY(co_await fetch_each(reader, keys, ties_layer(id_, 0), draft.view().time,
+                             [&](size_t place, Row note) { known[place] = std::move(note); }));
+  for (size_t i = 0; i < keys.size(); ++i) {
+    if (meter.spent()) co_await meter.refill();
+    // Only the note's version matters, so it must differ from an earlier one.
+    draft.tie(keys[i], std::move(known[i]), {.heirs = {{FeatureId{0, draft.record.edition}, ""}}});
+  }
+  co_return Done{};
+}
+
 Task<Status> Lander::move_base(Draft& draft, Timestamp up_to, const Findings& findings,
                                const Kindred& kindred, const std::set<FeatureKey>& given_up) {
   // Without a list of its collections, a deletion counts only while the base is before it.
@@ -94,8 +119,15 @@ Task<Status> Lander::move_base(Draft& draft, Timestamp up_to, const Findings& fi
   const uint64_t content = draft.record.content();
   // Every edit that rests on an older version is among the findings.
   bool idle = !std::exchange(draft.record.older_edits, false);
+  std::map<FeatureKey, Bytes> dropped;
+  const auto drop = [&](const FeatureKey& key, const Lookup& own) {
+    const std::shared_ptr<const Ruling> ruling =
+        context_.rule_book.of(context_.catalog.view(), key.collection);
+    if (own.image && ruling && !ruling->network.empty()) dropped[key] = own.image->bytes;
+  };
   const auto carry = [&](const Finding& finding, const Lookup& mine, const Lookup& theirs) -> Result<bool> {
     if (kindred.headed_by(finding) != nullptr) return true;
+    if (given_up.contains(key_of(finding))) drop(key_of(finding), mine);
     TRY(carry_over(draft, *filler_of(finding.collection), key_of(finding), mine, theirs,
                    given_up.contains(key_of(finding))));
     // A write that changed nothing becomes their version, and so stays unlisted.
@@ -107,9 +139,13 @@ Task<Status> Lander::move_base(Draft& draft, Timestamp up_to, const Findings& fi
   Meter meter(context_.env);
   for (const auto& [head, kin] : kindred.by_head()) {
     co_await meter.pace();
+    for (const Kin::Rows& one : kin.rows) draft.date_back(since_of(one.own));
     CO_TRY(carry_over(draft, kin, given_up.contains(head)));
+    for (size_t i = 0; i < kin.rows.size() && given_up.contains(head); ++i)
+      drop(kin.key_of(i), kin.rows[i].own);
     idle = false;
   }
+  if (!dropped.empty()) CO_TRY(co_await note_given_up_ends(draft, dropped));
   draft.record.about.base = up_to;
   draft.record.stale_pieces.clear();
   ++draft.record.edition;

@@ -74,7 +74,8 @@ void ShardState::rehearse_fold(const RowKey& row) const {
   }
   if (row.layer.space != kLiveMap || !row.layer.is_of_a_collection()) return;
   for (const auto& [at, space] : folding_) {
-    if (!Overlay(*store_, space).has_row_of(collection, row.id)) {
+    if (!Overlay(*store_, space).has_row_of(collection, row.id) &&
+        !store_->find(ties_layer(space, collection), row.id)) {
       rehearse_in(space, kLatest);
       continue;
     }
@@ -112,10 +113,13 @@ void ShardState::fold_landed(const RowKey& row) {
     if (edited || (image && (!is_staging(space) || may_be_stray(row, ledger_.keys))))
       store_->erase(row.layer, row.id, at);
     if (image) store_->insert(row.layer, Feature(*image), at);
-    if ((!edited && !image) || !ledger_.keys.contains(row.id.home)) continue;
+    const bool is_written = edited || image;
+    if (!ledger_.keys.contains(row.id.home) ||
+        (!is_written && !(ties && decode_trusted<Ties>(Feature(*ties).payload()).is_of_a_place)))
+      continue;
     const auto known = ledger_.signatures.find(space);
     const Signature* signature = known == ledger_.signatures.end() ? nullptr : &known->second;
-    stamp_feature(*store_, signature, row, image.has_value(), at);
+    if (is_written) stamp_feature(*store_, signature, row, image.has_value(), at);
     if (ties) add_to_pedigree(*store_, row.layer.collection, Feature(*ties), signature, at);
   }
 }

@@ -68,7 +68,14 @@ def _show(clash: Json) -> None:
 
 
 def sync(
-    path: str, url: str, keep: Keep, mine: list[str], theirs: list[str], reviewers: list[str], as_json: bool
+    path: str,
+    url: str,
+    keep: Keep,
+    mine: list[str],
+    theirs: list[str],
+    reviewers: list[str],
+    as_json: bool,
+    part_ends: str,
 ) -> None:
     answers: dict[tuple[str, FeatureId], Keep] = {}
     for name in (*mine, *theirs):
@@ -78,7 +85,12 @@ def sync(
         answers[collection, id] = "mine" if name in mine else "theirs"
     try:
         done = Client(url, route=False).sync(
-            path, keep or "merge", answers=answers, reviewers=reviewers or None, file_coordinates=True
+            path,
+            keep or "merge",
+            answers=answers,
+            reviewers=reviewers or None,
+            file_coordinates=True,
+            part_ends=part_ends,
         )
     except Conflict as conflict:
         for clash in map(_as_json, conflict.clashes):
@@ -89,6 +101,10 @@ def sync(
         for violation in broken.violations:
             _print(to_json(violation) if as_json else violation["detail"])
         broken.detail = "nothing was written, since the edits break rules. Mend them, and sync again"
+        if tokens := [one["junction"]["token"] for one in broken.violations if "junction" in one]:
+            broken.detail += (
+                f". To leave those ends apart, add --part-ends {','.join(filter(None, [part_ends, *tokens]))}"
+            )
         raise
     if as_json:
         _print(to_json(asdict(done)))

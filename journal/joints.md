@@ -1,0 +1,56 @@
+# Joints: a network stays whole under racing edits
+
+## The problem
+
+One workspace moved a junction while another attached a road. The clash said only "was inserted", nothing was contested, and `merge` landed the road detached. By sync there was no clash at all.
+QGIS moved a junction of four roads in four requests, and left it torn in three cases of four. An independent tester (a model) found these.
+A rule against dangling ends would not serve: 1,943 of the 8,414 junctions of a Finnish sheet are dead ends. So the rule is about change.
+
+## Three refusals, and what each must know
+
+| Refusal | Needs |
+| --- | --- |
+| Ends that met come apart | Only the live map. It is read at the places where ends leave or arrive, and that becomes the commit's premises, as for `noOverlap` |
+| Only unseen ends are left | When the writer looked. A version that is older than that settles it. History is asked only if every other line there is newer |
+| A snapped end meets nothing | That an end was there when the writer looked |
+
+The last is the hard one, since a tablet may have looked a month ago, and the map as it is shows nothing at that place.
+
+| Option | Why not |
+| --- | --- |
+| Read the old snapshot | There may be no history. A workspace's first base is released by its first rebase |
+| The client lists the ends that it snapped | Three implementations, in the checkout, the import and the plugin, and none for other clients |
+| A workspace records at each write what its ends meet | A search for each write, and it does nothing for a sync |
+| **A note where the last end leaves a place** | Chosen. A client tells only one time, which it has already |
+
+The note is a pedigree under an id that is made from the place. So it is appended blindly, staged, folded, backed up and archived by code that was there.
+It lies in the shard whose region lock orders its writers.
+
+## Saying that ends part
+
+A member of each write would have had to be stored in a workspace, be carried by binary rows, and name a feature that a deletion has already removed. A header serves every route alike.
+A bare "yes" would also waive a road that is attached between the refusal and the answer. So a token is a hash of the place and of the features that stand there, and `all` waives only the first refusal.
+
+## Which end went where
+
+A feature has no named ends. Those that it loses are paired in order with those that it gains. Pairing by distance fails for a shift that is longer than the road, and pairing by direction fails for the middle piece of a hairpin.
+Letting any gained end do misses a tear between two roads that share both their ends.
+
+A split needs no ties: the shortened road's new end leads back to the junction through added lines. So the check does not depend on how pieces are recognised.
+
+## Wrong guesses
+
+- That a line which returns to a place it had left may always do so. Two roads had moved, and one was then deleted and brought back by "mine": it landed alone at the old place. Now only the very version that the move made may go back.
+- That the live map's notes would do. A workspace splits a road, attaches another at the cut, and gives the split up. That place was never on the map. So a rebase leaves notes in its workspace.
+- That a note folds as a feature's ties do. Those are dropped unless the feature is written, and nothing rehearsed the disk reads for one that has no feature. The simulator found the second in its third seed.
+
+## A real sheet
+
+Eight clients raced moves, attachments, deletions, splits, joins and fixes on 10,509 Finnish roads for ten minutes, by transactions, workspaces and syncs, through 48 kills and pauses of nodes.
+Of 8,735 edits, 6,468 landed, 1,949 clashed and the rule refused 318. None left a junction torn, a road loose or doubled, or a fix halved. Without the rule, 13 junctions were torn within 40 seconds.
+Before that, 1,005 such edits that raced nobody all landed first time.
+
+## Costs
+
+[The guide](../docs/guides/joints.md#costs) has the figures. A fix that changes no end reads nothing. In the first run, fixes of the same roads waited up to 3.4 s for a landing of 100,000.
+Each attempt gave its merged features to the check again, which took them for new and read everything again while the landing held those fixes back. Now an attempt judges only the junctions that have changed, and stages each note once.
