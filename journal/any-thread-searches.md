@@ -1,6 +1,6 @@
 # Any thread searches any replica
 
-[Cells](../docs/internals/storage.md#cells) and [guests](../src/shard/README.md#reads-by-guests-guestguestscc) are built, and are the default.
+[Cells](../docs/internals/storage.md#cells) and [guests](../src/shard/README.md#reads-by-guests-guestguestscc) are built, and are the default on nodes of several threads.
 **Threads are now even. No gain in rate has been shown,** since every figure here is from five cores of a machine at a load of 50 to 130 on 32. An operation cost 300 to 500 µs there, and about 120 on a quiet one.
 
 ## The problem
@@ -40,9 +40,12 @@ Three nodes of one thread, a million features, a closed loop without long edits.
 | The array, half a minute after a start, on an edited map | 21.6 | 20.4 | 4.0 | 2.3 |
 | Made at the 16th search, a minute later | 19.7, and 3.6 for merges | 14.3, and 1.6 for merges | 0.8 | 1.1 |
 
-Searching includes making cells. So a warm map gains up to 6% of a node, and a map that is warming up gains nothing or loses 1%. I had expected the prototype's 7 to 12%.
+Searching includes making cells. By these, a warm map gains up to 6% of a node. I had expected the prototype's 7 to 12%.
 CPU for an operation, in turn, was 197, 189, 187 and 215 µs without and 231, 181, 196 and 220 with the first version, which shows only the noise. The third row's runs cost 152 and 194 just before their profiles, and 322 and 582 during them, while the machine's load rose.
-**That is no proof that one thread is never slower.** The threshold is now 32, since a cell cost nearer 100 µs than the 40 that I had guessed. An aged map was not timed against a fresh one.
+Then both ran at once on one town, for eight runs of 10 s at about 1,500 a second. Without: 425, 411, 478, 458, 459, 346, 499, 460. With: 548, 459, 462, 457, 467, 355, 491, 486.
+
+**So cells alone lost at first, and then gained nothing. They are made only while guests want them,** and a node of one thread has none. The switch is `HotCells::builds_for_the_owner_alone`.
+Its threshold is 32 searches, since a cell cost nearer 100 µs than the 40 that I had guessed. An aged map was not timed against a fresh one.
 
 Followers with few searches paid for every change, and so a cell now goes after 24 changes that nobody has read.
 

@@ -67,7 +67,8 @@ CellSearch HotCells::search(const Store& store, CollectionId collection, const G
   Area* known = area_of(layer);
   static const storage::QuadTree kOneGap;
   CellSearch search(known != nullptr ? known->atlas.tree() : kOneGap, area, at, end);
-  if (search.gaps().empty() || !cache_.has_room_for_cells()) return search;
+  const bool is_wanted = builds_for_the_owner_alone || env_.turn_began() < shared_until_;
+  if (search.gaps().empty() || !is_wanted || !cache_.has_room_for_cells()) return search;
   const auto info = store.layers().find(layer);
   if (info == store.layers().end()) return search;
   const Timestamp since = std::max(info->second.newest, kNever + kPastInACell) - kPastInACell;

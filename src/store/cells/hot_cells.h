@@ -20,6 +20,10 @@ class HotCells {
   storage::CellSearch search(const Store& store, CollectionId collection, const GridBox& area, Timestamp at,
                              Key end);
   SharedCells share();
+  // Whether it makes cells while none are being shared. Profiles of a warm map showed a gain of up to 6%, but
+  // timed runs showed none, and a loss at first (journal/any-thread-searches.md). Turn it on if runs near the
+  // gated rate on a quiet machine show one.
+  bool builds_for_the_owner_alone = false;
 
   // The store tells it of every change, except that clean-up need not reach it.
   void add(const Layer& layer, const Version& version);

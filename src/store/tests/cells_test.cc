@@ -10,7 +10,9 @@ constexpr Layer kRoads{.collection = 1};
 
 class Cells : public testing::Test {
  protected:
-  explicit Cells(uint64_t cache_bytes = 64 << 20) : host_(1, cache_bytes) {}
+  explicit Cells(uint64_t cache_bytes = 64 << 20) : host_(1, cache_bytes) {
+    store_.cells().builds_for_the_owner_alone = true;
+  }
 
   void put(uint64_t tag, const Geometry& geometry, size_t filler = 100) {
     const Bytes feature = *make_feature(geometry, fmt::format(R"({{"a":"{:x>{}}"}})", tag, filler));
@@ -52,6 +54,14 @@ TEST_F(Cells, AreNotMadeForOneSearch) {
   EXPECT_EQ(search({3, 3, 6, 6}, 1), std::nullopt);
   EXPECT_EQ(bytes(), 0);
   EXPECT_EQ(search({3, 3, 6, 6}), 16);
+}
+
+TEST_F(Cells, AreByDefaultMadeOnlyWhileTheyAreShared) {
+  store_.cells().builds_for_the_owner_alone = false;
+  fill(10);
+  EXPECT_EQ(search({3, 3, 6, 6}), std::nullopt);
+  store_.cells().share();
+  EXPECT_EQ(search({3, 3, 6, 6}, 2), 16);
 }
 
 TEST_F(Cells, DoNotGrowWithEdits) {

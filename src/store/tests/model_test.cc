@@ -271,6 +271,7 @@ class Trial {
 
   // Whenever cells answer, they answer as the runs do.
   void check_cells(const Store& store) {
+    store.cells().builds_for_the_owner_alone = true;
     const GridBox area = any_area();
     const Timestamp recent = now_ - std::min<Duration>(kStep * random_.below(700), Duration(raw(now_)));
     const Timestamp at = std::max(random_.chance(0.5) ? now_ : recent, store.cleaned_horizon());
