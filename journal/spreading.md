@@ -92,3 +92,8 @@ What went wrong:
 2. **Villages,** which had 42 hosts. They now have [standing readers](readers.md), but their fixes still go to a few leaders.
 3. **Relief by copies,** which falls on machines that are already short of time.
 4. The Python client learns no loads and sends nothing to followers. Searches without a token still ask for grants shard by shard.
+
+## The third question for 450 machines
+
+**With standing readers, ten peers, hosts that hand over by themselves and a calm planner, is three times the day inside the gates? What do the readers gain when a village becomes the busiest town?**
+Villages get readers only from about 200 hosts, and [120 machines](the-day-on-120.md) showed that the simulator's prices put the cost in the wrong place.
