@@ -8,6 +8,10 @@
 namespace varde {
 namespace {
 
+// Followers, readers and other threads answer beneath an earlier grant for up to this long, fence or no
+// fence.
+constexpr Duration kLifeOfAGrant = 250ms;
+
 // A key each of shards on different sets of nodes, with this node and without, since any may be what is left.
 std::vector<Key> keys_of_unlike_shards(const Context& context) {
   constexpr size_t kMostOfAKind = 32;
@@ -49,10 +53,11 @@ Task<Status> tell_every_shard(const Context& context, Instant deadline) {
                    fenced.error().detail);
   }
   const std::vector<Tombstone>& tombstones = context.catalog.view().tombstones;
+  if (tombstones.empty() || tombstones.back().fenced != kNever) co_return Done{};
+  if (context.catalog.has_other_hosts()) co_await sleep(context.env, kLifeOfAGrant);
   // Whoever wants the name again confirms it, if this fails.
-  if (!tombstones.empty() && tombstones.back().fenced == kNever)
-    std::ignore =
-        co_await context.catalog.confirm_fence(request.definitions.revision, context.clock.now(), deadline);
+  std::ignore =
+      co_await context.catalog.confirm_fence(request.definitions.revision, context.clock.now(), deadline);
   co_return Done{};
 }
 
