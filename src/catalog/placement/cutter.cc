@@ -13,7 +13,8 @@ namespace varde::catalog {
 namespace {
 
 constexpr uint64_t kKeysToTheFinestShard = 16;
-constexpr size_t kSamplesAtOnce = 8;
+// Each wave waits for its slowest host, and standing readers wait for the first round.
+constexpr size_t kFewestSamplesAtOnce = 8, kHostsToASample = 4;
 constexpr Duration kSamplingPause = 20ms, kPatience = 30s;
 constexpr Duration kPauseOfAHost = 1500ms, kPauseOfTheCluster = 20ms;  // Between cuts.
 constexpr double kBusiestToCut = 0.7;
@@ -57,12 +58,13 @@ Task<Status> Cutter::make_a_round() {
   const uint64_t thinning = env_.thinning();
   const uint64_t every =
       std::max(std::bit_ceil(finest / kKeysToTheFinestShard) / thinning, uint64_t{1}) * thinning;
+  const size_t at_once = std::max(kFewestSamplesAtOnce, hosts / kHostsToASample);
   std::vector<Task<Status>> samples;
   for (Piece& piece : *pieces) {
     piece.changed =
         !piece.sample || piece.sample->every != every || differs_much(piece.sample->features, piece.features);
     if (piece.changed) samples.push_back(take_sample(piece, every));
-    if (samples.size() < (&piece == &pieces->back() ? 1 : kSamplesAtOnce)) continue;
+    if (samples.size() < (&piece == &pieces->back() ? 1 : at_once)) continue;
     planned_for_ = 0;
     co_await all(env_, std::exchange(samples, {}));
     co_await sleep(env_, kSamplingPause);
