@@ -39,6 +39,7 @@ One file for each key decision: the problem, the options with their figures, and
 - [Changing formats](formats.md)
 - [Rolling only from the release before](one-old-release.md)
 - [One read, off the loop](one-read-off-the-loop.md)
+- [Retry records in files of their own](retry-records.md)
 
 ## Replication
 
@@ -75,6 +76,11 @@ One file for each key decision: the problem, the options with their figures, and
 - [What each step up in size broke](scale.md)
 - [Where the time goes](where-the-time-goes.md)
 - [Spreading a busy town over the whole cluster](spreading.md)
+- [The day on 120 machines](the-day-on-120.md)
+- [Standing readers](readers.md)
+- [Many hosts share a fault](heirs.md)
+- [Zones that are far apart](far-zones.md)
+- [Copies in the time that is spare](copies.md)
 
 ## Speed
 
@@ -102,6 +108,8 @@ One file for each key decision: the problem, the options with their figures, and
 - [A flood of writes beside the day](floods.md)
 - [Overload under a seed](cpu-model.md)
 - [An overloaded place, and its neighbours on the same host](fair-shares.md)
+- [Links that half work](broken-links.md)
+- [A slow host, and a flooded one](slow-hosts.md)
 
 ## Features and clients
 
@@ -129,6 +137,9 @@ One file for each key decision: the problem, the options with their figures, and
 - [The map page's library](map-library.md)
 - [Listening on the machine's own name](listening-on-a-name.md)
 - [Pieces: a split never loses a colleague's fix](pieces.md)
+- [Joints: a network stays whole under racing edits](joints.md)
+- [Defaults and generated fields](filled-fields.md)
+- [References](references.md)
 - [The QGIS plugin](qgis-plugin.md)
 
 ## Paying by the host, and by the operation

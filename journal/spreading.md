@@ -88,6 +88,8 @@ What went wrong:
 
 ## What stands in the way
 
+This was written before [the day on 120 machines](the-day-on-120.md), which corrects the first item.
+
 1. **Packets.** A host exchanges about 1,200 to 1,800 a second with peers, at least as many as the floor does with its clients, and the finer layout adds to them. Readers that hold a run of adjoining shards would spread a town *and* answer across its borders, which finer cuts cannot. Try them with 32 shards to a place before cutting finer still.
 2. **Villages,** which had 42 hosts. They now have [standing readers](readers.md), but their fixes still go to a few leaders.
 3. **Relief by copies,** which falls on machines that are already short of time.
@@ -97,3 +99,6 @@ What went wrong:
 
 **With standing readers, ten peers, hosts that hand over by themselves and a calm planner, is three times the day inside the gates? What do the readers gain when a village becomes the busiest town?**
 Villages get readers only from about 200 hosts, and [120 machines](the-day-on-120.md) showed that the simulator's prices put the cost in the wrong place.
+
+**With cities it nearly is, and with a village it is far from it** ([the table](where-the-time-goes.md#three-days-on-450-with-readers-and-ten-peers)). Readers spread a village's searches, but its fixes stay on a few leaders, and their overload reaches every machine.
+A village's fixes need only those few hosts, so the next trial belongs on one machine: 4,300 fixes a second on 40,000 features, with slowed nodes. It should also show why shards split and move under that load, and whether that helps.

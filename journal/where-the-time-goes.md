@@ -173,3 +173,40 @@ Every floor's generators were over 5 ms late, so **none of these passes or misse
 
 An earlier floor took 520 µs, so Varde is at **1.7 to 2.1 times the limit.** In the first run the median machine was computing for 19% of the time, sending for 42, on disk for 2 and idle for 27.
 **The last were slower machines.** The hosts of the slowest tenth took 21 to 30% of their time, and they had fewer requests than the median. [the-day-on-120.md](the-day-on-120.md) has the rest.
+
+## Three days on 450, with readers and ten peers
+
+`25d791c3` on 450 one-core machines with 48 six-core generators, 200 million lean features. One run of each, in this order. The last two left out the eight generators whose hosts had taken most.
+The villages' seed was picked for being hard: its busiest towns are the 392nd and then the 670th largest of 1,000. About one ranking in twenty is as hard as the second. The visit cost 261 core-hours.
+
+| | Villages, no readers yet | Cities | Floor | Villages, with 27,823 readers |
+| --- | --: | --: | --: | --: |
+| Seconds | 70 | 60 | 15 | 60 |
+| Search p50; p99, ms | 45; 58,720 | 3.7; **3,604** | 2.8; 69 | 20; **36,176** |
+| ... p99 of the best generator; about the median; the worst | 54,002; 59,245; 61,866 | 34; 40; 13,631 | 20; 24; 143 | 32,506; 36,700; 39,846 |
+| Fix p50; p99, ms | 125; 59,769 | 20; 4,719 | 5.6; 128 | 76; 43,516 |
+| Generators were late at p99 by, ms | 10,093 | 1,458 | 3.8 | 9,437 |
+| Operations failed | 2,075,619 | 0 | 0 | 235,566 |
+| Requests sent again, % of operations | 17 | 0.17 | 0 | 12 |
+| Fixes that met a conflict | 191,510 | 1,527 | | 181,453 |
+| **Wrong answers,** of those checked | **35** of 61,992 | **7** of 54,799 | | **173** of 47,885 |
+| Computing, % of the median machine | 16 | 15 | | 18 |
+| Sending | 45 | 39 | | 49 |
+| Disk | 1 | 2 | | 1 |
+| Taken by its host: the median; 90% | 12; 22 | 4; 15 | 3; 21 | 15; 22 |
+| Idle, waiting for requests | 26 | 39 | | 17 |
+| Machine time for an operation, µs | 1,590 | 1,197 | 588, **the limit** | 1,504 |
+| Mean search at its node, ms: the median machine; 90%; the last | 84; 812; 3,882 | 1.3; 2.5; 15 | | 70; 394; 2,506 |
+| Mean write, likewise | 140; 790; 6,256 | 14; 19; 37 | | 137; 540; 1,884 |
+| The most asked machine over the mean | 2.0 to 9.3 | 1.9 to 2.6 | | 1.8 to 3.4 |
+| Machines saturated, in every fifth second | 43 to 111 | 0 to 2 | | 6 to 182 |
+
+The map loaded in 46 s. Half of the machines were done after 44 s, and 90% after 46. A first floor, from all generators, had a p99 of 307 ms and late generators.
+
+- **Under cities the cluster had room,** at 2.0 times the limit, and 0.6% of the median node's searches took over 25 ms. One starved generator decided the pooled p99, and most resends were connections that timed out. That run was not repeated without it.
+- **The last were slower machines** there: the hosts of the slowest tenth took 17% of their time, against 4.
+- **A village overloads the whole cluster, with readers too.** Under the larger one they cut the saturated machines from 43-86 to 6-39. Under the smaller one the median machine itself rose to 93%, and we have not found what it was doing.
+  Readers take no fixes, and each of that village's 14 or so leaders gets 300 a second, on features that others are changing. The map also gained 384 shards meanwhile, and some had six voters and no leader.
+- **The wrong answers.** We read 14 of the 215, and the histories of nine. In those nine a long edit had put a colleague's field back, after two reshaped roads were taken for an exchange of ground. One of the others lacked a landed shape.
+  The records were too large to fetch, so the rest are unexamined.
+- **Readers came about six minutes after the load,** since the cutter sampled eight shards at a time. It now samples one for each four hosts.

@@ -300,7 +300,8 @@ class Transcript : public testing::Test, protected TestHost {
 
   Rpc rpc_{env, host_id(1, 0)};
   Router router_{rpc_};
-  StandingGrants standing_grants_{rpc_, router_, [](GroupId) { return nullptr; }};
+  StandingGrants standing_grants_{rpc_, router_, [](GroupId) { return nullptr; },
+                                  [](const CoverRequest&) { return kNever; }};
   TxnResolver resolver_{env, router_};
   Compiler compiler_{env};
   NiceCatalog catalog_;
