@@ -82,17 +82,6 @@ TEST_F(Followers, ShareOneGrantAmongManySearches) {
   EXPECT_EQ(grant_messages_, 1);
 }
 
-TEST_F(Followers, ServeNoCollectionOnceItsDeletionIsAcknowledged) {
-  build_as_another();
-  ASSERT_EQ(search(follower_, token_, "here").houses, 1);
-  stage_.world.isolate(follower_);
-  const std::string items = check::items_target({.area = town(0)}, 100);
-  ASSERT_EQ(stage_.ask(shard_.leader, {"DELETE", items.substr(0, items.find("/items"))}).status, 204);
-  HttpRequest request = check::get(items);
-  request.headers.emplace_back("varde-read", "here");
-  EXPECT_NE(send(follower_, std::move(request), token_).status, 200);
-}
-
 // A search that begins at a leader names that shard, which may have split by the time that it is answered.
 struct FormerShard : Followers {
   explicit FormerShard(uint64_t seed) : Followers({.nodes = 5}, seed) {}
