@@ -24,6 +24,12 @@ A landing could have cascaded over signs that came after the workspace's deletio
 A join deletes a feature, so a plain cascade would delete the signs of a road that is still there, and `refuse` would forbid every join. References therefore follow the ground, whatever `onDelete` says.
 Among several heirs they take the largest. The nearest would suit signs, but a referrer need have no geometry or the same coordinate system. For the same reason nothing moves when the split feature keeps its id, which also spares each split a search.
 
+An independent tester (a model) found two ways in which signs ended on a stub. Pieces that all copied a deleted road's UUID left it to the first, so the key had merely changed hands.
+Moving the signs to the largest would have overruled somebody who gives the UUID to one piece on purpose. So the largest of those that ask gets the UUID, and no sign is written.
+And a workspace's ties go back to its base, so a piece that was cut off earlier counted as an heir when the rest was deleted. An heir of a feature that the workspace has reshaped must now lie on its last shape, or state its sources.
+
+A default that a workspace's piece has got is still contested with a colleague's value. The workspace does not record who wrote it, and to let every value that equals the default yield would drop typed ones in silence.
+
 ## Measured
 
 The manual has the times. The nodes' processor time for a fix of a field was 2.0-2.7 ms without rules and 2.9-3.1 with all of them, for an insert 1.7-2.9 and 3.8-7.2, and for a deletion 1.9-2.2 and 6.6-8.4.

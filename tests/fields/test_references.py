@@ -92,6 +92,44 @@ def test_they_follow_the_largest_piece_even_if_deletions_are_refused(cluster):
     assert signs.roads() == [track.at(3)["id"]]
 
 
+@pytest.mark.parametrize("kind", ["LineString", "Polygon"])
+@pytest.mark.parametrize("way", [Direct, InWorkspace])
+def test_the_largest_of_the_pieces_that_copy_a_uuid_gets_it_and_the_signs(cluster, way, kind):
+    track = Track(cluster, kind, schema=SCHEMA)
+    signs = Signs(track.live, track.name, "cascade", "uuid")
+    whole, me = track.at(0), way(track)
+    signs.put_up(whole)
+    pieces = [track.new(stretch, **whole["properties"]) for stretch in [(0, 1), (1, 6), (6, 8)]]
+    me.write(delete(track.name, whole["id"]), *pieces)
+    assert way is Direct or not me.land()
+    assert signs.roads() == [signs.name_of(track.at(1))] == [signs.name_of(whole)]
+
+
+@pytest.mark.parametrize("kind", ["LineString", "Polygon"])
+@pytest.mark.parametrize("way", [Direct, InWorkspace, RequestByRequest])
+@pytest.mark.parametrize("rejoins", [False, True])
+def test_a_piece_that_was_cut_off_is_no_heir_of_the_rest(cluster, way, kind, rejoins):
+    track = Track(cluster, kind)
+    signs = Signs(track.live, track.name, "cascade")
+    signs.put_up(track.at(0))
+    me = way(track)
+    me.split(7)
+    if rejoins:
+        me.join(7, 0)
+    else:
+        me.remove(0)
+    assert way is Direct or not me.land()
+    assert signs.roads() == ([track.at(0)["id"]] if rejoins else [])
+
+
+def test_a_refusal_names_no_hidden_target(make_cluster):
+    staff = Staff(make_cluster(nodes=1, tls=True))
+    signs = Signs(staff.root, staff.root.collection(id="secret")).name
+    painter = staff.hire("painter", grants=[{"role": "editor", "collections": [signs]}])
+    refusal = str(painter.commit(insert(signs, point(0, 0, road="none")), status=422))
+    assert "names no feature" in refusal and "secret" not in refusal
+
+
 def test_a_cascade_goes_on_and_is_reverted_whole(live):
     roads = live.collection(historySeconds=600)
     references = {

@@ -4,6 +4,8 @@
 
 #include "base/rules.h"
 #include "coordinator/rules/key_search.h"
+#include "map/geo/measures.h"
+#include "map/pieces/ground.h"
 #include "shard/protocol/overlay.h"
 
 namespace varde {
@@ -61,6 +63,16 @@ Task<Result<Bytes>> fill_without_stalling(Env& env, SharedFiller filler, const L
                  filled.size(), kMaxFeatureBytes);
 }
 
+Task<PieceSize> size_without_stalling(Env& env, Bytes feature) {
+  const Duration cost = per_kilobyte(5us, feature.size());
+  if (!is_too_long(env, cost)) charge(cost);
+  auto measure = [feature = std::move(feature)] {
+    const Geometry geometry = Feature(feature).geometry();
+    return PieceSize(area_of(geometry, /*of_degrees=*/false), length_of(geometry, /*of_degrees=*/false));
+  };
+  co_return co_await run_whole(env, cost, std::move(measure));
+}
+
 void UuidClaims::claim(const FeatureKey& key, Feature sent, const rules::Filler& filler) {
   constexpr size_t kBytesPerClaim = 400;
   for (const Filling& one : filler.fillings()) {
@@ -68,8 +80,11 @@ void UuidClaims::claim(const FeatureKey& key, Feature sent, const rules::Filler&
     charge(400ns + per_kilobyte(500ns, sent.properties().size()));
     const BytesView uuid = rules::uuid_in(sent, one.field);
     if (uuid.empty()) continue;
-    claimants_[{key.collection, one.field}].emplace(uuid, key.id);
+    Claim& claim = claimants_[{key.collection, one.field}].emplace(uuid, Claim{key.id}).first->second;
     bytes_ += kBytesPerClaim;
+    if (!has_ground(sent)) continue;
+    charge(per_kilobyte(200ns, sent.bytes().size()));
+    bytes_ += claim.pieces.emplace_back(key.id, with_properties(sent, "null")).second.size();
   }
 }
 
@@ -87,11 +102,25 @@ Task<Status> UuidClaims::find_holders(Reader& reader, View view,
     const auto found = [&](Feature holder) {
       charge(400ns);
       const auto claim = claimants.find(rules::uuid_in(holder, field));
-      if (claim != claimants.end() && !is_deleted({collection, holder.id()})) claim->second = holder.id();
+      if (claim == claimants.end()) return true;
+      claim->second.is_left = is_deleted({collection, holder.id()});
+      if (!claim->second.is_left) claim->second.owner = holder.id();
       return true;
     };
     KeySearch search(reader, present_of(view), collection, {field});
     CO_TRY(co_await search.run(uuids, found));
+    for (Claim& claim : std::views::values(claimants)) {
+      if (meter.spent()) co_await meter.refill();
+      charge(50ns);
+      auto pieces = std::exchange(claim.pieces, {});
+      if (!claim.is_left || pieces.size() < 2) continue;
+      PieceSize most{-1, -1};
+      for (auto& [id, shape] : pieces) {
+        if (meter.spent()) co_await meter.refill();
+        const PieceSize size = co_await size_without_stalling(reader.env(), std::move(shape));
+        if (size > most) std::tie(most, claim.owner) = std::pair(size, id);
+      }
+    }
   }
   co_return Done{};
 }
@@ -101,7 +130,7 @@ std::set<std::string> UuidClaims::taken_in(const FeatureKey& key, Feature sent) 
   for (const auto& [place, claimants] : claimants_) {
     if (place.first != key.collection || !enforced("pieces-get-uuids")) continue;
     const auto claim = claimants.find(rules::uuid_in(sent, place.second));
-    if (claim != claimants.end() && claim->second != key.id) fields.insert(place.second);
+    if (claim != claimants.end() && claim->second.owner != key.id) fields.insert(place.second);
   }
   return fields;
 }

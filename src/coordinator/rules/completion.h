@@ -20,8 +20,13 @@ bool is_filled(Feature edit, const rules::Filler& filler);  // By such a note.
 Task<Result<Bytes>> fill_without_stalling(Env& env, SharedFiller filler, const Lookup& was, Bytes after,
                                           rules::Filler::Occasion occasion);
 
+// Its area and its length, by which the largest of several pieces is chosen.
+using PieceSize = std::pair<double, double>;
+Task<PieceSize> size_without_stalling(Env& env, Bytes feature);
+
 // The UUIDs that new features are sent with. A GIS copies a feature's fields to its pieces, so a UUID stays
-// with the feature that has it, or else goes to the first that asks for it. The unique key checks the result.
+// with the feature that has it. That of a deleted one goes to the largest that asks for it, and any other to
+// the first. The unique key checks the result.
 class UuidClaims {
  public:
   // In the order of the writes.
@@ -34,7 +39,13 @@ class UuidClaims {
   [[nodiscard]] std::set<std::string> taken_in(const FeatureKey& key, Feature sent) const;
 
  private:
-  std::map<std::pair<CollectionId, std::string>, std::map<Bytes, FeatureId, std::less<>>> claimants_;
+  struct Claim {
+    FeatureId owner;
+    std::vector<std::pair<FeatureId, Bytes>> pieces;  // The lines and polygons that ask for it.
+    bool is_left = false;                             // By a deleted feature.
+  };
+
+  std::map<std::pair<CollectionId, std::string>, std::map<Bytes, Claim, std::less<>>> claimants_;
   size_t bytes_ = 0;
 };
 

@@ -3,8 +3,8 @@
 #include <ranges>
 
 #include "base/rules.h"
+#include "coordinator/rules/completion.h"
 #include "map/feature/json.h"
-#include "map/geo/measures.h"
 
 namespace varde {
 namespace {
@@ -24,6 +24,15 @@ auto in_collection(Map& by_key, CollectionId collection) {
 Bytes value_for(const Referral& referral, const Referable& heir, const Referable& referrer) {
   const bool was_text = json::find(referrer.properties, json::quote(referral.field)).starts_with('"');
   return referral.key.empty() && !was_text ? heir.id : heir.own_name(referral);
+}
+
+Task<bool> lies_on_former(Env& env, Bytes heir, SharedReshaping deletion) {
+  const Duration cost = per_kilobyte(300us, heir.size() + deletion->before->size());
+  if (!is_too_long(env, cost)) charge(cost);
+  auto compare = [heir = std::move(heir), deletion = std::move(deletion)] {
+    return share_ground(Feature(heir), Feature(*deletion->before));
+  };
+  co_return co_await run_whole(env, cost, std::move(compare));
 }
 
 }  // namespace
@@ -60,13 +69,17 @@ bool Consequences::hold_for(const FeatureKey& key, const Lookup& was) const {
 }
 
 Task<Result<std::optional<Referable>>> Consequences::largest_of(Reader& reader, View view, const Cuts& cuts,
-                                                                CollectionId collection,
+                                                                const FeatureKey& deleted,
                                                                 const std::set<FeatureId>& heirs) {
   std::optional<Referable> largest;
-  std::pair<double, double> most{-1, -1};
-  const Cuts::MovedById& moved = cuts.moved().at(collection);
+  PieceSize most{-1, -1};
+  const Cuts::MovedById& moved = cuts.moved().at(deleted.collection);
+  const Cuts::Moved& last = moved.at(deleted.id);
+  // What a workspace has cut from it before is no heir of the rest.
+  const bool was_reshaped =
+      moves_ground(std::optional<Feature>(last.in_base()), std::optional<Feature>(last.change->before));
   for (const FeatureId id : heirs) {
-    const FeatureKey key{collection, id};
+    const FeatureKey key{deleted.collection, id};
     std::optional<Bytes> shape;
     if (const auto written = moved.find(id); written != moved.end()) {
       shape = written->second.change->after;
@@ -78,13 +91,11 @@ Task<Result<std::optional<Referable>>> Consequences::largest_of(Reader& reader, 
     std::optional<Referable> names =
         known != known_.end() ? known->second.after : names_in(key, std::optional<Feature>(shape));
     if (!shape || !names) continue;
-    const Duration cost = per_kilobyte(5us, shape->size());
-    if (!is_too_long(context_.env, cost)) charge(cost);
-    auto measure = [shape = *std::move(shape)] {
-      const Geometry geometry = Feature(shape).geometry();
-      return std::pair(area_of(geometry, /*of_degrees=*/false), length_of(geometry, /*of_degrees=*/false));
-    };
-    const std::pair size = co_await run_whole(context_.env, cost, std::move(measure));
+    if (was_reshaped && !cuts.is_stated(key)) {
+      const bool takes_the_rest = co_await lies_on_former(context_.env, *shape, last.change);
+      if (!takes_the_rest) continue;
+    }
+    const PieceSize size = co_await size_without_stalling(context_.env, *std::move(shape));
     if (size > most) std::tie(most, largest) = std::pair(size, std::move(names));
   }
   co_return largest;
@@ -174,7 +185,7 @@ Task<Status> Consequences::work_out(View view, const Cuts& cuts, const Heirs& he
     deleted.push_back(key);
     const auto own = heirs.find(key);
     if (own == heirs.end() || !enforced("references-follow-ground")) continue;
-    if (auto heir = CO_TRY(co_await largest_of(reader, view, cuts, key.collection, own->second)))
+    if (auto heir = CO_TRY(co_await largest_of(reader, view, cuts, key, own->second)))
       heirs_.emplace(key, *std::move(heir));
   }
   while (!deleted.empty()) {

@@ -44,7 +44,7 @@ class Consequences {
   [[nodiscard]] std::optional<Referable> names_in(const FeatureKey& key,
                                                   std::optional<Feature> feature) const;
   Task<Result<std::optional<Referable>>> largest_of(Reader& reader, View view, const Cuts& cuts,
-                                                    CollectionId collection,
+                                                    const FeatureKey& deleted,
                                                     const std::set<FeatureId>& heirs);
   Task<Status> fetch_referrers(Reader& reader, View view, const Referral& referral,
                                const std::map<Bytes, Fate>& fates);

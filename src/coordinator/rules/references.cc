@@ -197,16 +197,16 @@ Task<Status> References::check(Reader& reader, const Changes& changes, Timestamp
   };
 
   CO_TRY(co_await find_targets(reader, referral, at, missing));
-  const Collection* target = context_.catalog.view().collection_with(referral.to);
-  const std::string target_name = target != nullptr ? target->name : "";
   for (const auto& [name, claimant] : std::views::values(changes.claims)) {
     if (meter.spent()) co_await meter.refill();
     charge(200ns);
     if (name && lost.contains(*name)) {
       report(left_by(claimant, *name));
     } else if (!name || missing.contains(*name)) {
+      // The writer may not be allowed to know that collection's name.
       report(orphan(referral, claimant,
-                    fmt::format("{} names no feature of '{}'", name ? shown(*name) : "value", target_name)));
+                    fmt::format("{} names no feature of the collection that it refers to",
+                                name ? shown(*name) : "value")));
     }
   }
 
