@@ -55,6 +55,8 @@ struct Intent {
   bool overrules = false;  // It was answered "mine".
   std::string way;
   bool undoes_a_fix = false;  // It may undo it too where a join has spread it.
+  Stretches base;             // Of a workspace.
+  int rebases = 0;
 };
 
 struct Landed {
@@ -66,6 +68,44 @@ bool spreads(const Intent& intent, uint64_t was, uint64_t is, size_t field) {
   return std::ranges::any_of(std::views::iota(0, kCells), [&](int cell) {
     return intent.seen[cell][field] == was && intent.wanted[cell][field] == is;
   });
+}
+
+// The value that "mine" must leave a feature: a colleague's, in a field that the editor left alone on it.
+std::optional<uint64_t> colleagues_value(const Landed& landed, const std::string& id, size_t field) {
+  const Intent& intent = landed.intent;
+  const Stretches& before = landed.before->stretches;
+  if (!intent.overrules || !intent.base.contains(id) || !before.contains(id)) return std::nullopt;
+  const uint64_t value = before.at(id).values[field];
+  const auto rivals = [&](const Intent::Change& one) {
+    if (!one.after) return one.id == id;
+    const Stretch& origin = one.before ? *one.before : *intent.changes[0].before;
+    return origin.values[field] != one.after->values[field] && (one.id == id || !before.contains(one.id));
+  };
+  if (value == intent.base.at(id).values[field] || std::ranges::any_of(intent.changes, rivals))
+    return std::nullopt;
+  return value;
+}
+
+bool keeps_colleagues_value(const Landed& landed, int cell, size_t field) {
+  return std::ranges::any_of(landed.after->stretches, [&](const auto& entry) {
+    const auto& [id, one] = entry;
+    return one.track == landed.intent.track && one.from <= cell && cell < one.to &&
+           colleagues_value(landed, id, field) == one.values[field];
+  });
+}
+
+// After further rebases the editor's base is no longer known.
+std::optional<std::string> feature_with_undone_fix(const Landed& landed) {
+  if (landed.intent.rebases != 1) return std::nullopt;
+  for (const auto& [id, one] : landed.after->stretches) {
+    for (size_t field = 0; field < 2 && one.track == landed.intent.track; ++field) {
+      const std::optional<uint64_t> value = colleagues_value(landed, id, field);
+      if (!value || *value == one.values[field]) continue;
+      const Stretch& theirs = landed.before->stretches.at(id);
+      if (theirs.from < one.to && one.from < theirs.to) return id;
+    }
+  }
+  return std::nullopt;
 }
 
 class Network final : public SideShow {
@@ -343,6 +383,7 @@ class Network final : public SideShow {
                                fmt::format(R"({{"upTo":"{}","others":"{}"}})", reply.document.up_to, answer)),
                           {200, 409, 410});
       if (rebased.status != 200) break;
+      ++intent.rebases;
       intent.only_splits &= answer == "merge";
       intent.overrules |= answer == "mine";
       has_given_up |= answer == "theirs";
@@ -360,6 +401,7 @@ class Network final : public SideShow {
       co_return;
     }
     Intent intent = draw(user, *seen, "a workspace");
+    intent.base = seen->stretches;
     const bool in_one = random.chance(0.5), states = in_one && random.chance(0.5);
     std::vector<std::string> writes;
     writes.reserve(intent.changes.size());
@@ -445,6 +487,10 @@ class Network final : public SideShow {
     for (const auto& [at, landed] : landed_) {
       if (!landed.before || !landed.after || landed_.count(at) > 1) continue;
       const Intent& intent = landed.intent;
+      if (const std::optional<std::string> id = feature_with_undone_fix(landed)) {
+        return {{"pieces", fmt::format(R"(at {}, "mine" undid a colleague's change of {}{})", describe(at),
+                                       *id, story_of(intent.track, at))}};
+      }
       const Row before = landed.before->row(intent.track), after = landed.after->row(intent.track);
       for (int cell = 0; cell < kCells; ++cell) {
         for (size_t field = 0; field < 2; ++field) {
@@ -456,6 +502,7 @@ class Network final : public SideShow {
                                                  : intent.overrules || is == was;
           // What a revert finds undone already it leaves out, and others may then change it again.
           if (intent.changes.empty() && wanted != seen && was != seen && is == was) continue;
+          if (keeps_colleagues_value(landed, cell, field)) continue;
           if (is_right || (intent.undoes_a_fix && is == wanted && spreads(intent, was, is, field))) continue;
           return {
               {"pieces",

@@ -1,7 +1,7 @@
 """A split, a join or a fix meets a colleague's, by every way in."""
 
 import pytest
-from service import delete
+from service import delete, feature, update
 from tablet import client
 
 from pieces.test_ways import (
@@ -259,6 +259,39 @@ def test_a_fix_is_not_lost_on_ground_that_passes_to_a_neighbour(track, way, tmp_
 
 @answering_ways
 @pytest.mark.parametrize("keep", ["mine", "theirs"])
+@pytest.mark.parametrize("fixed", [[0], [8], [0, 8]], ids=str)
+def test_no_answer_undoes_their_fix_of_a_road_that_i_only_reshaped(track, them, way, tmp_path, fixed, keep):
+    track.live.commit(track.new((8, 24), speed=50, name="Main"))
+    me = way(track, tmp_path)
+    me.split(1)
+    me.join(8, 1)
+    for start in fixed:
+        them.fix(start, speed=30 + start)
+    assert me.land() == ["/properties/speed"] and not me.land(keep)
+    border = 1 if keep == "mine" else 8
+    assert track.state() == [(0, border, 30 if 0 in fixed else 50), (border, 24, 38 if 8 in fixed else 50)]
+
+
+@every_way
+def test_my_fix_does_not_undo_theirs_of_a_neighbour_that_took_ground(track, them, way, tmp_path):
+    track.live.commit(track.new((8, 24), speed=50, name="Main"))
+    me = way(track, tmp_path)
+    me.fix(speed=30)
+    them.write(them.reshaping(track.at(0), (0, 6)), them.reshaping(track.at(8), (6, 24), speed=70))
+    assert me.land() == ["/properties/speed"] and not me.land("mine")
+    assert track.state() == [(0, 6, 30), (6, 24, 70)]
+
+
+def test_the_revert_of_a_split_keeps_a_later_fix_of_the_road_itself(track, them):
+    commit = them.split(3)
+    them.fix(speed=30)
+    edit = undoing(track, commit)
+    assert edit.land() == ["/properties/speed"] and not edit.land("mine")
+    assert track.state() == [(0, 8, 30)]
+
+
+@answering_ways
+@pytest.mark.parametrize("keep", ["mine", "theirs"])
 def test_ground_that_passes_to_a_neighbour_is_never_doubled(track, way, tmp_path, keep):
     track.live.commit(track.new((8, 9), speed=50, name="Main"))
     me = way(track, tmp_path)
@@ -333,3 +366,20 @@ def test_a_revert_does_not_bring_back_a_road_that_has_returned_and_been_cut_up_a
     edit = undoing(track, commit)
     assert not edit.land() or not edit.land("mine")
     assert track.state() == [(0, 8, 50)]
+
+
+def test_neighbours_that_are_redrawn_with_their_junction_exchange_no_ground(live):
+    def road(*vertices):
+        return {"type": "LineString", "coordinates": [[9.5 + x / 1e5, 47 + y / 1e5] for x, y in vertices]}
+
+    roads = live.collection()
+    old = [road((0, 0), (100, 0)), road((100, 0), (200, 0)), road((50, 1), (150, -1))]
+    # The junction leaves both old lines, and the third road now has a vertex on one of them.
+    new = [road((0, 0), (110, 2)), road((110, 2), (200, 0)), road((50, 3), (120, 0), (150, -2))]
+    ids = live.add(roads, *(feature(shape, speed=50) for shape in old))
+    edit = live.workspace(track={"fields": []})
+    for id, shape in zip(ids, new, strict=True):
+        edit.commit(update(roads, id) | {"patch": {"geometry": shape}})
+    live.commit(*(update(roads, id, speed=60 + place) for place, id in enumerate(ids)))
+    edit.post("/commit")
+    assert [live.item(roads, id)["properties"]["speed"] for id in ids] == [60, 61, 62]

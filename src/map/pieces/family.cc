@@ -60,6 +60,7 @@ class Merger {
         if (are_twins) contest_rival_joins(under, i);
         if (result_.keeps_my_shapes && under != i) result_.sources[i].insert(family_[under].id);
       }
+      keep_own_changes(i, (*pairs)[i]);
       std::ranges::sort(merged.contested);
       merged.contested.erase(std::ranges::unique(merged.contested).begin(), merged.contested.end());
     }
@@ -199,6 +200,37 @@ class Merger {
       chosen.properties.insert(name);
     }
     merged.feature = lay_over(Feature(*merged.feature), mine, chosen);
+  }
+
+  // A field that they have changed on a feature which both sides keep merges as if that were in no family.
+  void keep_own_changes(size_t piece, const std::set<size_t>& all) {
+    const Relative& one = family_[piece];
+    Merged& merged = result_.members[piece];
+    if (!one.base || !one.mine || !one.theirs) return;
+    // Of rival splits, each may have left its id to another part.
+    if (!all.contains(piece) && theirs_.heirs[piece].size() > 1) return;
+    spend(2us + per_kilobyte(30us, one.base->size() + one.mine->size() + one.theirs->size()));
+    const Bytes alone = *merge_changes(one.base, one.mine, one.theirs).feature;
+    const Feature base(*one.base), theirs(*one.theirs);
+    FieldSet kept;
+    for (const std::string& name : changed_fields(Feature(*merged.feature), Feature(alone)).properties) {
+      // My change of a feature that they no longer have can land only on what has taken its place.
+      const auto has_no_other_place = [&](size_t under) {
+        spend(1us);
+        return !result_.keeps_my_shapes && !family_[under].theirs &&
+               !same_field(Feature(base_of(under)), Feature(*family_[under].mine), name);
+      };
+      spend(2us);
+      if (same_field(base, theirs, name) || same_field(Feature(*merged.feature), Feature(alone), name) ||
+          std::ranges::any_of(all, has_no_other_place))
+        continue;
+      // Without its base, any value may be a change of theirs. That is no reason for a further clash.
+      const std::string place = pointer_to_property(name);
+      if (one.is_unseen && std::ranges::count(merged.contested, place) == 0) continue;
+      merged.contested.push_back(place);
+      kept.properties.insert(name);
+    }
+    merged.feature = lay_over(Feature(*merged.feature), Feature(alone), kept);
   }
 
   const Family& family_;
