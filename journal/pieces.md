@@ -73,3 +73,27 @@ So an edit keeps the time of the map on which it was begun. If its source turns 
 The neighbour's earlier shape is read from history, just before the join. Subtracting geometry would always work, but gives a shape that nobody drew. Without history `"mine"` is refused.
 
 A revert also leaves out what looks as it did before, unless it has since been tied to other features. That missed pieces which had gone back into their road, after which the road was cut up anew and deleted: it came back over the new pieces. The simulator found it, and the look now goes one step further.
+
+
+## "mine" undid a fix of the feature itself
+
+`varde bench`'s oracle found roads whose `survey` had gone back to the base's value, after long edits that only reshaped them. There were two causes.
+
+- "A value that was given to only a part cannot stand for all" was also applied to the feature's own value, so `"mine"` put back what the editor had never touched. Now a field that they changed on a feature which both keep merges as if there were no family.
+  The price: that value then covers the ground which the feature has taken. It is contested, so the editor has seen it. The checker had allowed `"mine"` anything on cells that the editor left alone, and so missed this.
+- The first guess was that the rule of ties is too loose. But generated roads overlap the next block's on one axis, and their sway is clamped to the same bounds, so a redrawn one can run exactly along a neighbour's old course. That is ground passing, and the rule stays. A redrawn road now runs to one side, by its block's parity.
+
+Three nodes, 200,000 features, `--hot-city`, 25 s, about 10,000 answers checked in each run:
+
+| Wrong answers | One edit at a time, all contested | Ten at a time, 70% contested |
+| --- | --: | --: |
+| Before | 93 | 47, and 1 needless refusal |
+| The merge mended | 0 | 38 |
+| The generator changed too | 0 | 0 and 0 |
+
+Those that were printed of the 38 had an older shape under a newer `shape` field. That fits two long edits with rival shapes in one family, where `"mine"` divides the ground as one has it. The oracle knows no families.
+
+## Defaults
+
+An independent tester (a model) found two faults. A default counted as a value in common, so a house became a piece of a wood. And a sync inserts a piece after merging it, so a field that a colleague had cleared got its default.
+A flag on the write would have changed a format. Instead defaults now belong to the write that adds a feature, and the sync follows its insert with an update.

@@ -254,3 +254,29 @@ def test_they_are_added_to_a_collection_in_use(cluster, live, tmp_path):
     early.post("/commit")
     landed = values(live, name, rounded)
     assert landed == {"metres": 111319.491, "uuid": UUID, "speed": 30, "edited": landed["edited"]}
+
+
+@pytest.mark.parametrize("way", [InWorkspace, InCheckout, InExport, InAtomicImport])
+@pytest.mark.parametrize("ids", ["server", "client"])
+def test_a_field_that_a_colleague_has_cleared_gets_no_default_in_my_piece(cluster, tmp_path, way, ids):
+    track = Track(cluster, ids=ids, schema={"properties": {"speed": {"default": 80}}})
+    me = way(track, tmp_path)
+    me.split(3)
+    Direct(track).fix(speed=None)
+    assert not me.land()
+    assert track.state() == [(0, 3, None), (3, 8, None)]
+
+
+def test_a_default_is_no_value_that_a_house_has_in_common_with_a_wood(live):
+    def square(low, high):
+        ring = [[low, low], [high, low], [high, high], [low, high], [low, low]]
+        return {"type": "Polygon", "coordinates": [ring]}
+
+    land = live.collection(schema={"properties": {"status": {"default": 1}}})
+    [wood] = live.add(land, feature(square(0, 0.01), kind="wood"))
+    edit = live.workspace(track={"fields": []})
+    [house] = edit.commit(insert(land, feature(square(0.004, 0.005), kind="house")))["ids"]
+    edit.commit(update(land, wood) | {"patch": {"geometry": square(0, 0.003)}})
+    live.commit(update(land, wood, trees="pine"))
+    edit.post("/commit")
+    assert values(live, land, house) == {"kind": "house", "status": 1}

@@ -90,8 +90,11 @@ class Families {
       const Relative& one = relatives[place->first.id] = relative_at(place->second);
       // Without the old shape, the map's is the nearest to it.
       const std::optional<Bytes>& before = edit.whole || !one.base || !one.theirs ? one.base : one.theirs;
+      const auto bare = [&](const std::optional<Bytes>& side) {
+        return side ? std::optional(edit.filler->without_filled(Feature(*side))) : std::nullopt;
+      };
       if (moves_ground(std::optional<Feature>(before), std::optional<Feature>(one.mine)))
-        reshapings.push_back(std::make_shared<const Reshaping>(one.id, before, one.mine));
+        reshapings.push_back(std::make_shared<const Reshaping>(one.id, bare(before), bare(one.mine)));
     }
     for (const auto& [source, heir] : co_await recognise(call_.env, std::move(reshapings)))
       relatives.at(heir).my_sources.insert(source);

@@ -13,6 +13,7 @@
 #include "api/write/edit.h"
 #include "api/write/keys.h"
 #include "coordinator/commit/writes.h"
+#include "map/feature/json.h"
 
 namespace varde::api {
 namespace {
@@ -33,6 +34,27 @@ Stated write_of(const Step& step) {
     write.if_match.emplace({*step.version});
   }
   return write;
+}
+
+// A new piece would get the defaults of the fields that the merge has cleared, unless an update follows.
+std::optional<Stated> clearing_of(const Step& step) {
+  if (!step.is_in_family || step.version || !step.edit.mine || !step.merged.feature) return std::nullopt;
+  const Feature sent(*step.edit.mine), merged(*step.merged.feature);
+  charge(1us + per_kilobyte(10us, merged.bytes().size()));
+  const Bytes filled = step.edit.filler->with_defaults(merged);
+  json::ObjectWriter nulls;
+  bool clears = false;
+  for (const std::string& name : changed_fields(merged, Feature(filled)).properties) {
+    charge(1us);
+    if (same_field(sent, merged, name)) continue;
+    nulls.add({json::quote(name), "null"});
+    clears = true;
+  }
+  if (!clears) return std::nullopt;
+  return Stated{.op = Write::Op::update,
+                .collection = step.edit.collection,
+                .id = step.edit.id,
+                .patch = {.properties = nulls.finish()}};
 }
 
 JsonText etag_of_tie(const Step& step) {
@@ -219,6 +241,8 @@ class Push {
         if (!write.binary_id) added = Error{Errc::unprocessable, "that is no id of this collection"};
       }
       if (added) added = co_await edit.add(write);
+      if (std::optional<Stated> clearing = clearing_of(step); added && clearing)
+        added = co_await edit.add(*clearing);
       if (!added) {
         co_return fail(added.error().code, "feature {} of '{}': {}", step.edit.id, step.edit.collection,
                        added.error().detail);

@@ -123,9 +123,9 @@ void Rewriter::note_cut(const Rewrite& state) {
   Lookup was = state.was;
   std::optional<Bytes> image = state.image;
   for (std::optional<Row>* row : {&was.base, &was.image}) {
-    if (*row) (*row)->bytes = state.filler->without_generated((*row)->feature());
+    if (*row) (*row)->bytes = state.filler->without_filled((*row)->feature());
   }
-  if (image) image = state.filler->without_generated(Feature(*image));
+  if (image) image = state.filler->without_filled(Feature(*image));
   charge(1us + per_kilobyte(5us, image ? image->size() : 0));
   cuts_.note(state.key, was, image, state.deliberate);
 }
@@ -135,7 +135,24 @@ Task<Status> Rewriter::complete(Rewrite& state) {
   rules::Filler::Occasion occasion = occasion_of(context_, session_, seed_);
   if (state.was.edit) occasion.is_overdue = !is_filled(state.was.edit->feature(), filler);
   if (!state.was.visible()) {
-    state.image = filler.with_defaults(Feature(*state.image));
+    // Defaults belong to the write that adds it, so what a later one has cleared stays clear.
+    FieldSet updated;
+    Write scratch;
+    for (const Step& step :
+         std::ranges::equal_range(steps_, state.key, {}, &Step::key) | std::views::drop(1)) {
+      if (step.write == kConsequence) continue;
+      if (meter_.spent()) CO_TRY(co_await pace());
+      const Write& write = transaction_.at(step.write, scratch);
+      charge(200ns + per_kilobyte(3us, write.patch.properties.size()));
+      if (write.op == Write::Op::update) {
+        updated.add(write.patch.fields());
+      } else {
+        updated = {};
+      }
+    }
+    Bytes filled = filler.with_defaults(Feature(*state.image));
+    state.image =
+        updated.empty() ? std::move(filled) : lay_over(Feature(filled), Feature(*state.image), updated);
     occasion.taken = uuids_.taken_in(state.key, Feature(*state.image));
   }
   if (filler.generated().empty() && state.image->size() <= kMaxFeatureBytes) co_return Done{};

@@ -3,6 +3,8 @@
 #include <ranges>
 
 #include "base/env/sort.h"
+#include "coordinator/rules/completion.h"
+#include "coordinator/rules/rule_book.h"
 #include "coordinator/search/cells.h"
 #include "coordinator/workspace/merging.h"
 #include "map/feature/geometry_traits.h"
@@ -117,14 +119,20 @@ class Tier {
     std::vector<FeatureKey> keys;
     keys.reserve(ids.size());
     for (const FeatureId id : ids) keys.push_back({collection_, id});
+    const Context& context = reader_.context();
+    const SharedFiller filler = context.rule_book.filler(context.catalog.view(), collection_);
+    const auto bare = [&](const std::optional<Row>& row) {
+      if (!row || filler->fillings().empty()) return bytes_of(row);
+      charge(1us + per_kilobyte(5us, row->bytes.size()));
+      return std::optional(filler->without_filled(row->feature()));
+    };
     const auto take = [&](size_t first, size_t count) -> Task<Result<bool>> {
       const Reader::Lookups lookups =
           CO_TRY(co_await reader_.look_up(std::span(keys).subspan(first, count), draft_.view()));
       for (const Lookup& found : lookups.found) {
         charge(300ns);
         const FeatureId id = keys[first++].id;
-        const auto one =
-            std::make_shared<const Reshaping>(id, bytes_of(found.base), bytes_of(found.visible()));
+        const auto one = std::make_shared<const Reshaping>(id, bare(found.base), bare(found.visible()));
         if (!moves(one->before, one->after)) continue;
         known_[id] = {Cuts::Moved{one}.client_id(), found.base.has_value(), since_of(found)};
         neighbours_.push_back(one);
