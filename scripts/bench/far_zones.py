@@ -7,6 +7,8 @@ Clients are next to every zone. Like tunnel.py, it needs root and /dev/net/tun.
 import argparse
 import random
 import sys
+from functools import partial
+from typing import Any
 
 from per_host import CLIENTS
 from servers import GATES, Report, Setup, p99, running, scratch_folder
@@ -23,6 +25,11 @@ TARGETS = {
     ("routed", "fix"): 2,
     ("routed", "street commit"): 4,
 }
+
+
+def is_led_from(zone: str, status: dict[str, Any]) -> bool:
+    zones = {node["id"]: node["zone"] for node in status["nodes"]}
+    return not zone or all(zones.get(shard["leader"]) == zone for shard in status["shards"])
 
 
 def main() -> None:
@@ -42,6 +49,7 @@ def main() -> None:
         cluster.cost[BETWEEN_ZONES] = given.round_trip / 2000
         for zone in given.leader_zones:
             cluster.call("PATCH", "/cluster/settings", {"leaderZone": zone})
+            cluster.wait_for(partial(is_led_from, zone), limit=60)
             for clients, load in LOADS.items():
                 print(
                     f"\n{clients} clients, and leaders in {f'zone {zone}' if zone else 'every zone'}",
