@@ -12,3 +12,17 @@ The gap keeps leaders from going back and forth.
 The setting is off by default. With zones a millisecond apart it would leave two thirds of the machines nearly idle, for no gain.
 
 Elections do not know of it. Replicas are in different zones, so the heir of a dead leader is in another one anyway, and the planner hands the shard back.
+
+## Measured
+
+`scripts/bench/far_zones.py`, with nine nodes and 30 ms between zones. The machine had a load of about 100, and its relay is in Python, so each figure includes milliseconds of waiting. Single runs of 6 to 10 s; p50 and p99 in ms:
+
+| | Every zone leads | One zone leads, two runs | Target at p99 |
+| --- | --- | --- | --: |
+| A routed search | 3, 128 | 7, 168; 7, 78 | 10 |
+| A routed fix | 44, 236 | 55, 295; 67, 397 | 85 |
+| A plain client's search | 37, 80 | 40, 94; 38, 80 | 40 |
+| A street's commit | 406, 745 | 393, 737; 311, 565 | 145 |
+
+Every shard was led from that zone, but **no gain is shown.** The first two rows need a quiet machine.
+The office asks any node, which then makes every step of a commit across zones. Passing such a request whole to a node of the leaders' zone would cost one round trip in all, and is not built.
