@@ -47,7 +47,7 @@ void SplitFinder::survey(uint64_t number, std::optional<Feature> exported, Featu
 void SplitFinder::end_survey(bool keeps_junctions) {
   std::vector<SharedReshaping> all = std::exchange(reshapings_, {});
   std::ranges::sort(all, {}, [](const SharedReshaping& one) { return Recogniser::place_of(*one); });
-  Recogniser recogniser;
+  Recogniser recogniser(neighbours_among(all));
   for (const SharedReshaping& one : all) recogniser.add(one);
   const auto head_of = [&](uint64_t number) {
     while (splits_.try_emplace(number, number).first->second != number)

@@ -12,10 +12,17 @@ constexpr size_t kBytesPerFeature = 256;
 
 bool may_be_tied(uint8_t kinds) { return (Reshaping::partners_of(kinds) & kinds) != 0; }
 
-template <class T>
-Task<T> examine(Env& env, Suspicion suspicion, Duration cost, T (Suspicion::*step)() const) {
+Task<std::vector<Transfer>> examine(Env& env, Suspicion suspicion) {
+  const Duration cost = suspicion.cost();
   charge(is_too_long(env, cost) ? Duration(20ns * suspicion.size()) : cost);
-  auto job = [suspicion = std::move(suspicion), step] { return (suspicion.*step)(); };
+  auto job = [suspicion = std::move(suspicion)] { return suspicion.links(); };
+  co_return co_await run_whole(env, cost, std::move(job));
+}
+
+Task<Neighbours> find_neighbours(Env& env, std::vector<SharedReshaping> all, Duration cost) {
+  if (all.size() < 2 || cost == 0ns || !enforced("neighbouring-pieces")) co_return Neighbours();
+  if (!is_too_long(env, cost)) charge(cost);
+  auto job = [all = std::move(all)] { return neighbours_among(all); };
   co_return co_await run_whole(env, cost, std::move(job));
 }
 
@@ -24,17 +31,19 @@ Task<T> examine(Env& env, Suspicion suspicion, Duration cost, T (Suspicion::*ste
 Task<std::set<Transfer>> recognise(Env& env, std::vector<SharedReshaping> reshapings) {
   Meter meter(env);
   uint8_t kinds = 0;
+  Duration cost_of_neighbours{};
   std::vector<std::pair<Key, size_t>> order;
   for (const SharedReshaping& one : reshapings) {
     if (meter.spent()) co_await meter.refill();
     charge(50ns);
     kinds |= one->kind();
+    cost_of_neighbours += cost_to_find_neighbours(*one);
     order.emplace_back(Recogniser::place_of(*one), order.size());
   }
   std::set<Transfer> links;
   if (!may_be_tied(kinds) || !enforced("recognised-pieces")) co_return links;
   co_await sort_in_slices(meter, order);
-  Recogniser recogniser;
+  Recogniser recogniser(co_await find_neighbours(env, reshapings, cost_of_neighbours));
   for (const auto& [place, index] : order) {
     if (meter.spent()) co_await meter.refill();
     charge(100ns);
@@ -44,15 +53,8 @@ Task<std::set<Transfer>> recognise(Env& env, std::vector<SharedReshaping> reshap
     if (meter.spent()) co_await meter.refill();
     Suspicion suspicion = recogniser.around(whole);
     charge(200ns);
-    if (!suspicion.neighbours.empty()) {
-      const Duration cost = suspicion.cost_to_narrow();
-      suspicion = co_await examine(env, std::move(suspicion), cost, &Suspicion::narrowed);
-      if (!enforced("neighbouring-pieces")) suspicion.neighbours.clear();
-    }
     if (suspicion.size() == 0) continue;
-    const Duration cost = suspicion.cost();
-    for (const Transfer& link : co_await examine(env, std::move(suspicion), cost, &Suspicion::links))
-      links.insert(link);
+    for (const Transfer& link : co_await examine(env, std::move(suspicion))) links.insert(link);
   }
   co_return links;
 }

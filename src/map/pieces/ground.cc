@@ -22,6 +22,13 @@ constexpr double kSliver = 0.01;  // Of the smaller of two areas, which neighbou
 constexpr double kLeastReaches = 20, kLeastShare = 0.05;
 constexpr uint32_t kSteps = 2;  // Of the grid. No less than the reach, in degrees or in metres.
 
+// A vertex that a feature has gained.
+struct Novelty {
+  Key key;
+  Vertex vertex;
+  size_t owner;
+};
+
 // A feature's polygons, or else its lines.
 class Ground {
  public:
@@ -128,6 +135,25 @@ class Ground {
                                [&](const Edge& edge) { return is_one(edge.first) || is_one(edge.second); });
   }
 
+  void for_each_vertex_not_of(Ground& former, FunctionRef<void(const Vertex&)> visit) const {
+    for_each_vertex(shape_, [&](const Vertex& vertex) {
+      if (!former.has_vertex(vertex)) visit(vertex);
+    });
+  }
+
+  // `index` has the places of `novelties`.
+  [[nodiscard]] std::set<size_t> owners_of_those_near(const BoxIndex& index,
+                                                      std::span<const Novelty> novelties) const {
+    std::set<size_t> owners;
+    for (const Edge& edge : edges_) {
+      spend(4 * kEdge);
+      index.search(to_grid(box_of(edge).grown(reach_)), [&](size_t place) {
+        if (place_on(edge, novelties[place].vertex)) owners.insert(novelties[place].owner);
+      });
+    }
+    return owners;
+  }
+
  private:
   using Edge = std::pair<Vertex, Vertex>;
 
@@ -193,13 +219,14 @@ class Ground {
     return std::hypot(px - along * dx, py - along * dy) <= reach_ ? std::optional(along) : std::nullopt;
   }
 
+  static Box box_of(const Edge& edge) {
+    const auto& [a, b] = edge;
+    return Box{a.x, a.y, a.x, a.y}.merged({b.x, b.y, b.x, b.y});
+  }
+
   void for_each_edge_near(const Edge& edge, FunctionRef<void(const Edge&)> visit) {
-    const auto box_around = [](const Edge& one) {
-      const auto& [a, b] = one;
-      return Box{a.x, a.y, a.x, a.y}.merged({b.x, b.y, b.x, b.y});
-    };
-    for (; indexed_ < edges_.size(); ++indexed_) index_.add(to_grid(box_around(edges_[indexed_])));
-    index_.search(to_grid(box_around(edge).grown(reach_)), [&](size_t place) { visit(edges_[place]); });
+    for (; indexed_ < edges_.size(); ++indexed_) index_.add(to_grid(box_of(edges_[indexed_])));
+    index_.search(to_grid(box_of(edge).grown(reach_)), [&](size_t place) { visit(edges_[place]); });
     spend(4 * kEdge);
   }
 
@@ -313,20 +340,36 @@ bool share_ground(Feature a, Feature b) {
   return one.size_on(other, {}) > kSliver * std::min(one.size(), other.size());
 }
 
-Duration Suspicion::cost_to_narrow() const {
-  Duration sum = per_kilobyte(5us, bytes_of(*whole));
-  for (const SharedReshaping& one : neighbours) sum += 1us + per_kilobyte(5us, bytes_of(*one));
-  return sum;
+Duration cost_to_find_neighbours(const Reshaping& one) {
+  return one.before && one.after ? 2us + per_kilobyte(30us, bytes_of(one)) : 0ns;
 }
 
-Suspicion Suspicion::narrowed() const {
-  Suspicion left{whole, parts};
-  Ground before(whole->before);
-  for (const SharedReshaping& one : neighbours) {
-    Ground former(one->before);
-    if (Ground(one->after).has_new_vertex_on(before, former)) left.neighbours.push_back(one);
+// By vertices and edges, since the boxes of contours or of a fan of lines all meet.
+Neighbours neighbours_among(std::span<const SharedReshaping> all) {
+  const auto stays = [](const SharedReshaping& one) { return one->before && one->after; };
+  const auto cell_of = [](const Vertex& at) { return to_grid(Box{at.x, at.y, at.x, at.y}); };
+  std::vector<Novelty> novelties;
+  for (size_t owner = 0; owner < all.size(); ++owner) {
+    if (!stays(all[owner])) continue;
+    Ground former(all[owner]->before);
+    Ground(all[owner]->after).for_each_vertex_not_of(former, [&](const Vertex& vertex) {
+      novelties.push_back({first_key(cell_of(vertex)), vertex, owner});
+    });
   }
-  return left;
+  std::ranges::sort(novelties, {}, &Novelty::key);
+  BoxIndex index;
+  for (const Novelty& novelty : novelties) index.add(cell_of(novelty.vertex));
+
+  Neighbours found;
+  for (const SharedReshaping& whole : all) {
+    if (!stays(whole) || novelties.empty()) continue;
+    const uint8_t partners = Reshaping::partners_of(whole->kind());
+    for (const size_t owner : Ground(whole->before).owners_of_those_near(index, novelties)) {
+      if (all[owner]->id != whole->id && (partners & all[owner]->kind()) != 0)
+        found[whole->id].push_back(all[owner]);
+    }
+  }
+  return found;
 }
 
 // An overlay of polygons cannot be cut short on the loop, and takes long if their rings cross often.
@@ -364,25 +407,22 @@ std::vector<Transfer> Suspicion::links() const {
 }
 
 void Recogniser::add(SharedReshaping one) {
+  if (one->before && one->after) return;
   index_.add(one->box());
-  all_.push_back(std::move(one));
+  parts_.push_back(std::move(one));
 }
 
 Suspicion Recogniser::around(SharedReshaping whole) const {
   Suspicion suspicion{std::move(whole)};
   const Reshaping& own = *suspicion.whole;
-  const uint8_t partners = Reshaping::partners_of(own.kind());
+  if (const auto found = neighbours_.find(own.id); found != neighbours_.end())
+    suspicion.neighbours = found->second;
   for (const bool has_lost : {true, false}) {
     const std::optional<Bytes>& side = has_lost ? own.before : own.after;
     if (!side || !has_ground(Feature(*side))) continue;
     index_.search(Feature(*side).box(), [&](size_t place) {
-      const SharedReshaping& other = all_[place];
-      if (other->id == own.id) return;
-      if (!other->before || !other->after) {
-        if (other->before.has_value() != has_lost) suspicion.parts.push_back(other);
-      } else if (has_lost && own.after && (partners & other->kind()) != 0) {
-        suspicion.neighbours.push_back(other);
-      }
+      const SharedReshaping& other = parts_[place];
+      if (other->id != own.id && other->before.has_value() != has_lost) suspicion.parts.push_back(other);
     });
   }
   return suspicion;

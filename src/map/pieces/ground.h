@@ -2,7 +2,9 @@
 // the rule. Only lines and polygons have ground.
 #pragma once
 
+#include <map>
 #include <memory>
+#include <span>
 
 #include "map/feature/feature.h"
 #include "map/geo/box_index.h"
@@ -45,22 +47,27 @@ struct Suspicion {
   std::vector<SharedReshaping> neighbours;  // They stay, and so does the whole.
 
   [[nodiscard]] size_t size() const { return parts.size() + neighbours.size(); }
-  // Without the neighbours that are quickly ruled out, as nearly all are. It calls spend().
-  [[nodiscard]] Suspicion narrowed() const;
-  [[nodiscard]] Duration cost_to_narrow() const;
   [[nodiscard]] Duration cost() const;
   [[nodiscard]] std::vector<Transfer> links() const;  // It calls spend().
 };
 
+// For each feature that stays, the others that stay and have a new vertex on its former line or outline.
+using Neighbours = std::map<FeatureId, std::vector<SharedReshaping>>;
+Neighbours neighbours_among(std::span<const SharedReshaping> all);  // It calls spend().
+Duration cost_to_find_neighbours(const Reshaping& one);
+
 // Finds the suspicions among the features of one change to one collection.
 class Recogniser {
  public:
+  explicit Recogniser(Neighbours neighbours) : neighbours_(std::move(neighbours)) {}
+
   static Key place_of(const Reshaping& one) { return first_key(one.box()); }
   void add(SharedReshaping one);                                // In the order of their places.
   [[nodiscard]] Suspicion around(SharedReshaping whole) const;  // Once all are added.
 
  private:
-  std::vector<SharedReshaping> all_;
+  Neighbours neighbours_;
+  std::vector<SharedReshaping> parts_;
   BoxIndex index_;
 };
 
