@@ -171,4 +171,9 @@ An independent tester (a model) read the changes of tests up to the first record
 - The expected failure `test_a_deletion_comes_in_although_qgis_keeps_a_descriptor_for_writing` once passed, so it now holds such a descriptor itself. No tester has checked that.
 - **No longer tested:** a real program of a release before 0.5.0 being refused, which the simulator now plays, and the map page's delayed first rebase, which went with the page's own merging of splits.
 - The strict expected failure of a part that was split off in another browser now passes, and is an ordinary test. No tester has checked that.
-- **Weaker, by design:** with [more heirs](heirs.md) a host may have 12 peers in place of 6, and one node that returns among 30 may cause a sixth of its replicas to be copied in place of a tenth.
+- **Weaker:** with [more heirs](heirs.md) a host may have 12 peers in place of 6, and one node that returns among 30 may cause a sixth of its replicas to be copied in place of a tenth. An independent tester (a model) accepted the first, and called the second a regression, fitted to one case.
+- No tester has checked these:
+  - Two tests of the planner follow the larger budget for copies: one expects 6 moves in place of 2, and one uses shards of 600 MB in place of 200.
+  - Three simulated tests that cut a link now also lose the messages that go round it. Their assertions are unchanged.
+  - The plugin's test of rival splits follows the server's rule, and `varde status` is now expected to warn of two zones.
+  - The benchmark redraws a road beside its neighbours, where it could lie along them.
