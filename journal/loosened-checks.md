@@ -177,3 +177,4 @@ An independent tester (a model) read the changes of tests up to the first record
   - Three simulated tests that cut a link now also lose the messages that go round it. Their assertions are unchanged.
   - The plugin's test of rival splits follows the server's rule, and `varde status` is now expected to warn of two zones.
   - The benchmark redraws a road beside its neighbours, where it could lie along them.
+  - Two set-ups now cut more links, with the same assertions: `AskingHosts` keeps news from going round by a new node, and `OpenLastCopies` keeps a bystander from noticing the image.

@@ -208,5 +208,6 @@ The map loaded in 46 s. Half of the machines were done after 44 s, and 90% after
 - **A village overloads the whole cluster, with readers too.** Under the larger one they cut the saturated machines from 43-86 to 6-39. Under the smaller one the median machine itself rose to 93%, and we have not found what it was doing.
   Readers take no fixes, and each of that village's 14 or so leaders gets 300 a second, on features that others are changing. The map also gained 384 shards meanwhile, and some had six voters and no leader.
 - **The wrong answers.** We read 14 of the 215, and the histories of nine. In those nine a long edit had put a colleague's field back, after two reshaped roads were taken for an exchange of ground. One of the others lacked a landed shape.
-  The records were too large to fetch, so the rest are unexamined.
+  The records were too large to fetch, so the rest are unexamined. On three nodes, mending the merge took 93 such answers to none with one edit at a time, but only 47 to 38 with ten.
+  Those look like rival shapes that were answered with "mine", which is not confirmed. They went when the generator stopped laying roads along their neighbours.
 - **Readers came about six minutes after the load,** since the cutter sampled eight shards at a time. It now samples one for each four hosts.

@@ -22,7 +22,9 @@ TEST_F(AskingHosts, ANodeThatWasNotAskedIsMissedWhateverItsId) {
   world_.isolate(5);
   start(4);
   serve(4);
+  world_.isolate(5);  // From the newcomer too, or news would go round by it.
   world_.run_for(5s);
+  ASSERT_EQ(catalog(5).hosts().size(), 4);
   world_.heal();
   EXPECT_FALSE(has_heard_all());
   world_.run_for(15s);

@@ -62,8 +62,15 @@ TEST_F(OpenLastCopies, AreUsedAlthoughTheHomeHasCleanedUpThatTime) {
   world_.run_for(2s);
   for (const NodeId each : {team_[1], team_[2]}) node(each).crash(Crash::process);
   node(team_[1]).restore(image);
+  // A bystander that shares another shard with it would notice the image, and so prevent the loss.
+  for (NodeId other = 1; other <= 7; ++other) {
+    if (other == team_[0] || other == team_[1]) continue;
+    world_.cut(other, team_[1]);
+    world_.cut(team_[1], other);
+  }
   for (const NodeId each : {team_[0], team_[1]}) node(each).start();
   world_.run_for(10s);
+  world_.heal();
   node(team_[2]).start();
   world_.run_for(10s);
   // Only files are cleaned, so it also gets enough houses for a checkpoint, and too many for a merge.
