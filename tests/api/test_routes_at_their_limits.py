@@ -73,7 +73,7 @@ class World:
 
     def parameters(self):
         unlimited = """cursor snapshot track bbox-crs filter-crs filter-lang datetime near near-crs etags
-            until net have triedAfter withdraw pick batch profile confirm cluster"""
+            until net have triedAfter withdraw pick batch profile confirm cluster preview"""
         return dict.fromkeys(unlimited.split()) | {
             "bbox": "-180,-90,180,90",
             "limit": 10_000,

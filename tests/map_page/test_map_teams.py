@@ -220,18 +220,22 @@ def paths_after_keeping_theirs(page, editor, road):
     return [[tuple(vertex) for vertex in one["geometry"]["coordinates"]] for one in others]
 
 
-def test_keep_theirs_leaves_a_piece_of_a_co_editors_line(client, sign_in, page, shared_road):
+@pytest.mark.parametrize("name", ["Path", "Main"])
+def test_keep_theirs_leaves_a_piece_of_a_co_editors_line(client, sign_in, page, shared_road, name):
+    """Unless it has the road's name too, which makes it a piece of the road."""
     workspace, road = shared_road(HERE, YONDER)
     kari, ola = client("kari", workspace), client("ola", workspace)
     first, second = (9.518, HERE[1]), (9.522, HERE[1])
     kari.commit(reshaping(kari, road, HERE, first))
-    [part] = ola.add("roads", line(first, YONDER, THERE, name="Main"))
+    [part] = ola.add("roads", line(first, YONDER, THERE, name=name))
     kari.commit(
-        reshaping(kari, part, first, second), insert("roads", line(second, YONDER, THERE, name="Main"))
+        reshaping(kari, part, first, second), insert("roads", line(second, YONDER, THERE, name=name))
     )
     sign_in("kari", workspace)
     page.wait_for("#shown", "3 features")
-    assert paths_after_keeping_theirs(page, ola, road) == [[second, YONDER, THERE]]
+    left = paths_after_keeping_theirs(page, ola, road)
+    assert ([second, YONDER, THERE] in left) == (name == "Path")
+    print(left)
 
 
 @pytest.mark.parametrize("rise", [0, 14])

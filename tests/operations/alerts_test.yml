@@ -53,6 +53,8 @@ tests:
       - {series: 'varde_loop_turn_seconds_bucket{job="sick",le="+Inf"}', values: 0+600x130}
       - {series: 'varde_damaged_replicas_total{job="well"}', values: 1x130}
       - {series: 'varde_damaged_replicas_total{job="sick"}', values: 0x100 1x29}
+      - {series: 'varde_links_broken{job="well"}', values: 0x130}
+      - {series: 'varde_links_broken{job="sick"}', values: 1x130}
       - {series: 'varde_lanes{job="well"}', values: 8x130}
       - {series: 'varde_lanes{job="sick"}', values: 8x130}
       - {series: 'varde_merge_backlog{job="well"}', values: 20x130}
@@ -64,4 +66,4 @@ tests:
     promql_expr_test:
       - expr: count by (job) (ALERTS{alertstate="firing"})
         eval_time: 2h
-        exp_samples: [{labels: '{job="sick"}', value: 18}]
+        exp_samples: [{labels: '{job="sick"}', value: 19}]

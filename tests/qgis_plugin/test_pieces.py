@@ -110,7 +110,7 @@ def test_a_third_value_on_my_piece_is_asked_about(cluster):
 
 def test_their_value_does_not_spread_over_my_join_unasked(cluster):
     for limit_of_b, whose, result in (
-        (50, "mine", [("a", 50, WHOLE)]),
+        (50, "mine", [("a", 30, WHOLE)]),  # No answer undoes their fix of the feature that stays.
         (50, "theirs", [("a", 30, A), ("b", 50, B)]),
         (30, None, [("a", 30, WHOLE)]),
     ):
