@@ -27,6 +27,11 @@ The tester's four scripts hold, in one run each. In the simulator, a broken pair
 Random faults in the simulator then found three gaps that those scripts had not. A node behind a small MTU was told of its trouble only by large probes. A second thread of a node answered directly what had come round.
 And a leader with no sound majority could bring no heir up to date, so it now simply resigns.
 
+Seed 270 left a search unanswered for 10 s at a node of a tenth the speed. Nothing was lost or stuck: the node was swamped, a turn of its loop took 1.8 s, and the 2 s between a request's deadline and the check held
+only one. It sent its 503 after 11.2 s, in the very turn in which the check fired. The check was wrong to demand an answer of a node that the fault denies a turn, so a slowed node now gets two more turns, and no fixed time.
+That a swamped node's turns grow so long is not mended: the simulated loop takes in all waiting packets at once.
+The seed then failed on a single 429: the nodes before it had used up the 12 s, so node 4 was first asked 2 s after their end, and only once. Hosts of 128 KiB say 429 often, so that is now tried again for 2 s.
+
 The price: three nodes with a broken pair have one leader's processor. Replication does not go round, so a replica that reaches no other voter stays behind, and status says so. An idle cluster does not notice a wrong MTU.
 
 ## The machine around a node

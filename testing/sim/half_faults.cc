@@ -7,7 +7,7 @@
 namespace varde::sim {
 namespace {
 
-constexpr Duration kTimeToAdapt = 12s, kTimeToRecover = 3s;
+constexpr Duration kTimeToAdapt = 12s, kTimeToRecover = 3s, kTimeToBackOff = 2s;
 constexpr double kSlowdown = 10;
 
 class HalfFaults {
@@ -61,10 +61,13 @@ class HalfFaults {
   Status demand_progress(NodeId node, Duration end) {
     for (const HttpRequest& request : {check::post("/snapshots", R"({"seconds":1})"), large_request()}) {
       std::string why = "nothing";
+      const Duration first_asked = world_.now();
       for (;; world_.run_for(100ms)) {
         const Result<HttpResponse> reply = *cluster_.run(cluster_.send(node - 1, request, 10s));
         if (reply && reply->status < 300) break;
         if (reply) why = reply->body;
+        // Nodes are asked in turn, so the first try may come after the end. Any try may meet a 429.
+        if (reply && reply->status == 429 && world_.now() < first_asked + kTimeToBackOff) continue;
         if (world_.now() >= end)
           return fail(Errc::unavailable, "with {}, node {} says to {}: {}", fault_, node, request.target,
                       why);

@@ -206,10 +206,16 @@ Task<> SimNode::answer(Lane& lane, HttpRequest request, uint64_t number) {
   const bool may_go_on =
       config_.largest_commit < kLargestCommit && request.target.find("/revert") != std::string::npos;
   const Duration limit = may_go_on ? 20s : 10s;
+  // A request that has run out of time gets two more turns to say so. They last seconds on a slowed
+  // processor that is swamped, and next to nothing on one that is not.
+  const bool began_slowed = lane.env.processor.speed < 1;
+  int turns_of_grace = 2;
   const std::function<void()> check = [&, limit, due = lane.env.now() + limit, interruptions = interruptions_,
                                        target = request.target] {
     // A timer comes early if the clock has slowed since it was set.
     if (const Duration left = due - lane.env.now(); left > 1ms) return overdue.start(left, check);
+    if ((began_slowed || lane.env.processor.speed < 1) && turns_of_grace-- > 0)
+      return overdue.start(0ns, check);
     if (interruptions == interruptions_)
       complain("progress", fmt::format("{} is unanswered after {} seconds", target, limit / 1s));
   };
