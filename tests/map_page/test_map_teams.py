@@ -235,7 +235,6 @@ def test_keep_theirs_leaves_a_piece_of_a_co_editors_line(client, sign_in, page, 
     page.wait_for("#shown", "3 features")
     left = paths_after_keeping_theirs(page, ola, road)
     assert ([second, YONDER, THERE] in left) == (name == "Path")
-    print(left)
 
 
 @pytest.mark.parametrize("rise", [0, 14])

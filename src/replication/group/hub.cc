@@ -12,6 +12,7 @@ namespace {
 constexpr Duration kGroupTick = 50ms;
 constexpr Duration kLater = 10ms;
 constexpr uint64_t kApplyBytesPerTurn = 1 << 20;
+constexpr Duration kApplyEffortPerTurn = 16ms;
 constexpr uint64_t kTicksPerInquiry = 8;
 constexpr const char* kRefillingMark = "refilling";  // How data format 1 marked a replaced disk.
 
@@ -458,8 +459,14 @@ void Hub::prefer(HostId follower) {
   preferred_.push_back(follower);
 }
 
+// Small entries can be dear, and a replica whose blocks come at once is advanced again in the same turn.
+bool Hub::has_time_to_apply() const {
+  return !applying_since_ || effort.total - *applying_since_ < kApplyEffortPerTurn;
+}
+
 void Hub::advance() {
   advance_scheduled_ = true;
+  if (!to_advance_.empty() && !applying_since_) applying_since_ = effort.total;
   // Clients wait for a leader, so it does not queue behind followers that replay their logs.
   uint64_t for_leaders = kApplyBytesPerTurn, for_followers = kApplyBytesPerTurn;
   std::vector<GroupId> unfinished;
@@ -518,6 +525,7 @@ void Hub::flush_replicas() {
 }
 
 void Hub::flush() {
+  applying_since_.reset();
   flush_replicas();
   if (!pacer.release_if_due(wal.hurried())) return env.at_turn_end([this] { flush(); });
   flush_replicas();

@@ -289,7 +289,7 @@ bool Replica::advance(uint64_t& budget) {
   if (checkpointing_.wanted() && parent_token_) start_checkpoint();
   release_parent();
   trust_missed_forks();
-  for (bool first = true; behind() && budget > 0; first = false) {
+  for (bool first = true; behind() && budget > 0 && hub_.has_time_to_apply(); first = false) {
     const size_t bytes = core_.log().at(applied_ + 1).data.size();
     if (!first && bytes > std::max(budget, kCostOfAnEntry)) break;  // It begins the next turn.
     budget -= std::min(budget, kCostOfAnEntry + bytes);
