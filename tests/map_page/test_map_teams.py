@@ -228,9 +228,7 @@ def test_keep_theirs_leaves_a_piece_of_a_co_editors_line(client, sign_in, page, 
     first, second = (9.518, HERE[1]), (9.522, HERE[1])
     kari.commit(reshaping(kari, road, HERE, first))
     [part] = ola.add("roads", line(first, YONDER, THERE, name=name))
-    kari.commit(
-        reshaping(kari, part, first, second), insert("roads", line(second, YONDER, THERE, name=name))
-    )
+    kari.commit(reshaping(kari, part, first, second), insert("roads", line(second, YONDER, THERE, name=name)))
     sign_in("kari", workspace)
     page.wait_for("#shown", "3 features")
     left = paths_after_keeping_theirs(page, ola, road)

@@ -141,7 +141,7 @@ class Hub {
   std::deque<Hedge> hedges_;
   std::vector<GroupId> unsettled_;                     // Without a leader or a state, as of the last survey.
   std::map<HostId, std::vector<GroupId>> in_digests_;  // Those that this host or that peer leads, likewise.
-  std::optional<Duration> applying_since_;  // The effort when this turn began to apply.
+  std::optional<Duration> applying_since_;             // The effort when this turn began to apply.
   bool advance_scheduled_ = false, flush_scheduled_ = false, group_tick_scheduled_ = false,
        survey_due_ = true;
   uint64_t ticks_ = 0;
