@@ -181,3 +181,5 @@ An independent tester (a model) read the changes of tests up to the first record
   - **Weaker:** a slowed node gets two more turns to answer within the simulator's 10 s ([why](broken-links.md)).
   - **Weaker:** `Dates.AreTrueRightAfterABurstOfLeaps` waits a second between nodes. Without that it failed 9 seeds of 20, and that case is now a known issue with an expected failure.
   - Two tests follow the rules for pieces. In the plugin, *Keep mine* after a join now keeps a colleague's fix of the road that stays. On the map page, *Keep theirs* now drops a co-editor's line that partly lies on the road and has its name.
+  - `merged-ends` can no longer be switched off. 400 seeds with an archive did not notice its absence, and `test_a_restore_that_goes_on_after_a_merge_revives_no_dropped_edit` fails without the rule.
+    That search had stopped at `varde-sim --archive --seed 237`, which fails with every rule in force: `"mine"` brings back a deleted road with its end off the junction. **That is open,** and no check now plays that seed.

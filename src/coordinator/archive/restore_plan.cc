@@ -1,6 +1,5 @@
 #include "coordinator/archive/restore_plan.h"
 
-#include "base/rules.h"
 #include "coordinator/archive/catalogue_at.h"
 #include "coordinator/archive/chain.h"
 #include "coordinator/archive/losses.h"
@@ -16,7 +15,7 @@ bool adapt(LayerVersion& version, const Selection& selection, TimeSpan link) {
   if (version.end > selection.at) version.end = kForever;
   if (!is_an_end(version) && version.end != kForever && !has_a_past(layer)) {
     // Nobody can ask for it. But a restore may have had it as live, from a link that is merged into this one.
-    if (is_base(link) || !enforced("merged-ends")) return false;
+    if (is_base(link)) return false;
     if (layer.kind == Layer::Kind::retries) version.begin = kNever;  // Whole, it would replace a later one.
   }
   if (layer.is_of_a_collection() && !selection.collections.contains(layer.collection)) return false;
