@@ -81,7 +81,7 @@ A revert also leaves out what looks as it did before, unless it has since been t
 
 - "A value that was given to only a part cannot stand for all" was also applied to the feature's own value, so `"mine"` put back what the editor had never touched. Now a field that they changed on a feature which both keep merges as if there were no family.
   The price: that value then covers the ground which the feature has taken. It is contested, so the editor has seen it. The checker had allowed `"mine"` anything on cells that the editor left alone, and so missed this.
-- The first guess was that the rule of ties is too loose. But generated roads overlap the next block's on one axis, and their sway is clamped to the same bounds, so a redrawn one can run exactly along a neighbour's old course. That is ground passing, and the rule stays. A redrawn road now runs to one side, by its block's parity.
+- The first guess was that the rule of ties is too loose. But generated roads overlap the next block's on one axis, and their sway is clamped to the same bounds, so a redrawn one can run exactly along a neighbour's old course. That is ground passing, and the rule stays.
 
 Three nodes, 200,000 features, `--hot-city`, 25 s, about 10,000 answers checked in each run:
 
@@ -89,9 +89,22 @@ Three nodes, 200,000 features, `--hot-city`, 25 s, about 10,000 answers checked 
 | --- | --: | --: |
 | Before | 93 | 47, and 1 needless refusal |
 | The merge mended | 0 | 38 |
-| The generator changed too | 0 | 0 and 0 |
+| Redrawn roads also moved to one side, which only hid the next fault | 0 | 0 and 0 |
 
-Those that were printed of the 38 had an older shape under a newer `shape` field. That fits two long edits with rival shapes in one family, where `"mine"` divides the ground as one has it. The oracle knows no families.
+## "mine" undid a colleague's redrawing of a neighbour
+
+The 38 had an older shape under a newer `shape` field. A colleague had redrawn two roads, and one ran along a few metres of the other's old course. An edit that had redrawn only one of them answered `"mine"`, and the whole family took its shapes.
+So the other road lost all of the colleague's work for the sake of those metres, and the listing showed nothing contested on it.
+
+| Option | Why not |
+| --- | --- |
+| Tie fewer reshaped features | A missed tie halves a fix in silence |
+| Put a neighbour back only if my shapes have the very ground that it took | If I have also moved my road by a metre, the stretch is doubled all the same |
+| Cut the stretch out of the neighbour | A shape that nobody drew |
+| **Leave one that is drawn anew, and contest the shape of any other** | Chosen. The tie is dropped for that merge alone, which also stops the answer from spreading along a chain of neighbours |
+
+The oracle knew no families either. Its editor now redraws a neighbour whose shape the listing contests, and notes a survey that a road inherits with its ground. Anything else that an answer changes is still wrong.
+With that editor and the overlapping roads, the old server gave 30 wrong answers in 10,065, and the mended one none in 10,131.
 
 ## Defaults
 

@@ -109,3 +109,11 @@ def test_the_oracle_notices_a_write_that_it_was_not_told_of(make_cluster, tmp_pa
     assert done.returncode == 1
     assert "is missing" in done.stdout
     assert "NOT CHECKED" in varde(*command, "--records", tmp_path / "b").stdout
+
+
+def test_long_edits_of_the_same_roads_give_right_answers(bench, tmp_path):
+    edits = ("--edits", 6, "--edit-seconds", 1, "--edit-size", 500, "--contested", 0.7)
+    bench(*SHORT, *edits, "--hot-city", "--json", tmp_path / "report")
+    report = json.loads((tmp_path / "report").read_text())
+    assert (report["wrong"], report["edits"]["refusedNeedlessly"]) == (0, 0)
+    assert report["checked"] > 0

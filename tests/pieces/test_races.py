@@ -1,7 +1,7 @@
 """A split, a join or a fix meets a colleague's, by every way in."""
 
 import pytest
-from service import delete, feature, update
+from service import delete, feature, line, update
 from tablet import client
 
 from pieces.test_ways import (
@@ -383,3 +383,56 @@ def test_neighbours_that_are_redrawn_with_their_junction_exchange_no_ground(live
     live.commit(*(update(roads, id, speed=60 + place) for place, id in enumerate(ids)))
     edit.post("/commit")
     assert [live.item(roads, id)["properties"]["speed"] for id in ids] == [60, 61, 62]
+
+
+def pair_of_roads(live):
+    """The second begins where the first ends."""
+    name = live.collection()
+    first, second = live.add(name, line((0, 0), (8, 0)), line((8, 0), (16, 0)))
+
+    def redraw(id, *vertices):
+        return update(name, id) | {"patch": {"geometry": line(*vertices)["geometry"]}}
+
+    def courses():
+        return [live.get(f"/collections/{name}/items/{id}")["geometry"] for id in (first, second)]
+
+    return first, second, redraw, courses
+
+
+def overrule(edit):
+    refusal = edit.call("POST", "/commit", None).json()
+    edit.post("/rebase", {"upTo": refusal["upTo"], "others": "mine"})
+    edit.post("/commit")
+    [clash] = refusal["conflicts"]
+    return {piece["id"]: piece["contested"] for piece in clash["pieces"]}
+
+
+@pytest.mark.parametrize(
+    ("my_first", "their_first", "their_second"),
+    [
+        ([(0, -2), (8, -2)], [(0, 1), (8, 1)], [(6, 0), (7, 0), (8, 2), (16, 2)]),
+        ([(0, -2), (8, -2)], [(0, 1), (8, 1), (9, 0), (10, 0)], [(8, 2), (16, 2)]),
+    ],
+    ids=["it took ground", "it gave ground"],
+)
+def test_mine_keeps_a_neighbour_that_they_have_drawn_anew(live, my_first, their_first, their_second):
+    first, second, redraw, courses = pair_of_roads(live)
+    edit = live.workspace()
+    edit.commit(redraw(first, *my_first))
+    live.commit(redraw(first, *their_first), redraw(second, *their_second))
+    assert overrule(edit) == {second: []}
+    assert courses() == [line(*my_first)["geometry"], line(*their_second)["geometry"]]
+
+
+@pytest.mark.parametrize(
+    ("my_first", "their_second"),
+    [([(0, -2), (8, -2)], [(6, 0), (16, 0)]), ([(1, 0), (8, 0)], [(6, 0), (7, 0), (8, 2), (16, 2)])],
+    ids=["it only took ground", "it would double mine"],
+)
+def test_a_neighbour_that_mine_would_put_back_is_contested(live, my_first, their_second):
+    first, second, redraw, courses = pair_of_roads(live)
+    edit = live.workspace()
+    edit.commit(redraw(first, *my_first))
+    live.commit(redraw(first, (0, 0), (6, 0)), redraw(second, *their_second))
+    assert overrule(edit) == {second: ["/geometry"]}
+    assert courses() == [line(*my_first)["geometry"], line((8, 0), (16, 0))["geometry"]]

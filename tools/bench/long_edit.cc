@@ -1,5 +1,7 @@
 #include "bench/long_edit.h"
 
+#include "bench/families.h"
+
 namespace varde::bench {
 namespace {
 
@@ -79,7 +81,7 @@ class LongEdit {
     const uint64_t first_block =
         plan_.town->first_block + uint64_t{plan_.row + row} * plan_.town->columns + plan_.column;
     const uint64_t quota = plan_.writes * (row + 1) / plan_.rows;
-    size_t sent = writes_.size();
+    const size_t sent = writes_.size();
     for (const auto& [id, road] : roads->rows) {
       if (writes_.size() < quota && map_.block_of(road.number) - first_block < plan_.columns) {
         writes_.push_back(
@@ -90,6 +92,10 @@ class LongEdit {
       const uint64_t number = traffic_.new_number(first_block + traffic_.random().below(plan_.columns));
       writes_.push_back({{.number = number, .what = Change::What::insert, .stamp = traffic_.stamp()}});
     }
+    co_return co_await send_from(sent);
+  }
+
+  Async<Status> send_from(size_t sent) {
     for (; sent < writes_.size(); sent += kWritesPerRequest) {
       const std::span some =
           std::span(writes_).subspan(sent, std::min(kWritesPerRequest, writes_.size() - sent));
@@ -104,6 +110,8 @@ class LongEdit {
     const Result<Timestamp> commit =
         reply ? Result<Timestamp>(timestamp_member(*reply, "commit")) : reply.error();
     record_commit(record_, writes_, commit);
+    for (const auto& [number, survey] : families_.inherited())
+      record_commit(record_, {{{.number = number, .what = Change::What::inherit, .stamp = survey}}}, commit);
     landed_ = static_cast<bool>(commit);
     co_return commit;
   }
@@ -122,7 +130,9 @@ class LongEdit {
       }
       const Result<Timestamp> base = co_await rebase(!outcome.attempts.empty());
       if (!base) co_return base.error();
+      if (outcome.attempts.empty()) outcome.met_a_tied_fix = families_.has_met_a_fix();
       outcome.attempts.push_back({std::exchange(base_, *base), *base, true});
+      CO_TRY(co_await redraw_overruled());
     }
     record_.edits.push_back(std::move(outcome));
     if (!landed_)
@@ -134,8 +144,9 @@ class LongEdit {
     // Without the hold, if it is refused, the rebase may still succeed.
     if (with_hold) (void)co_await call("POST", "/hold");
     Result<Bytes> conflicts = co_await call("GET", "/conflicts");
-    while (conflicts && !next_cursor(*conflicts).empty()) {
-      conflicts = co_await call("GET", "/conflicts?cursor=" + next_cursor(*conflicts));
+    for (; conflicts; conflicts = co_await call("GET", "/conflicts?cursor=" + next_cursor(*conflicts))) {
+      families_.read(*conflicts);
+      if (next_cursor(*conflicts).empty()) break;
     }
     if (!conflicts) co_return conflicts.error();
     const Result<Bytes> rebased =
@@ -143,6 +154,16 @@ class LongEdit {
                       fmt::format(R"({{"upTo":"{}","others":"mine"}})", plain_member(*conflicts, "upTo")));
     if (!rebased) co_return rebased.error();
     co_return timestamp_member(*rebased, "base");
+  }
+
+  // A neighbour that has got back an old shape would otherwise keep a colleague's stamp.
+  Async<Status> redraw_overruled() {
+    std::map<uint64_t, FeatureId> roads = families_.take_contested();
+    for (const Write& write : writes_) roads.erase(write.change.number);
+    const size_t sent = writes_.size();
+    for (const auto& [number, id] : roads)
+      writes_.push_back({{.number = number, .what = Change::What::reshape, .stamp = traffic_.stamp()}, id});
+    co_return co_await send_from(sent);
   }
 
   EditPlan plan_;
@@ -154,6 +175,7 @@ class LongEdit {
   std::string service_ = "/workspaces";
   Timestamp base_{};
   std::vector<Write> writes_;
+  Families families_;
   bool landed_ = false;
 };
 

@@ -14,7 +14,6 @@ namespace {
 
 constexpr uint64_t kLotsPerSide = 7;  // Roads run between lots.
 constexpr double kLot = 1.0 / kLotsPerSide;
-constexpr double kRoadSway = 0.012, kDetour = 2.5 * kRoadSway;
 constexpr size_t kMostVertices = 100'000;
 constexpr size_t kHeavyDetail = 29, kHeavyNoteBytes = 1750, kPaddedNoteBytes = 5250;
 
@@ -55,18 +54,11 @@ Path draw_line(Random& random, Vertex start, double length, double sway, size_t 
   return line;
 }
 
-// A road overlaps the next block's. So a redrawn one runs to one side, and the next block's to the other.
-// On a neighbour's old course it would take that one's ground (docs/guides/pieces.md), and clash with its
-// fixes.
-double detour_of(const Block& home, uint64_t index) {
-  return (index < kLotsPerSide ? home.column : home.row) % 2 == 0 ? kDetour : -kDetour;
-}
-
-Geometry draw_road(Random& random, uint64_t index, size_t detail, double detour) {
+Geometry draw_road(Random& random, uint64_t index, size_t detail) {
   const size_t vertices = 2 + random.below(12) + (random.chance(0.15) ? random.below(80) : 0);
-  const Vertex start{between(random, 0, 0.5), static_cast<double>(index % kLotsPerSide) * kLot + detour};
+  const Vertex start{between(random, 0, 0.5), static_cast<double>(index % kLotsPerSide) * kLot};
   const double length = between(random, 0.4, 1);
-  Path line = draw_line(random, start, length, kRoadSway, vertices * detail);
+  Path line = draw_line(random, start, length, 0.012, vertices * detail);
   if (index >= kLotsPerSide) {
     for (Vertex& vertex : line) std::swap(vertex.x, vertex.y);
   }
@@ -111,7 +103,7 @@ Geometry Map::geometry(uint64_t number, uint32_t shape) const {
   if (kind(number) == Kind::river) {
     geometry = draw_river(random, home, home.town - towns_.data() + 1, detail);
   } else if (kind(number) == Kind::road) {
-    geometry = draw_road(random, slot - 1, detail, shape == 0 ? 0 : detour_of(home, slot - 1));
+    geometry = draw_road(random, slot - 1, detail);
   } else {
     const uint64_t lot = (slot * 11 + block_of(number)) % (kLotsPerSide * kLotsPerSide),
                    lot_row = lot / kLotsPerSide;

@@ -46,7 +46,8 @@ void apply(const Change& change, std::optional<Revision>& state) {
   if (change.what == Change::What::insert) state = Revision{.shape = change.stamp};
   if (change.what == Change::What::erase) state.reset();
   if (state && change.what == Change::What::reshape) state->shape = change.stamp;
-  if (state && change.what == Change::What::resurvey) state->survey = change.stamp;
+  if (state && (change.what == Change::What::resurvey || change.what == Change::What::inherit))
+    state->survey = change.stamp;
 }
 
 std::string describe(std::optional<Revision> revision) {
@@ -69,7 +70,7 @@ Touch touches(const Geometry& geometry, const Box& box) {
 
 Oracle::Oracle(const Map& map, std::vector<Change> changes) : map_(map), changes_(std::move(changes)) {
   std::ranges::sort(changes_, {}, [&](const Change& change) {
-    return std::tuple(map.block_of(change.number), change.number, change.commit);
+    return std::tuple(map.block_of(change.number), change.number, change.commit, change.what);
   });
 }
 
@@ -138,7 +139,8 @@ std::vector<std::string> Oracle::check_writes() const {
     std::optional<Revision> state = state_at(history.front().number, {}, kNever);
     Timestamp previous = kNever;
     for (const Change& change : history) {
-      if (change.commit == previous || state.has_value() == (change.what == Change::What::insert) ||
+      if ((change.commit == previous) != (change.what == Change::What::inherit) ||
+          state.has_value() == (change.what == Change::What::insert) ||
           (change.seen && change.seen != state)) {
         faults.push_back(fmt::format(
             "commit {:016x} read feature {} as {}, but commit {:016x} had left it {}", raw(change.commit),

@@ -35,7 +35,8 @@ struct Second {
 
 // One feature's part in a commit.
 struct Change {
-  enum class What : uint8_t { insert, reshape, resurvey, erase };
+  // A reshaped road may also inherit a survey, with a neighbour's ground.
+  enum class What : uint8_t { insert, reshape, resurvey, erase, inherit };
   Timestamp commit{};  // kForever if the writer never learnt the outcome.
   uint64_t number = 0;
   What what{};
@@ -68,7 +69,9 @@ struct EditOutcome {
   bool read_surveys = false;  // their shapes, and perhaps their surveys too.
   uint64_t writes = 0;
   std::vector<Attempt> attempts;
-  Duration commit_time{};  // Of the request that succeeded.
+  Duration commit_time{};       // Of the request that succeeded.
+  bool met_a_tied_fix = false;  // It was first refused for a fix of a road whose ground it had exchanged.
+  static constexpr std::tuple kAdded{Added{6, &EditOutcome::met_a_tied_fix}};
 };
 
 struct Record {

@@ -23,17 +23,11 @@ Integer integer_of(std::string_view text, int base = 10) {
   return value;
 }
 
-// Features that were planted beside the load are not part of the map that the oracle knows.
 void add_row(Answer& answer, FeatureId id, BytesView properties, FunctionRef<Geometry()> geometry,
              Search::Detail detail) {
-  Row row{.id = id};
-  json::Members members(properties);
-  while (const auto member = members.next()) {
-    if (member->key == R"("planted")") return;
-    if (member->key == R"("n")") row.found.number = integer_of<uint64_t>(member->value);
-    if (member->key == R"("shape")") row.found.revision.shape = integer_of<uint32_t>(member->value);
-    if (member->key == R"("survey")") row.found.revision.survey = integer_of<uint32_t>(member->value);
-  }
+  const std::optional<Found> found = found_in_properties(properties);
+  if (!found) return;
+  Row row{id, *found};
   if (detail == Search::Detail::digests) row.found.digest = digest_of(geometry(), properties);
   answer.rows.push_back(row);
 }
@@ -170,6 +164,18 @@ Bytes Tablet::json_transaction(BytesView receipt, const std::vector<Write>& writ
   }
   return fmt::format(R"({{"reads":[{}],"writes":[{}]}})", receipt.empty() ? "" : json::quote(receipt),
                      fmt::join(texts, ","));
+}
+
+std::optional<Found> found_in_properties(BytesView properties) {
+  Found found;
+  json::Members members(properties);
+  while (const auto member = members.next()) {
+    if (member->key == R"("planted")") return std::nullopt;
+    if (member->key == R"("n")") found.number = integer_of<uint64_t>(member->value);
+    if (member->key == R"("shape")") found.revision.shape = integer_of<uint32_t>(member->value);
+    if (member->key == R"("survey")") found.revision.survey = integer_of<uint32_t>(member->value);
+  }
+  return found;
 }
 
 Result<Answer> parse_geojson_page(BytesView body) {

@@ -60,6 +60,8 @@ class Tablet {
   std::shared_ptr<const std::vector<std::string>> crowd_;
 };
 
+// Nothing for a feature that was planted beside the load, which is not part of the map that the oracle knows.
+std::optional<Found> found_in_properties(BytesView properties);
 Result<Answer> parse_geojson_page(BytesView body);  // With digests.
 Sample sample_of(const Box& box, const Answer& answer, std::optional<Timestamp> commit = {});
 Key centre_key(const Box& box);

@@ -16,7 +16,7 @@ void verify_edit(const EditOutcome& edit, const Oracle& oracle, Verdict& verdict
         "changed",
         raw(last.base), raw(last.until), edit.area.min_x, edit.area.min_y, edit.area.max_x, edit.area.max_y));
   }
-  if (first.refused && oracle.clashed(edit, first) != Touch::no) {
+  if (first.refused && (edit.met_a_tied_fix || oracle.clashed(edit, first) != Touch::no)) {
     ++verdict.edits_with_clash;
     if (!last.refused && edit.attempts.size() <= 4) ++verdict.landed_within_three_rebases;
   } else {

@@ -38,6 +38,31 @@ class Merger {
     }
   }
 
+  // A neighbour that they have drawn anew may run along a little of one of my features. To give it back its
+  // old shape would undo far more than that. So this is the family without such ties, if it has any.
+  [[nodiscard]] std::optional<Family> without_redrawn_neighbours() const {
+    const auto is_unsure = [](const Relative& one) {
+      return one.is_unseen || one.is_in_doubt || one.is_stale;
+    };
+    if (!mine_.reshapes() || std::ranges::any_of(family_, is_unsure)) return std::nullopt;
+    std::optional<Family> rest;
+    for (size_t neighbour = 0; neighbour < count_; ++neighbour) {
+      if (!is_reshaped_only_by_them(neighbour) || !is_redrawn(neighbour)) continue;
+      std::set<size_t> tied = theirs_.origins[neighbour];
+      tied.insert(theirs_.heirs[neighbour].begin(), theirs_.heirs[neighbour].end());
+      const auto overlaps = [&](size_t piece) {
+        return share_ground(Feature(*mine_.features[piece]), Feature(*theirs_.features[neighbour]));
+      };
+      for (const size_t own : tied) {
+        if (!mine_.is_reshaped[own] || std::ranges::any_of(mine_.heirs[own], overlaps)) continue;
+        if (!rest) rest = family_;
+        (*rest)[neighbour].their_sources.erase(family_[own].id);
+        (*rest)[own].their_sources.erase(family_[neighbour].id);
+      }
+    }
+    return rest;
+  }
+
   FamilyMerge run() {
     result_ = {std::vector<Merged>(count_), std::vector<std::set<FeatureId>>(count_)};
     const bool both = mine_.reshapes() && theirs_.reshapes();
@@ -92,6 +117,20 @@ class Merger {
     return side;
   }
 
+  [[nodiscard]] bool is_reshaped_only_by_them(size_t member) const {
+    const Relative& one = family_[member];
+    return one.base && one.theirs && !mine_.is_reshaped[member] && !same_shape(one.base, one.theirs);
+  }
+
+  // Neither its old shape nor its new one has much to do with the other, or with ground that has passed.
+  [[nodiscard]] bool is_redrawn(size_t member) const {
+    std::vector<Feature> before, after;
+    for (const size_t origin : theirs_.origins[member]) before.emplace_back(*family_[origin].base);
+    for (const size_t heir : theirs_.heirs[member]) after.emplace_back(*theirs_.features[heir]);
+    return lies_mostly_off(Feature(*family_[member].theirs), before) &&
+           lies_mostly_off(Feature(*family_[member].base), after);
+  }
+
   // If both sides have made just the same shapes, under whatever ids.
   [[nodiscard]] std::optional<Pairs> twins() const {
     std::multimap<BytesView, size_t> own;
@@ -113,6 +152,7 @@ class Merger {
       if (mine_.is_reshaped[i] && theirs_.is_reshaped[i])
         result_.members[i].contested.emplace_back(
             mine_.heirs[i].empty() || theirs_.heirs[i].empty() ? "" : "/geometry");
+      if (is_reshaped_only_by_them(i)) result_.members[i].contested.emplace_back("/geometry");
     }
   }
 
@@ -282,7 +322,25 @@ std::set<std::string> FamilyMerge::contested() const {
   return places;
 }
 
-FamilyMerge merge_family(const Family& family) { return Merger(family).run(); }
+FamilyMerge merge_family(const Family& family) {
+  Merger merger(family);
+  std::optional<Family> rest = merger.without_redrawn_neighbours();
+  if (!rest) return merger.run();
+  FamilyMerge whole{.sources = std::vector<std::set<FeatureId>>(family.size()), .keeps_my_shapes = true};
+  for (const Relative& one : family) {
+    spend(2us);
+    whole.members.push_back(merge_changes(one.base, one.mine, one.theirs));
+  }
+  for (const Family& part : families_among(*std::move(rest))) {
+    FamilyMerge merge = Merger(part).run();
+    for (size_t i = 0; i < part.size(); ++i) {
+      const size_t place = std::ranges::lower_bound(family, part[i].id, {}, &Relative::id) - family.begin();
+      whole.members[place] = std::move(merge.members[i]);
+      whole.sources[place] = std::move(merge.sources[i]);
+    }
+  }
+  return whole;
+}
 
 Duration cost_to_merge(const Family& family) {
   Duration cost{};

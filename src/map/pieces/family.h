@@ -28,7 +28,8 @@ using Family = std::vector<Relative>;  // In the order of their ids.
 std::vector<Family> families_among(std::vector<Relative> relatives);
 
 struct FamilyMerge {
-  // What "mine" makes of each. If both sides have changed shapes, and differently, all take mine.
+  // What "mine" makes of each. If both sides have changed shapes, and differently, all take mine, except a
+  // neighbour that they have drawn anew. Any that thus loses a shape of theirs has that contested.
   std::vector<Merged> members;
   std::vector<std::set<FeatureId>> sources;  // Of each: those of theirs whose ground it takes.
   bool keeps_my_shapes = false;              // An unseen member is then to be as I have it, and is as theirs.

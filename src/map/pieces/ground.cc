@@ -340,6 +340,16 @@ bool share_ground(Feature a, Feature b) {
   return one.size_on(other, {}) > kSliver * std::min(one.size(), other.size());
 }
 
+bool lies_mostly_off(Feature one, std::span<const Feature> others) {
+  Ground ground(Bytes(one.bytes()));
+  double shared = 0;
+  for (const Feature other : others) {
+    Ground under(Bytes(other.bytes()));
+    shared += ground.size_on(under, {});
+  }
+  return shared < ground.size() / 2;
+}
+
 Duration cost_to_find_neighbours(const Reshaping& one) {
   return one.before && one.after ? 2us + per_kilobyte(30us, bytes_of(one)) : 0ns;
 }

@@ -39,6 +39,8 @@ bool has_ground(Feature feature);                                               
 bool moves_ground(std::optional<Feature> before, std::optional<Feature> after);  // Likewise.
 // Whether they have a stretch or an area in common. True if either has no geometry. It calls spend().
 bool share_ground(Feature a, Feature b);
+// Whether more than half of it lies on none of the others. It calls spend().
+bool lies_mostly_off(Feature one, std::span<const Feature> others);
 
 // The features that may lie on what one other feature has lost or gained.
 struct Suspicion {
