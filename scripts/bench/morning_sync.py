@@ -1,17 +1,24 @@
 #!/usr/bin/python3
 """Every tablet syncs its district within a minute, beside the day. They have no edits, and repeat a refused
-request after 1 to 3 s. Fails if it misses a target."""
+request after a pause. Fails if it misses a target."""
 
 import argparse
 import math
+import os
 import random
+import re
 import sys
 import time
-from concurrent.futures import ThreadPoolExecutor
+from dataclasses import replace
+from urllib.parse import urlsplit
 
 import requests
 import slowed
+from crowd import Crowd, offer
 from slowed import STEADY, Slowed, bad_seconds
+
+ROUNDS = 10
+TABLETS = 4096  # That ask at once, at most.
 
 
 def districts(cluster: Slowed, features: int) -> list[str]:
@@ -32,6 +39,18 @@ def districts(cluster: Slowed, features: int) -> list[str]:
     return targets
 
 
+def milliseconds_each(cluster: Slowed, targets: list[str]) -> float:
+    """Of all nodes' processors, beyond what they use when idle."""
+    sessions = [(requests.Session(), node["url"]) for node in cluster.listing()]
+    began, before = time.monotonic(), cluster.cpu_seconds()
+    for target in targets:
+        session, url = random.choice(sessions)
+        session.get(url + target, timeout=30).raise_for_status()
+    took, after = time.monotonic() - began, cluster.cpu_seconds()
+    time.sleep(rest := max(took, 2))
+    return 1000 * (after - before - (cluster.cpu_seconds() - after) * took / rest) / len(targets)
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     slowed.add_arguments(parser)
@@ -41,40 +60,36 @@ def main() -> None:
     given = parser.parse_args()
 
     with slowed.slowed(given) as cluster:
-        targets, urls = districts(cluster, given.district), [node["url"] for node in cluster.listing()]
-        before = cluster.cpu_seconds()
-        for target in targets:
-            cluster.call("GET", target)
-        cost = 1000 * (cluster.cpu_seconds() - before) / len(targets)
+        targets = districts(cluster, given.district)
+        first = milliseconds_each(cluster, targets)
+        cost = milliseconds_each(cluster, targets * ROUNDS)
+        boxes = [re.findall("bbox=[^&]+", target)[0] for target in targets] * ROUNDS
+        since = cluster.call("GET", "/changes?collections=nordkart&since=now")["resume"]
+        poll = milliseconds_each(cluster, [f"/changes?collections=nordkart&since={since}&{b}" for b in boxes])
+        search = milliseconds_each(cluster, [f"/collections/nordkart/items?limit=100&{b}" for b in boxes])
 
-        def sync(due: float, end: float) -> bool:
-            time.sleep(max(due - time.time(), 0))
-            url = random.choice(urls) + random.choice(targets)
-            while time.time() < end:
-                if requests.get(url, timeout=30).ok:
-                    return time.time() < end
-                time.sleep(random.uniform(1, 3))
-            return False
-
-        def keep_syncing(end: float) -> int:
-            return sum(iter(lambda: sync(0, end), False))
+        syncs = [f"GET {target} HTTP/1.1\r\nHost: 127.0.0.1\r\n\r\n".encode() for target in targets]
+        ports = [urlsplit(node["url"]).port or 0 for node in cluster.listing()]
+        few = Crowd(ports, lambda: random.choice(syncs), 2 * given.nodes, given.seconds)
+        cores, seconds = sorted(os.sched_getaffinity(0))[-1:], range(given.seconds)
 
         start = math.ceil(time.time()) + 12
         rush = range(start + given.seconds + 2, start + 2 * given.seconds + 2)
         day = cluster.offer(start, rush.stop - start, *STEADY, "--rate", given.day * given.nodes, warm_up=10)
         cluster.tune(4 * slowed.DAY_OF_A_NODE / given.day, until=start)
-        with ThreadPoolExecutor(4096) as pool:
-            few = 2 * given.nodes
-            peak = sum(pool.map(keep_syncing, [start + given.seconds] * few))
-            dues = [random.uniform(rush.start, rush.stop) for _ in range(given.times * peak)]
-            done = sum(pool.map(sync, dues, [rush.stop] * len(dues)))
+        peak = offer(few, cores).count(200, seconds)
+        time.sleep(max(rush.start - 0.5 - time.time(), 0))
+        crowd = replace(few, connections=TABLETS, rate=given.times * peak / given.seconds)
+        done = offer(crowd, cores).count(200, seconds)
         bad = len(bad_seconds(day.result(), rush))
         cluster.check_answers()
 
-    print(f"an empty sync, in ms of the nodes before they are slowed: {cost:.1f} (at most 2)")
+    print(f"in ms of the nodes before they are slowed, a district's first empty sync: {first:.1f}")
+    print(f"a later one: {cost:.2f} (at most 2)")
+    print(f"an empty poll of its feed: {poll:.2f} (at most a search of it, {search:.2f})")
     print(f"of a peak of {peak} syncs, done when {given.times} times ask: {done / peak:.0%} (at least 90%)")
     print(f"bad seconds of the day meanwhile: {bad} (at most 2)")
-    sys.exit(cost > 2 or done < 0.9 * peak or bad > 2)
+    sys.exit(cost > 2 or poll > search or done < 0.9 * peak or bad > 2)
 
 
 if __name__ == "__main__":

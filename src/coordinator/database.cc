@@ -10,6 +10,7 @@
 #include "coordinator/parts.h"
 #include "coordinator/rules/fence.h"
 #include "coordinator/search/cells.h"
+#include "coordinator/search/differences.h"
 #include "coordinator/search/searches.h"
 #include "coordinator/search/stranded.h"
 #include "coordinator/workspace/landing.h"
@@ -83,6 +84,10 @@ Task<Result<Outcome>> Database::commit(Session& session, Transaction transaction
 
 Task<Result<FeedPage>> Database::changes(Session& session, Feed feed) {
   return read_feed(parts_->context, session, std::move(feed));
+}
+
+Task<Result<Difference>> Database::compare(Session& session, Comparison comparison) {
+  return find_difference(parts_->context, session, std::move(comparison));
 }
 
 Task<Result<HistoryPage>> Database::history(Session& session, CollectionId collection, FeatureId id,

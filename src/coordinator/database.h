@@ -9,6 +9,7 @@
 #include "catalog/routing/router.h"
 #include "coordinator/commit/transaction.h"
 #include "map/feature/predicate.h"
+#include "map/feature/sketch.h"
 #include "map/feature/traits.h"
 #include "shard/protocol/changes.h"
 #include "shard/protocol/credits.h"
@@ -213,6 +214,23 @@ struct Rebase {
   bool exact = false;  // No answer holds for a feature that the workspace has written since the listing.
 };
 
+// What an offline copy asks of one collection. It needs Sketch::kFirstFormat.
+struct Comparison {
+  Query query;
+  Timestamp since{};  // Later versions are news.
+  Timestamp at{};
+  bool or_later = false;                 // At a fresh time that is no earlier.
+  uint32_t width = Sketch::kUsualWidth;  // Any other costs a pass over all matches.
+  size_t max_bytes = 0;                  // Of news.
+};
+
+struct Difference {
+  Timestamp at{};
+  Sketch sketch;          // Of all matches.
+  Bytes news;             // Rows.
+  bool too_much = false;  // Then only the time counts.
+};
+
 // The commits in (since, until] that changed the answer to any of the queries.
 struct Feed {
   std::vector<Query> queries;  // At most one for each collection.
@@ -339,6 +357,7 @@ class Database {
   [[nodiscard]] std::shared_ptr<MemoryAccount> open_account() const;
   Task<Result<Outcome>> commit(Session& session, Transaction transaction, Instant deadline);
   Task<Result<FeedPage>> changes(Session& session, Feed feed);
+  Task<Result<Difference>> compare(Session& session, Comparison comparison);
   // Remembered as long as retry keys are, or with the history of a collection that it changed. It asks every
   // shard.
   Task<Result<People>> authors_of(const Session& session, Timestamp commit);

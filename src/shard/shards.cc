@@ -57,6 +57,13 @@ Status check_untorn(std::span<const Tear> tears, const SearchRequest& request, c
   return check_untorn(tears, {view.space, request.query.collection, reply.at}, area);
 }
 
+Status check_untorn(std::span<const Tear> tears, const SumsRequest& request,
+                    const SumsRequest::Reply& /*reply*/) {
+  if (!any_outlasts(tears, request.time.at)) return Done{};
+  return check_untorn(tears, {kLiveMap, request.query.collection, request.time.at},
+                      Predicate::area_of(request.query));
+}
+
 Status check_untorn(std::span<const Tear> tears, const ChangesRequest& request,
                     const ChangesRequest::Reply& /*reply*/) {
   return check_untorn(tears, request);
@@ -148,7 +155,7 @@ Shards::Shards(Rpc& rpc, Router& router, Catalog& catalog, Vitals& vitals, Quoru
         OldestPreparedRequest, ReviewRequest, DependenciesRequest, HoldRequest, FenceRequest, ZoneHoldRequest,
         SummaryRequest, SurveyRequest, ChangesRequest, AuthorsRequest, VersionsRequest, CommitRequest,
         ArchiveRequest, RestoreRequest, SplitRequest, MergeOffer, AbsorbRequest, EditsRequest, OwnerRequest,
-        InventoryRequest, SharedRowsRequest, CopiesRequest, RevisionRequest>>{});
+        InventoryRequest, SharedRowsRequest, CopiesRequest, RevisionRequest, SumsRequest>>{});
   rpc.serve<HoldingsRequest>(
       [this](HostId /*from*/, HoldingsRequest request) { return holdings(request.keys); });
   rpc.serve<replica::AskSuccessors>([this](HostId /*from*/, replica::AskSuccessors request) {

@@ -167,6 +167,12 @@ Document to_document(Json json) {
   };
   if (text(json["type"]) == "Feature") add_feature(json);
   for_each(json["features"], add_feature);
+  document.resume = text(json["resume"]);
+  for_each(json["collections"], [&](Json part) {
+    if (part["unchanged"].error() != simdjson::SUCCESS) return;
+    for_each(part["features"], add_feature);
+    document.unchanged = {text(part["unchanged"]["sum"]), text(part["unchanged"]["cells"])};
+  });
   for_each(json["ids"], [&](Json id) { document.ids.emplace_back(std::string_view(id)); });
   for_each(json["snapshots"], [&](Json pin) { document.listed.push_back(parse_listed(pin, "snapshot")); });
   for_each(json["workspaces"], [&](Json open) {
@@ -305,6 +311,12 @@ std::string items_target(const Query& query, uint32_t limit) {
 std::string changes_target(const Query& query, Timestamp since, uint32_t limit) {
   return fmt::format("/changes{}&collections={}&since={:016x}", format_search(query, limit),
                      collection_name(query.layer), raw(since));
+}
+
+std::string sync_target(const Query& query, std::string_view have) {
+  const std::string search = format_search(query, 1);
+  return fmt::format("/sync?collections={}&have={}{}", collection_name(query.layer), have,
+                     search.substr(std::min(search.find('&'), search.size())));
 }
 
 std::string marks_target(uint64_t mark, const std::optional<Area>& area) {

@@ -45,6 +45,11 @@ struct Document {
   std::map<std::string, Ref> candidates;          // For a revert, each with a feature that it changed.
   double seconds = 0;
   std::optional<uint64_t> count;
+  std::string resume;
+  struct Unchanged {
+    std::string sum, cells;
+  };
+  std::optional<Unchanged> unchanged;  // Of a sync of one collection.
 };
 Result<Document> parse_document(BytesView json);
 // As two tries of one keyed request must have. Links name their node, and a repeat may list clashes anew.
@@ -73,6 +78,7 @@ std::string format_bbox(const Area& area);
 std::string format_track_member(const Edit::Tracking& tracking);  // Empty, or with a comma before it.
 std::string items_target(const Query& query, uint32_t limit);
 std::string changes_target(const Query& query, Timestamp since, uint32_t limit);
+std::string sync_target(const Query& query, std::string_view have);
 std::string marks_target(uint64_t mark, const std::optional<Area>& area);
 std::string transaction_body(const std::vector<std::string>& receipts, const std::vector<Write>& writes,
                              const std::vector<Item>& marks = {});

@@ -3,6 +3,7 @@
 #include "check/approval.h"
 #include "check/archivist.h"
 #include "check/draw.h"
+#include "check/syncer.h"
 #include "check/tablet.h"
 #include "check/team.h"
 #include "check/viewer.h"
@@ -93,6 +94,13 @@ void Workload::start_viewer() {
   for (const bool uses_token : {false, true}) {
     User& user = add_user(uses_token);
     busy_.spawn(keep_busy(user, [&user] { return view_a_tile(user); }));
+  }
+}
+
+void Workload::start_syncs() {
+  for (const bool uses_token : {false, true}) {
+    User& user = add_user(uses_token);
+    busy_.spawn(keep_busy(user, [&user] { return sync_a_district(user); }));
   }
 }
 

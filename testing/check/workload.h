@@ -20,6 +20,7 @@ class Workload {
   void start();
   void start_viewer();  // Of tiles, which nodes before format 4 do not serve.
   void start_tablets();
+  void start_syncs();
   void stop() { recorder_.stopping = true; }  // Each user still finishes what it is doing.
   // Once every fault is healed. Stops the users, demands that the whole map be writable again within ten
   // seconds, learns the outcomes that are in doubt, and reads everything a last time.

@@ -169,6 +169,7 @@ Scenario Scenario::draw(uint64_t seed) {
   scenario.pieces = Random(hash64("pieces", seed)).chance(0.12);
   scenario.joints = Random(hash64("joints", seed)).chance(0.1);
   scenario.projection = Random(hash64("projection", seed)).chance(0.06);
+  scenario.syncs = Random(hash64("syncs", seed)).chance(0.3);
   scenario.tablets = scenario.cluster.lanes > 1 && Random(hash64("tablets", seed)).chance(0.2);
   return scenario;
 }
@@ -268,6 +269,7 @@ Verdict play(const Scenario& scenario) {
     workload.start();
     if (scenario.indexes) workload.start_viewer();
     if (scenario.tablets) workload.start_tablets();
+    if (scenario.syncs) workload.start_syncs();
     for (const auto& show : side_shows) show->start();
     if (scenario.backup_after)
       backup = start(cluster.clients(), scope, back_up_after(cluster, *scenario.backup_after));

@@ -23,6 +23,7 @@ struct Scenario {
   bool zoning = false, succession = false, indexes = false;  // The workloads of check/side_show.h.
   bool projection = false, pieces = false, joints = false;   // Likewise.
   bool tablets = false;                                      // As in check/tablet.h.
+  bool syncs = false;                                        // As in check/syncer.h.
   bool revival = false;                                      // And that of revival.h.
 
   // Each seed leaves out most faults, so that those it has meet each other often.

@@ -2,8 +2,8 @@
 
 #include <openssl/evp.h>
 
-#include "api/sync/sketch.h"
 #include "base/hash.h"
+#include "map/feature/sketch.h"
 #include "map/geo/wkb.h"
 
 namespace varde::api {

@@ -1,10 +1,11 @@
 #include "api/sync/pull.h"
 
+#include <boost/algorithm/hex.hpp>
+
 #include "api/http/json_stream.h"
 #include "api/http/preconditions.h"
 #include "api/read/binary.h"
 #include "api/read/resume_token.h"
-#include "api/sync/sketch.h"
 #include "map/feature/compact_rows.h"
 #include "map/geo/recipe.h"
 
@@ -14,6 +15,13 @@ namespace {
 constexpr uint32_t kRowsAtOnce = 2000;
 constexpr size_t kFullReply = 2 << 20;  // Of rows. The search's page that passes it is the last.
 constexpr size_t kMemoryPerMark = 4 * sizeof(FeatureMark);  // While their list grows, and for the sketch.
+constexpr size_t kWidestFromShards = 4096;                  // Each sends its own sketch.
+
+JsonText as_json(const Sketch& sketch) {
+  const auto in_hex = [](BytesView bytes) { return boost::algorithm::hex_lower(std::string(bytes)); };
+  const BytesView sum(reinterpret_cast<const char*>(sketch.sum.data()), sizeof sketch.sum);
+  return JsonText::object({{"sum", in_hex(sum)}, {"cells", in_hex(sketch.cells)}});
+}
 
 struct News {
   Bytes encoded;
@@ -52,9 +60,10 @@ Result<News> encode_news(BytesView rows, const KnownShapes& shapes, bool compact
 
 class Pull {
  public:
-  Pull(Call& call, const Pushed& pushed, KnownShapes shapes)
+  Pull(Call& call, const Pushed& pushed, KnownShapes shapes, Instant deadline)
       : call_(call),
         pushed_(pushed),
+        deadline_(deadline),
         meter_(call.env),
         shapes_(std::make_shared<KnownShapes>(std::move(shapes))) {}
 
@@ -62,16 +71,29 @@ class Pull {
     const std::string cursor(call_.parameter("cursor").value_or(""));
     if (!cursor.empty() && holdings.size() != 1)
       co_return Error{Errc::invalid, "a cursor is for one collection"};
+    const auto may_use_sums = [&](const Holding& holding) {
+      return cursor.empty() && holding.since != kNever && call_.catalog.format() >= Sketch::kFirstFormat;
+    };
+    for (const Holding& holding : holdings) most_held_ = std::max(most_held_, holding.count);
     if (cursor.empty()) {
-      Feed present{.from_now = true};
-      for (const Holding& holding : holdings) present.queries.push_back(holding.query);
-      at_ = std::max(CO_TRY(co_await call_.database.changes(call_.session, std::move(present))).up_to,
-                     pushed_.commit.value_or(kNever));
+      at_ = pushed_.commit.value_or(kNever);
       for (const Holding& holding : holdings) at_ = std::max(at_, holding.since);
+      // The sums of a lone collection find the time on their way.
+      lacks_time_ = holdings.size() == 1 && may_use_sums(holdings.front());
+      if (!lacks_time_) {
+        Feed present{.from_now = true};
+        for (const Holding& holding : holdings) present.queries.push_back(holding.query);
+        at_ = std::max(at_, CO_TRY(co_await call_.database.changes(call_.session, std::move(present))).up_to);
+      }
     }
     std::vector<JsonText> parts;
-    for (size_t index = 0; index < holdings.size() && bytes_ < kFullReply; ++index)
-      parts.push_back(CO_TRY(co_await compare(holdings[index], cursor)));
+    for (size_t index = 0; index < holdings.size() && bytes_ < kFullReply; ++index) {
+      const Holding& holding = holdings[index];
+      std::optional<Compared> compared;
+      if (may_use_sums(holding)) compared = CO_TRY(co_await compare_sums(holding));
+      if (!compared) compared = CO_TRY(co_await compare_rows(holding, cursor));
+      parts.push_back(CO_TRY(co_await describe(holding, *std::move(compared), cursor.empty())));
+    }
     Bytes body = JsonText::object({{"commit", pushed_.commit},
                                    {"snapshot", at_},
                                    {"resume", resume_token(call_.catalog, at_)},
@@ -83,53 +105,109 @@ class Pull {
   }
 
  private:
-  Task<Result<JsonText>> compare(const Holding& holding, std::string cursor) {
-    const bool from_the_start = cursor.empty();
-    std::vector<FeatureMark> marks;
+  struct Compared {
     std::vector<size_t> as_sent;
     Bytes news;
     size_t changed = 0;
+    std::string cursor;
+    std::optional<Sketch> unchanged;
+
+    // Most of the news replace features of the client's. If fewer do, it has to ask again.
+    [[nodiscard]] size_t width_of_sketch(const Holding& holding, size_t others_here) const {
+      const size_t others = std::max(holding.count + as_sent.size(), others_here) - others_here;
+      return Sketch::width_for(others - std::min(others, changed) * 3 / 4);
+    }
+  };
+
+  // Returns whether it is news to the client.
+  bool take(const Holding& holding, Feature feature, Timestamp version, Compared& compared) {
+    charge(200ns);
+    const auto own = version == pushed_.commit ? pushed_.unmerged.find({holding.dataset.id, feature.id()})
+                                               : pushed_.unmerged.end();
+    const bool is_own = own != pushed_.unmerged.end() && same_feature(feature, Feature(own->second.feature));
+    if (is_own) compared.as_sent.push_back(own->second.edit);
+    if (is_own || version <= holding.since) return false;
+    charge(per_kilobyte(200ns, feature.bytes().size()));
+    append_row(compared.news, feature, version);
+    ++compared.changed;
+    return true;
+  }
+
+  // Nothing if the news are too many for one reply.
+  Task<Result<std::optional<Compared>>> compare_sums(const Holding& holding) {
+    Comparison comparison{.query = holding.query,
+                          .since = std::min(holding.since, pushed_.commit.value_or(kForever) - 1ns),
+                          .at = at_,
+                          .or_later = std::exchange(lacks_time_, false),
+                          .max_bytes = kFullReply};
+    Difference found = CO_TRY(co_await call_.database.compare(call_.session, comparison));
+    at_ = found.at;
+    if (found.too_much) co_return std::nullopt;
+    Compared compared;
+    std::vector<FeatureMark> news;
+    for (BytesView rows = found.news; !rows.empty();) {
+      if (meter_.spent()) co_await meter_.refill();
+      const auto [feature, version] = take_row(rows);
+      if (take(holding, feature, version, compared)) news.push_back(mark_of(feature, version));
+    }
+    const size_t width = compared.width_of_sketch(holding, found.sketch.count - news.size());
+    if (width > kWidestFromShards) co_return std::nullopt;
+    if (width > found.sketch.width()) {
+      const Comparison wider{
+          .query = holding.query, .since = at_, .at = at_, .width = static_cast<uint32_t>(width)};
+      found = CO_TRY(co_await call_.database.compare(call_.session, wider));
+    }
+    for (const FeatureMark& mark : news) found.sketch.remove(mark);
+    compared.unchanged = found.sketch.narrowed(width);
+    bytes_ += compared.news.size();
+    co_return compared;
+  }
+
+  // Reads every row of the area, or as many as fill the reply.
+  Task<Result<Compared>> compare_rows(const Holding& holding, std::string cursor) {
+    // Beforehand, since it may not wait for that while it has a page.
+    if (const size_t marks = std::exchange(most_held_, 0); marks > 0)
+      CO_TRY(co_await call_.session.hold(Session::Need::kept, kMemoryPerMark * marks, deadline_));
+    const bool from_the_start = cursor.empty();
+    std::vector<FeatureMark> marks;
+    Compared compared{.cursor = std::move(cursor)};
     do {
       const Search search{.query = holding.query,
                           .limit = kRowsAtOnce,
                           .snapshot = at_,
-                          .cursor = cursor,
+                          .cursor = compared.cursor,
                           .storage = holding.dataset.storage.epsg};
       Page page = CO_TRY(co_await call_.database.search(call_.session, search));
       for (BytesView rows = page.rows; !rows.empty();) {
         if (meter_.spent()) co_await meter_.refill();
         const auto [feature, version] = take_row(rows);
-        charge(300ns);
-        const auto own = version == pushed_.commit ? pushed_.unmerged.find({holding.dataset.id, feature.id()})
-                                                   : pushed_.unmerged.end();
-        const bool is_own =
-            own != pushed_.unmerged.end() && same_feature(feature, Feature(own->second.feature));
-        if (is_own) as_sent.push_back(own->second.edit);
-        if (is_own || version <= holding.since) {
-          marks.push_back(mark_of(feature, version));
-        } else {
-          charge(per_kilobyte(200ns, feature.bytes().size()));
-          append_row(news, feature, version);
-          ++changed;
+        if (take(holding, feature, version, compared)) {
           bytes_ += feature.bytes().size();
+        } else {
+          marks.push_back(mark_of(feature, version));
         }
       }
       at_ = page.snapshot;
-      cursor = std::move(page.next);
-    } while (!cursor.empty() && bytes_ < kFullReply);
+      compared.cursor = std::move(page.next);
+    } while (!compared.cursor.empty() && bytes_ < kFullReply);
 
+    if (!from_the_start || !compared.cursor.empty()) co_return compared;
+    compared.unchanged = Sketch::of_width(compared.width_of_sketch(holding, marks.size()));
+    for (const FeatureMark& mark : marks) {
+      if (meter_.spent()) co_await meter_.refill();
+      compared.unchanged->add(mark);
+    }
+    co_return compared;
+  }
+
+  Task<Result<JsonText>> describe(const Holding& holding, Compared compared, bool from_the_start) {
     std::vector<JsonText::Member> members{{"id", holding.name},
                                           {"identity", holding.identity},
-                                          {"asSent", as_sent},
-                                          {"cursor", unless_empty(cursor)}};
+                                          {"asSent", compared.as_sent},
+                                          {"cursor", unless_empty(compared.cursor)}};
     if (from_the_start && holding.since == kNever) CO_TRY(co_await introduce(holding.dataset, members));
-    if (from_the_start && cursor.empty()) {
-      // Most of the news replace features of the client's. If fewer do, it has to ask again.
-      const size_t others = std::max(holding.count + as_sent.size(), marks.size()) - marks.size();
-      const size_t missing = others - std::min(others, changed) * 3 / 4;
-      members.emplace_back("unchanged", co_await sketch_of(meter_, marks, missing));
-    }
-    CO_TRY(co_await add_news(std::move(news), members));
+    if (compared.unchanged) members.emplace_back("unchanged", as_json(*compared.unchanged));
+    CO_TRY(co_await add_news(std::move(compared.news), members));
     co_return JsonText::object(members);
   }
 
@@ -164,10 +242,12 @@ class Pull {
 
   Call& call_;
   const Pushed& pushed_;
+  Instant deadline_;
   Meter meter_;
   std::shared_ptr<const KnownShapes> shapes_;
   Timestamp at_{};
-  size_t bytes_ = 0;
+  bool lacks_time_ = false;  // `at_` is only the earliest that will do.
+  size_t bytes_ = 0, most_held_ = 0;
   Bytes compact_;
 };
 
@@ -188,11 +268,7 @@ JsonText list_restores(const CatalogView& view) {
 
 Reply pull_changes(Call& call, OfflineCopy copy, const Pushed& pushed, Instant deadline) {
   constexpr Duration kGrace = 1s;  // So that a shard without a leader is named first.
-  // Beforehand, since it may not wait for that while it has a page.
-  size_t most_held = 0;
-  for (const Holding& holding : copy.holdings) most_held = std::max<size_t>(most_held, holding.count);
-  CO_TRY(co_await call.session.hold(Session::Need::kept, kMemoryPerMark * most_held, deadline));
-  Pull pull(call, pushed, std::move(copy.shapes));
+  Pull pull(call, pushed, std::move(copy.shapes), deadline);
   co_return co_await within(call.env, deadline + kGrace - call.env.now(), pull.run(std::move(copy.holdings)),
                             Error{Errc::overloaded, "there was no time to compare the area"});
 }

@@ -6,6 +6,7 @@
 #include "coordinator/history/feature_history.h"
 #include "coordinator/search/canvass.h"
 #include "coordinator/search/cells.h"
+#include "coordinator/search/present.h"
 #include "coordinator/search/searches.h"
 #include "coordinator/tokens.h"
 #include "shard/protocol/changes.h"
@@ -35,8 +36,8 @@ struct FeedCursor {
   static constexpr std::tuple kAdded{Added{3, &FeedCursor::pinned}, Added{5, &FeedCursor::between_commits}};
 };
 
-Task<Result<FeedCursor>> starting_point(const Context& context, Reader& reader, const Feed& feed,
-                                        std::vector<GridBox> areas) {
+// Its end is yet to be found if the feed has neither a cursor nor an end.
+Task<Result<FeedCursor>> starting_point(const Context& context, const Feed& feed) {
   uint64_t feed_hash = hash64(encode(std::pair(feed.queries, feed.net)), raw(feed.since));
   if (!feed.alike.empty()) feed_hash = hash64(encode(feed.alike), feed_hash);
   if (!feed.cursor.empty()) {
@@ -47,8 +48,7 @@ Task<Result<FeedCursor>> starting_point(const Context& context, Reader& reader, 
   if (feed.until && *feed.until < feed.since) co_return Error{Errc::invalid, "until is before since"};
   CO_TRY(co_await await_snapshot(context, feed.since));
   if (feed.until) CO_TRY(co_await await_snapshot(context, *feed.until));
-  co_return FeedCursor{feed_hash,
-                       feed.until ? *feed.until : CO_TRY(co_await reader.fresh_time(std::move(areas)))};
+  co_return FeedCursor{feed_hash, feed.until.value_or(kNever)};
 }
 
 Marks rest_of(const ChangeRun& run, const ChangeMark& from) {
@@ -68,13 +68,14 @@ Task<Status> vouch_for(const Context& context, const Feed& feed, std::vector<Gri
 // time, so a shard passes over all later changes to find the first. A backlog is therefore read far ahead.
 Task<Result<Recent<ChangeRun>::Kept>> find_marks(const Context& context, const Feed& feed,
                                                  const FeedCursor& cursor, std::vector<GridBox> areas,
-                                                 Instant deadline) {
+                                                 Instant deadline, bool end_is_a_guess = false) {
   ChangesRequest request{0,        feed.queries, feed.since,     cursor.until,
                          feed.net, cursor.from,  feed.limit + 1, feed.alike};
+  if (end_is_a_guess) request.guessed_for = around(areas);
   if (!feed.cursor.empty() && !feed.net) request.since = cursor.from.at - 1ns;
   CO_TRY(check_untorn(context.catalog.view().history.tears, request));  // The run may be from before a loss.
   const Recent<ChangeRun>::Kept known = context.feeds.find(cursor.feed_hash, cursor.until);
-  if (known && known->from <= cursor.from &&
+  if (known && !end_is_a_guess && known->from <= cursor.from &&
       (known->ends || rest_of(*known, cursor.from).size() > feed.limit))
     co_return known;
 
@@ -274,13 +275,20 @@ Task<Result<FeedPage>> read_feed(const Context& context, Session& session, Feed 
     advance(session, now);
     co_return FeedPage{.up_to = now};
   }
-  FeedCursor cursor = CO_TRY(co_await starting_point(context, reader, feed, areas));
+  FeedCursor cursor = CO_TRY(co_await starting_point(context, feed));
 
   PageRoom room(context, session);
   if (room.is_full(feed.limit * kBytesPerChange))
     feed.limit = std::min<size_t>(feed.limit, room.left(0) / kBytesPerChange);
-  const Recent<ChangeRun>::Kept run =
-      CO_TRY(co_await reader.while_wanted(find_marks(context, feed, cursor, areas, deadline)));
+  Recent<ChangeRun>::Kept run;
+  const auto mark_until = [&](ReadTime end) -> Task<Status> {
+    cursor.until = end.at;
+    run = CO_TRY(
+        co_await reader.while_wanted(find_marks(context, feed, cursor, areas, deadline, end.is_a_guess)));
+    co_return Done{};
+  };
+  CO_TRY(co_await (feed.cursor.empty() && !feed.until ? reader.at_a_fresh_time(areas, mark_until)
+                                                      : mark_until(ReadTime::exactly(cursor.until))));
   const Marks marks = rest_of(*run, cursor.from);
   const Marks first = marks.first(std::min<size_t>(marks.size(), feed.limit));
   const auto fill = [&](size_t& bytes) {

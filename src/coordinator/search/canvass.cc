@@ -59,8 +59,9 @@ Task<Result<std::vector<ChangesRequest::Reply>>> sweep_changes(const Context& co
   for (const GridBox& area : areas) question.area = question.area.merged(area);
   for (const Query& query : request.queries)
     std::ranges::copy(collections_of(query, request.alike), std::back_inserter(question.collections));
-  const bool is_wide =
-      std::ranges::any_of(areas, [&](const GridBox& area) { return is_worth_a_canvass(context, area); });
+  const bool is_wide = !request.guessed_for && std::ranges::any_of(areas, [&](const GridBox& area) {
+    return is_worth_a_canvass(context, area);
+  });
   const Canvassed changed = is_wide ? co_await canvass(context, std::move(question)) : nobody_canvassed();
   co_return co_await sweep(context, std::move(areas), std::move(request), deadline, changed.rest);
 }

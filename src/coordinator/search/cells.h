@@ -46,7 +46,8 @@ inline constexpr std::array kAllKeys{KeyRange{}};
 
 // Sends the request to every shard that touches the areas. A reply's `end` says how far its shard reaches,
 // so an outdated map leaves no gap, though a shard may be asked twice. It leaves out keys that are not in
-// `only`. call(request) asks one shard.
+// `only`. call(request) asks one shard. A request of one area that declares `kAskedOnceForEachKey` is told
+// where to end, so that no two replies overlap.
 template <class Request, class Call, class Reply = typename Request::Reply>
 Task<Result<std::vector<Reply>>> sweep_with(const Context& context, std::vector<GridBox> areas,
                                             Request request, std::span<const KeyRange> only, Call call) {
@@ -71,6 +72,7 @@ Task<Result<std::vector<Reply>>> sweep_with(const Context& context, std::vector<
       const auto cell = firsts.extract(firsts.begin());
       ends.push_back(cell.key());
       request.key = cell.mapped();
+      if constexpr (requires { Request::kAskedOnceForEachKey; }) request.end = cell.key();
       calls.push_back(call(request));
     }
     std::vector<Result<Reply>> answers = co_await all(context.env, std::move(calls));

@@ -6,15 +6,12 @@
 #include "coordinator/search/reader.h"
 
 namespace varde {
-namespace {
 
 GridBox around(const std::vector<GridBox>& areas) {
   GridBox whole = areas.empty() ? kEverywhere : areas.front();
   for (const GridBox& area : areas) whole = whole.merged(area);
   return whole;
 }
-
-}  // namespace
 
 Task<Result<Timestamp>> ask_leaders_the_time(const Context& context, std::vector<GridBox> areas,
                                              std::vector<KeyRange> keys, Instant deadline) {
@@ -37,6 +34,23 @@ Task<Result<Timestamp>> Reader::fresh_time(std::vector<GridBox> areas) {
   };
   const bool everywhere = std::ranges::count(areas, kEverywhere) > 0;
   co_return co_await (everywhere ? context_.fresh_everywhere.join(deadline_, round) : round());
+}
+
+Task<Status> Reader::at_a_fresh_time(std::vector<GridBox> areas, FunctionRef<Task<Status>(ReadTime)> read) {
+  constexpr size_t kMostShards = 64;
+  size_t shards = 0;
+  for (const GridBox& area : areas) {
+    for_each_cell(context_.router, area, {},
+                  [&](Key /*key*/, KeyRange /*cell*/) { return ++shards <= kMostShards; });
+  }
+  if (context_.catalog.has_answered() && context_.catalog.format() >= ChangesRequest::kGuessFormat &&
+      shards <= kMostShards) {
+    const Timestamp guess = context_.clock.now();
+    const Status done = co_await read({ReadTime::Mode::exact, guess, /*is_a_guess=*/true});
+    if (!done.is(Errc::stale) && !done.is(Errc::history_gone) && context_.clock.last_leap().to <= guess)
+      co_return done;
+  }
+  co_return co_await read(ReadTime::exactly(CO_TRY(co_await fresh_time(std::move(areas)))));
 }
 
 Task<Result<Timestamp>> Reader::settled_time(std::optional<GridBox> only) {

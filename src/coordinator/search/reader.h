@@ -130,7 +130,10 @@ class Reader {
   Task<Result<Timestamp>> common_time(GridBox area, View view);
   // A time at or above every commit to the areas that has been acknowledged.
   Task<Result<Timestamp>> fresh_time(std::vector<GridBox> areas);
-  // Likewise, for a pin: commits that are sent afterwards go above it.
+  // Calls `read` with such a time. It first tries a guess, which saves a round, if the areas have few shards.
+  // The reads that it then makes must go to all those, and check the guess.
+  Task<Status> at_a_fresh_time(std::vector<GridBox> areas, FunctionRef<Task<Status>(ReadTime)> read);
+  // As fresh_time(), for a pin: commits that are sent afterwards go above it.
   Task<Result<Timestamp>> settled_time(std::optional<GridBox> only = {});
 
  private:

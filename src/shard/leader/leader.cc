@@ -1,7 +1,23 @@
 // A leader's start, and what it tells its parts and the catalogue.
 #include "shard/leader/leader.h"
 
+#include <boost/mp11/algorithm.hpp>
+
 namespace varde {
+namespace {
+
+// Whether it leaves the shard's keys as they are, and what the live map was at any time that has been read.
+bool leaves_the_past_alone(const Command& any) {
+  using namespace command;
+  const auto is_one = []<class Kind>(const Kind& /*command*/) {
+    return boost::mp11::mp_contains<std::tuple<Accept, Refuse, Finish, Forget, RaiseCeiling, LowerCeiling,
+                                               DropWorkspaces, SetHold, Decline, Fence>,
+                                    Kind>::value;
+  };
+  return std::visit(is_one, any);
+}
+
+}  // namespace
 
 Leader::Leader(ShardContext context, Group& group, ShardState& state)
     : rpc_(context.rpc),
@@ -26,6 +42,7 @@ void Leader::applied(const Command& command) {
     tenure_.waiters().wake({Awaited::Kind::vote, accept->txn.nonce});
   if (const auto* refuse = std::get_if<command::Refuse>(&command))
     tenure_.waiters().wake({Awaited::Kind::vote, refuse->vote.txn.nonce});
+  if (!leaves_the_past_alone(command)) kept_sums_.drop_all();
   concurrency_.applied(command);
   reshaper_.applied(command);
 }

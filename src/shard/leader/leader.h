@@ -9,6 +9,7 @@
 #include "shard/protocol/edits.h"
 #include "shard/protocol/past.h"
 #include "shard/read/searcher.h"
+#include "shard/read/sums.h"
 #include "shard/reshape/reshaper.h"
 #include "shard/vote/old_votes.h"
 #include "shard/vote/txn_resolver.h"
@@ -49,6 +50,8 @@ class Leader {
   Task<Result<SurveyRequest::Reply>> serve(const SurveyRequest& request);
   Task<Result<ChangesRequest::Reply>> serve(const ChangesRequest& request);
   Task<Result<AuthorsRequest::Reply>> serve(const AuthorsRequest& request);
+  // leader_sums.cc
+  Task<Result<SumsRequest::Reply>> serve(const SumsRequest& request);
   // leader_copies.cc
   Task<Result<InventoryRequest::Reply>> serve(const InventoryRequest& request);
   Task<Result<SharedRowsRequest::Reply>> serve(const SharedRowsRequest& request);
@@ -109,6 +112,8 @@ class Leader {
                                       const std::optional<Witness>& witness = {});
   Task<Result<Timestamp>> confirm_time(Key key, ReadTime time, Blocks blocks, std::optional<Witness> witness);
   Timestamp take_time(ReadTime time);
+  // Errc::stale if a commit that has been acknowledged may lie above `at`.
+  Task<Status> check_guess(Key key, Timestamp at, Blocks blocks, std::optional<Witness> witness);
   Soon<Status> admit(Key key, Timestamp at, const Blocks& blocks, FunctionRef<bool()> fold);
   struct Entrant;
   std::optional<Task<Status>> hindrance(Entrant& read);
@@ -117,6 +122,14 @@ class Leader {
   Status check_history(Timestamp at, std::optional<GridBox> area, std::optional<Layer> only = {});
   Status check_history_of(WorkspaceId space, Timestamp at);  // Wherever it has read or written.
   [[nodiscard]] Status check_open(WorkspaceId space) const;
+
+  // leader_sums.cc
+  Task<Result<AreaSum>> sum_up(const SumsRequest& request, const Predicate& read,
+                               std::optional<Instant> asked);
+  Task<Result<AreaSum>> sum_afresh(const SumsRequest& request, const Predicate& read, Timestamp at);
+  Status check_sum(const Predicate& read, Timestamp at, uint64_t edition);
+  void renew_sums();
+  Task<> renew_sums(std::vector<SumsRequest> requests);
 
   // leader_copies.cc
   Task<Status> admit_to_layer(Key key, Layer layer, Timestamp at);
@@ -173,6 +186,9 @@ class Leader {
   Surveyor surveyor_{env_};
   bool surveying_ = false;
   Signal surveyed_{env_};
+  KeptSums kept_sums_;
+  Instant next_renewal_of_sums_;
+  bool renewing_sums_ = false;
 };
 
 }  // namespace varde

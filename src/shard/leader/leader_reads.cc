@@ -71,6 +71,12 @@ Task<Result<Timestamp>> Leader::confirm_time(Key key, ReadTime time, Blocks bloc
   co_return take_time(time);
 }
 
+Task<Status> Leader::check_guess(Key key, Timestamp at, Blocks blocks, std::optional<Witness> witness) {
+  CO_TRY(co_await choose_time(key, {ReadTime::Mode::fresh}, blocks, witness));
+  if (ledger().newest > at && enforced("fresh-guess")) co_return Error{Errc::stale};
+  co_return Done{};
+}
+
 // A read that asks to go ahead.
 struct Leader::Entrant {
   Key key;
@@ -156,10 +162,8 @@ Task<Result<SearchReply>> Leader::serve(const SearchRequest& request) {
     at = CO_TRY(co_await choose_time(request.key, request.time, writes_overlay, request.witness));
     CO_TRY(co_await admit(request.key, at, writes_overlay, [&] { return state_.deliver_some(space); }));
   } else {
-    if (request.time.is_a_guess) {
-      CO_TRY(co_await choose_time(request.key, {ReadTime::Mode::fresh}, writes_map, request.witness));
-      if (ledger().newest > request.time.at && enforced("fresh-guess")) co_return Error{Errc::stale};
-    }
+    if (request.time.is_a_guess)
+      CO_TRY(co_await check_guess(request.key, request.time.at, writes_map, request.witness));
     at = CO_TRY(co_await choose_time(request.key, request.time, writes_map, request.witness));
     // Waiting would take a round of the log. A search by distance takes its time on to other shards.
     if (request.replica != 0 && request.time.mode == ReadTime::Mode::current && !request.nearest) {
@@ -344,6 +348,10 @@ Task<Result<DependenciesRequest::Reply>> Leader::serve(const DependenciesRequest
 }
 
 Task<Result<ChangesRequest::Reply>> Leader::serve(const ChangesRequest& request) {
+  if (request.guessed_for) {
+    CO_TRY(co_await check_guess(request.key, request.until, Blocks(*request.guessed_for), request.witness));
+    clock_.observe(request.until);
+  }
   const uint64_t epoch = ledger().epoch;
   const Key end = ledger().keys.end;
   FirstMarks marks(request.limit);

@@ -32,6 +32,7 @@ void Leader::tick(Timestamp long_ago) {
   keep_fence_current();
   drop_deleted_collections();
   drop_closed_workspaces();
+  renew_sums();
   reshaper_.consider();
 }
 

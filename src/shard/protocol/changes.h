@@ -7,6 +7,7 @@
 #include "base/rpc/rpc.h"
 #include "catalog/state/tears.h"
 #include "map/feature/predicate.h"
+#include "replication/group.h"
 #include "store/store.h"
 
 namespace varde {
@@ -65,7 +66,14 @@ struct ChangesRequest {
   ChangeMark from;
   uint32_t limit = 0;
   Alike alike;
-  static constexpr std::tuple kAdded{Added{2, &ChangesRequest::alike}};
+  // `until` is only a guess at a fresh time for this area, as in ReadTime.
+  std::optional<GridBox> guessed_for;
+  std::optional<Witness> witness;
+  static constexpr Format kGuessFormat = 6;
+  static constexpr std::tuple kAdded{Added{2, &ChangesRequest::alike},
+                                     Added{kGuessFormat, &ChangesRequest::guessed_for}};
+
+  [[nodiscard]] bool needs_witness() const { return guessed_for.has_value(); }
 };
 
 Status check_untorn(std::span<const Tear> tears, const ChangesRequest& request);

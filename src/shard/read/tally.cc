@@ -20,6 +20,14 @@ void Tally::consider(Evaluator& evaluator, const Version& row, SearchReply& repl
   if (!evaluator.matches(*test, expand ? expander_.expand(feature, *row.dictionary) : feature) ||
       evaluator.missed())
     return;
+  if (marks_ != nullptr) {
+    if (feature.is_stub() && !read_.box_decides(feature)) {
+      marks_->unsure.emplace_back(feature.id(), row.begin);
+    } else {
+      marks_->sure.push_back(mark_of(feature, row.begin));
+    }
+    return;
+  }
   if (feature.is_stub() && !test->box_decides(feature)) return reply.unsure.push_back({0, feature.id()});
   if (++reply.count <= kRosterFeatures) reply.roster.push_back(read_.seen(feature));
   reply.digest += read_.fingerprint(feature);
@@ -56,8 +64,15 @@ bool Tally::stride(const Store& store, const Stack& stack, Evaluator& evaluator,
     const auto take = [&](const Version& row, size_t /*level*/) { consider(evaluator, row, part); };
     bool in_time = false;
     const uint64_t met = stride_.met;
-    if (!evaluator.attempt(store,
-                           [&] { in_time = stride_.pass(evaluator.env(), read_, keys, scan, take); })) {
+    const size_t sure = marks_ != nullptr ? marks_->sure.size() : 0;
+    const size_t unsure = marks_ != nullptr ? marks_->unsure.size() : 0;
+    const bool is_whole =
+        evaluator.attempt(store, [&] { in_time = stride_.pass(evaluator.env(), read_, keys, scan, take); });
+    if (marks_ != nullptr && !(is_whole && in_time)) {
+      marks_->sure.resize(sure);
+      marks_->unsure.resize(unsure);
+    }
+    if (!is_whole) {
       if (!has_passed_rows_ || !has_done_enough(reply)) return false;
       reply.end = from_;
       return true;
@@ -137,8 +152,9 @@ bool Tally::step(const ShardState& state, Evaluator& evaluator, SearchReply& rep
     stack.emplace(state, request_, read_.area(), reply.at, sought_);
   };
   if (!evaluator.attempt(store, prepare)) return false;
+  // A sweep does not tell versions, so it is of no use for marks.
   if (const auto layer = store.layers().find(stack->bottom());
-      stack->flat() && layer != store.layers().end() &&
+      stack->flat() && marks_ == nullptr && layer != store.layers().end() &&
       stride_.passed_over > layer->second.rows + layer->second.old_versions && !starts_within_a_key() &&
       !(request_.ordered && excess_of_tests_ > 0ns) && read_.cost() * layer->second.rows < kLongestSweep) {
     sweep_.emplace(store, layer->first, request_.overlay ? request_.overlay->base : reply.at, read_.area());

@@ -1,6 +1,7 @@
 // Counts a shard's part of a search's answer. journal/nearest.md has the reasons.
 #pragma once
 
+#include "map/feature/sketch.h"
 #include "shard/read/interior.h"
 #include "shard/read/stack.h"
 #include "shard/read/walk.h"
@@ -13,11 +14,18 @@ namespace varde {
 // again and again, so once they have passed over as many rows as the layer has, it sweeps that instead.
 class Tally {
  public:
+  // What a sync wants of the matches, in place of their count and digest.
+  struct Marks {
+    std::vector<FeatureMark> sure;                        // The caller may take them between steps.
+    std::vector<std::pair<FeatureId, Timestamp>> unsure;  // Stubs, and their versions.
+  };
+
   Tally(const SearchRequest& request, const Predicate& read, const SearchReply& /*reply*/,
-        const Sought& sought)
+        const Sought& sought, Marks* marks = nullptr)
       : request_(request),
         read_(read),
         sought_(sought),
+        marks_(marks),
         from_(request.key),
         visited_{request.key, request.first_id} {}
 
@@ -38,6 +46,7 @@ class Tally {
   const SearchRequest& request_;
   const Predicate& read_;
   const Sought& sought_;
+  Marks* marks_;
   Key from_;
   Position visited_;  // Last, by a walk.
   Stride stride_;

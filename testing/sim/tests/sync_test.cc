@@ -1,0 +1,63 @@
+// A sync and a poll of the feed cost what has changed, and not what the client holds.
+#include <gmock/gmock.h>
+
+#include "check/syncer.h"
+#include "sim/stage.h"
+
+namespace varde::sim {
+namespace {
+
+constexpr size_t kHouses = 6000;
+
+class Syncs : public testing::Test {
+ protected:
+  Syncs() {
+    for (int32_t index = 0; index < 3; ++index)
+      EXPECT_EQ(stage_.commit(1, std::vector(kHouses / 3, house_in(town(index)))).status, 200);
+    EXPECT_EQ(stage_.commit(1, {river()}).status, 200);
+    sync();
+  }
+  ~Syncs() override { EXPECT_THAT(recorder_.history.complaints, testing::SizeIs(0)); }
+
+  void sync(size_t surplus = 0) { EXPECT_EQ(stage_.cluster.run(syncer_.sync(surplus)), true); }
+
+  Duration cost_of_an_empty_sync() {
+    const std::string resume = stage_.ask(2, check::get(check::sync_target(kDistrict, ""))).document.resume;
+    const std::string target = check::sync_target(kDistrict, fmt::format("{}:{}", kHouses + 1, resume));
+    const Duration before = effort.total;
+    const Answered reply = stage_.ask(2, check::get(target));
+    EXPECT_TRUE(reply.document.unchanged && reply.document.features.empty()) << reply.body;
+    return effort.total - before;
+  }
+
+  inline static const check::Query kDistrict{.area = kValley};
+  Stage stage_{{.nodes = 6, .settings = {.copy_bytes = 0, .recent_window = 20s}}};
+  check::Recorder recorder_{stage_.cluster, {}};
+  check::User user_{recorder_, 1, false};
+  check::Syncer syncer_{user_, kDistrict};
+};
+
+TEST_F(Syncs, OneOfNothingStaysCheapLongAfterTheHistoryHasExpired) {
+  const Duration first = cost_of_an_empty_sync();
+  EXPECT_GT(first, kHouses * 100ns);
+  EXPECT_LT(cost_of_an_empty_sync(), first / 5);
+  check::Write gone = house_in(town(1));
+  gone.op = check::Write::Op::erase;
+  gone.ref.id = stage_.search(1, town(1)).document.features.at(0).first;
+  ASSERT_EQ(stage_.commit(1, {gone, house_in(town(0))}).status, 200);
+  stage_.world.run_for(70s);
+  EXPECT_LT(cost_of_an_empty_sync(), first / 5);
+  sync();
+}
+
+TEST_F(Syncs, AreRightAcrossASplitAndWithAWideSketch) {
+  sync();
+  ASSERT_EQ(stage_.commit(1, {river(), house_in(town(2))}).status, 200);
+  stage_.split_at(3, 3);
+  sync();
+  sync(/*surplus=*/2000);
+  sync(/*surplus=*/50'000);
+}
+
+}  // namespace
+}  // namespace varde::sim
