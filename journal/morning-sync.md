@@ -1,0 +1,36 @@
+# The morning's sync
+
+## The problem
+
+A sync fetched every row of its district to the coordinator, to hash it there. With nothing to send, 50,000 features cost 58 to 75 ms of processor, and 21 slowed nodes finished 20 syncs a second.
+
+## Options
+
+| Option | Verdict |
+| --- | --- |
+| Sums in the nodes of the stored trees | Not built. It would also make a first sync cheap, and read nothing cold. But every merge would hash every row, a filter could not use them, and neither could a sync with changes, which needs the cells of the sketch |
+| Sums for fixed cells, in memory | Not built. The cells on a district's border must still be read: by arithmetic a tenth of it, and more where shards are small. The same two objections hold |
+| Compare counts only | Not built. The checksum is what proves at each sync that a copy is the snapshot |
+| **A leader keeps the sketch of each query that it has been asked** | A tablet asks the same each time. It works with filters, and with changes |
+
+A kept sketch has 3 KB, and a shard keeps 512 for 100 hours. It is brought up to date by toggling the versions that began or ended since, which the trees find by their bounds. That needs history, so
+the leader does it four times in a recent window. No hook in the path of a commit was needed. Any command that is not known to leave the past alone drops all sketches.
+
+Its width is 240, which folds to 30, 40, 48, 60, 80 or 120, so the reply is hardly larger than before and no client changed. A copy that may lack over 466 features has the shards pass over the area again. One with over 2 MB of news gets pages, as before.
+
+**Sketches are only in a leader's memory.** After a change of leader, a split or a merge, a district's next sync pays for one pass at that shard.
+
+A sync or a poll of up to 64 shards now guesses its time, as searches do, and so takes one round. A sync took at least three, and then one for each 2,000 rows.
+
+## Measured
+
+`scripts/bench/morning_sync.py --seconds 10`, on eight quiet cores. Its 21 nodes cut 4 million features into 1,025 shards, so a district has 8 to 23. The nodes are idle for the first three rows.
+
+| One run each | Before | Sums | And a guess for more shards than hosts |
+| --- | --: | --: | --: |
+| A district's first empty sync, ms of all nodes | 75 | 16 | 16 |
+| A later one | 58 | 4.1 | 2.8 |
+| An empty poll; a search of that box for 100 features | 4.8; 5.2 | 3.8; 4.3 | 2.4; 3.5 |
+| Syncs a second at the peak, beside the day | 20 | | 555 |
+
+Half of what remains is the kernel, waking a dozen idle nodes. So the cost now follows the number of shards.
