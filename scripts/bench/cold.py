@@ -12,11 +12,12 @@ import shlex
 import shutil
 import statistics
 import subprocess
+import threading
 import time
 from dataclasses import dataclass, replace
 from pathlib import Path
 
-from servers import Setup, Varde, in_background, limit_memory, p99, run, running, scratch_folder
+from servers import Setup, Varde, in_background, limit_memory, p99, run, running, scheduled, scratch_folder
 
 NODES_SHARE = 567  # Operations a second: 68,000 over 120 nodes.
 
@@ -30,7 +31,6 @@ class Case:
     threads: int = 1
     padded: bool = False
     shard_features: int | None = None
-    retry_window: str | None = None  # A short one makes retry records expire during the run.
 
     def scaled(self, scale: float) -> "Case":
         sizes = (round(size * scale) for size in (self.features, self.limit_mb, self.memory_mb))
@@ -40,17 +40,26 @@ class Case:
 CASES = {
     "heavy": Case(16_000_000, heavy=True, limit_mb=5120, memory_mb=2560, threads=4),
     "padded": Case(6_700_000, heavy=True, limit_mb=5120, memory_mb=2560, threads=4, padded=True),
-    "lean": Case(50_000_000, False, limit_mb=768, memory_mb=512, shard_features=30_000, retry_window="20s"),
+    "lean": Case(50_000_000, False, limit_mb=768, memory_mb=512, shard_features=75_000),
 }
 
 
 class Node(Varde):
     def __init__(self, setup: Setup, folder: Path, program: Path) -> None:
         super().__init__(setup, folder, nodes=1)
-        self.program = program
+        self.server = program
+        if folder.exists():  # A kept cluster keeps its ports.
+            self.url = self.listing()[0]["url"]
+
+    def cluster(self, action: str, *options: object) -> None:
+        """Only the node is of the program under test."""
+        run(self.setup.as_server(self.server, "cluster", action, "--dir", self.folder, *options), quiet=True)
 
     def process(self) -> Path:
         return Path(f"/proc/{self.listing()[0]['pid']}")
+
+    def keep_retries_for(self, window: str) -> None:
+        run([self.program, "admin", "settings", "--url", self.url, "--retry-window", window], quiet=True)
 
     def costs(self) -> dict[str, float]:
         threads = (self.process() / "task").iterdir()
@@ -95,20 +104,31 @@ def fio(setup: Setup, kept: Path) -> str:
     return f"fio p50 {median:.2f} ms, p99 {tail:.2f}, {read['bw_bytes'] / 1e6:.0f} MB/s"
 
 
-def search_alone(node: Node, searches: int, seed: int) -> str:
-    """One search of about 100 features at a time. Equal digests show equal answers."""
-    subprocess.check_output(node.command("probe", "--seed", 1_000_000, "search", "--searches", searches))
+def search_alone(node: Node, searches: int, seed: int, *options: object) -> str:
+    """One search at a time. Equal digests show equal answers."""
     before = node.costs()
-    probe = node.command("probe", "--seed", seed, "search", "--searches", searches)
+    probe = node.command("probe", "--seed", seed, "search", "--searches", searches, *options)
     printed = subprocess.check_output(probe, text=True).strip()
     return f"{printed}; each: {node.costs_of_each(before, searches)}"
+
+
+def searches_alone(node: Node, searches: int, seed: int) -> list[str]:
+    """The first, which are plain and digested, also fill the caches."""
+    return [
+        f"plain: {search_alone(node, searches, 3 * seed)}",
+        f"of 100: {search_alone(node, searches, 3 * seed + 1, '--compact')}",
+        f"of 900: {search_alone(node, searches // 5 + 1, 3 * seed + 2, '--compact', '--features', 900)}",
+    ]
 
 
 def mix(node: Node, given: argparse.Namespace, seed: int) -> str:
     before = node.costs()
     timing = ("--seconds", given.seconds, "--opening", given.opening, "--warm-up", given.warm_up)
     checking = ("--seed", seed, "--samples", 20, "--audit", 200)
-    [report] = node.bench("--rate", given.rate, *checking, *timing, *shlex.split(given.traffic))
+    windows = given.retry_windows
+    pairs = ((given.warm_up + given.seconds * i / len(windows), each) for i, each in enumerate(windows))
+    with scheduled([threading.Timer(at, node.keep_retries_for, [each]) for at, each in pairs]):
+        [report] = node.bench("--rate", given.rate, *checking, *timing, *shlex.split(given.traffic))
     seconds = [p99(second, "search") for second in report["timeline"]]
     times = ("{} p50 {p50:.1f} ms, p99 {p99:.1f}".format(kind, **report[kind]) for kind in ("search", "fix"))
     each = node.costs_of_each(before, given.rate * (given.seconds + given.warm_up))
@@ -144,6 +164,7 @@ def main() -> None:
     parser.add_argument("--node-threads", type=int, help="[one for lean, or else four]")
     parser.add_argument("--threads", type=int, default=8, help="of the load generator [%(default)s]")
     parser.add_argument("--traffic", default="", help="for varde bench, as in --traffic='--edits 0'")
+    parser.add_argument("--retry-windows", nargs="*", default=[], help="set in turn during the mix, as 20s")
     parser.add_argument("--floor", type=int, metavar="BYTES", help="end with the floor, at this mean reply")
     parser.add_argument("--port", type=int, default=7500, help="[%(default)s]")
     parser.add_argument("--server-cpus", help="pin the node to these, such as 0-3")
@@ -179,11 +200,8 @@ def main() -> None:
             try:
                 with running(node):
                     results = [f"up in {time.monotonic() - began:.1f} s; {fio(setup, kept)}"]
-                    if case.retry_window:
-                        settings = ["settings", "--url", node.url, "--retry-window", case.retry_window]
-                        subprocess.check_output([node.program, "admin", *settings])
                     if given.searches:
-                        results.append(search_alone(node, given.searches, seed))
+                        results += searches_alone(node, given.searches, seed)
                     if given.seconds:
                         results += [mix(node, given, seed), fio(setup, kept)]
                     results.append(f"peak memory {node.peak_memory_mb()} MB of {case.limit_mb}")

@@ -31,14 +31,20 @@ class Probe {
   }
 
   Status search(const Box& box, const std::string& snapshot, FunctionRef<void(Feature, Timestamp)> visit) {
+    return for_each_page(box, snapshot, kBinary,
+                         [&](const binary::Page& page) { for_each_row(page.rows, visit); });
+  }
+
+  Status for_each_page(const Box& box, const std::string& snapshot, std::string_view type,
+                       FunctionRef<void(const binary::Page&)> visit) {
     const std::string first =
         fmt::format("/collections/{}/items?limit=10000&bbox={},{},{},{}{}{}", kCollection, box.min_x,
                     box.min_y, box.max_x, box.max_y, snapshot.empty() ? "" : "&snapshot=", snapshot);
     for (std::string target = first;;) {
-      const Bytes body = TRY(
-          block_on(io_, client_.fetch({"GET", target, {{"accept", kBinary}}}, {.near = centre_key(box)})));
+      const Bytes body = TRY(block_on(
+          io_, client_.fetch({"GET", target, {{"accept", std::string(type)}}}, {.near = centre_key(box)})));
       const binary::Page page = TRY(binary::read_page(body));
-      for_each_row(page.rows, visit);
+      visit(page);
       if (page.header.next.empty()) return Done{};
       target = first + "&cursor=" + api::percent_encode(page.header.next);
     }
@@ -111,12 +117,16 @@ Status probe_searches(const ProbeOptions& options) {
   uint64_t versions = 0;
   for (uint64_t i = 0; i < options.searches; ++i) {
     const auto start = std::chrono::steady_clock::now();
-    TRY(probe.search(any_area(map, random), options.snapshot, [&](Feature feature, Timestamp version) {
+    const Box area = any_area(map, random, options.features);
+    const auto count = [&](const binary::Page& page) { found += page.header.count; };
+    const auto digest = [&](Feature feature, Timestamp version) {
       const uint64_t hash = hash64(feature.bytes());
       ++found;
       content += hash;
       versions += hash * raw(version);
-    }));
+    };
+    TRY(options.compact ? probe.for_each_page(area, options.snapshot, binary::kCompactMediaType, count)
+                        : probe.search(area, options.snapshot, digest));
     nanoseconds.record(Duration(std::chrono::steady_clock::now() - start).count());
   }
   fmt::print(R"({{"found":{},"content":"{:x}","versions":"{:x}","p50_us":{},"p99_us":{}}}{})", found, content,

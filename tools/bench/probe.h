@@ -12,6 +12,8 @@ struct ProbeOptions {
   unsigned threads = 4;
   double share = 1;
   uint64_t searches = 10'000;
+  uint32_t features = 100;  // That a search finds, roughly.
+  bool compact = false;     // Asks for the rows as tablets do, and leaves them undigested.
   std::string snapshot;
 };
 

@@ -100,7 +100,7 @@ void add_bench_command(CLI::App& app) {
           ->delimiter(',')
           ->default_str("");
   command.add_option("--reply-bytes", options->reply_bytes, "The floor's mean reply to a search")
-      ->check(CLI::Range(0.0, 300'000.0))
+      ->check(CLI::Range(0.0, 700'000.0))
       ->needs(floor);
   add_client_options(command, options->target);
   CLI::Option* features =
@@ -139,9 +139,11 @@ void add_probe_command(CLI::App& app) {
   renew.add_option("--share", options->share, "Of the map")->check(CLI::Range(0.0, 1.0));
   renew.add_option("--threads", options->threads)->check(CLI::Range(1, 256));
   bench::add_part_option(renew, options->part);
-  CLI::App& search =
-      *command.add_subcommand("search", "Search for about 100 features at a time, and digest the answers");
+  CLI::App& search = *command.add_subcommand("search", "Search one area at a time, and digest the answers");
   search.add_option("--searches", options->searches)->check(CLI::PositiveNumber);
+  search.add_option("--features", options->features, "That each finds, roughly")
+      ->check(CLI::Range(1, 100'000));
+  search.add_flag("--compact", options->compact, "Ask for rows as tablets do, and only count them");
   search.add_option("--snapshot", options->snapshot, "Read at this timestamp [the present]");
   command.callback([options, remote, &renew] {
     options->cluster = {.urls = {remote->url}, .patience = 2min, .http = remote->http};
