@@ -52,12 +52,19 @@ Position after_last(const Predicate& read, BytesView rows) {
   return after(last);
 }
 
-// A large page grows once, to what it will probably need. The answer's count includes the `more` bytes.
-void make_room_for(size_t more, Answer& answer, uint32_t limit) {
+// A large page grows once, to what it will probably need. The answer's count includes the first of `rest`.
+void make_room_for(std::span<const Result<SearchReply>> rest, Key end, Answer& answer, uint32_t limit) {
   constexpr size_t kQuickToMove = 1 << 20, kLargestGuess = 40 << 20;
-  const size_t bytes = answer.rows.size() + more;
-  if (bytes <= std::max(kQuickToMove, answer.rows.capacity()) || answer.count == 0) return;
-  answer.rows.reserve(std::min(bytes / answer.count * limit / 8 * 9, kLargestGuess));
+  const size_t bytes = answer.rows.size() + rest.front()->rows.size();
+  if (bytes <= answer.rows.capacity() || answer.count == 0) return;
+  if (std::ranges::all_of(rest, [](const auto& reply) { return reply && !reply->more; }) &&
+      rest.back()->end >= end) {
+    size_t all = answer.rows.size();
+    for (const Result<SearchReply>& reply : rest) all += reply->rows.size();
+    answer.rows.reserve(all);
+  } else if (bytes > kQuickToMove) {
+    answer.rows.reserve(std::min(bytes / answer.count * limit / 8 * 9, kLargestGuess));
+  }
 }
 
 }  // namespace
@@ -284,7 +291,7 @@ Task<Result<Answer>> Reader::gather(const Predicate& read, View view, Position f
       if (answer.rows.empty()) {
         answer.rows = std::move(reply.rows);
       } else {
-        make_room_for(reply.rows.size(), answer, limit);
+        make_room_for({&replies[i], replies.size() - i}, end, answer, limit);
         answer.rows += reply.rows;
       }
       if (reply.more) {

@@ -13,7 +13,8 @@ namespace {
 
 // Smaller bodies have room of their own, so that large ones cannot crowd them out.
 constexpr uint64_t kLargeBodyBytes = 64 << 10;
-constexpr uint64_t kHugeBodyBytes = 1 << 20;  // From here on, those of the other lanes count too.
+constexpr uint64_t kHugeBodyBytes = 1 << 20;      // From here on, those of the other lanes count too.
+constexpr size_t kReplyBytesInATurn = 512 << 10;  // So that small replies pass a large one.
 constexpr Duration kLinger = 5s;
 constexpr Duration kTimeForHangUps = 300us;  // Of a turn.
 
@@ -86,6 +87,7 @@ Task<> HttpServer::take_over(Connection connection, Backlog backlog) {
 }
 
 Task<> HttpServer::converse(Stream& stream, Backlog backlog) {
+  stream.send_in_a_turn_at_most(kReplyBytesInATurn);
   for (bool open = true; open; backlog.request.reset()) {
     if (!backlog.request) {
       const Bytes pipelined = std::exchange(backlog.unread, {});

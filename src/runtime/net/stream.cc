@@ -43,20 +43,23 @@ BytesView take(std::span<BytesView>& pieces, size_t size) {
   return taken;
 }
 
-ssize_t send_some(int socket, std::span<BytesView> pieces) {
+ssize_t send_some(int socket, std::span<BytesView> pieces, size_t most) {
   std::array<iovec, 64> vectors;  // NOLINT(*-member-init): filled as far as it is used.
   msghdr message{.msg_iov = vectors.data(), .msg_iovlen = std::min(pieces.size(), vectors.size())};
   for (size_t i = 0; i < message.msg_iovlen; ++i) {
-    vectors[i] = {const_cast<char*>(pieces[i].data()), pieces[i].size()};
+    vectors[i] = {const_cast<char*>(pieces[i].data()), std::min(pieces[i].size(), most)};
+    most -= vectors[i].iov_len;
   }
   return sendmsg(socket, &message, MSG_NOSIGNAL);
 }
 
-std::optional<Io> send_now(int socket, std::span<BytesView>& pieces) {
+std::optional<Io> send_now(int socket, std::span<BytesView>& pieces, size_t allowed = SIZE_MAX) {
   if (!pieces.empty()) take(pieces, 0);
   while (!pieces.empty()) {
-    const ssize_t sent = send_some(socket, pieces);
+    if (allowed == 0) return std::nullopt;
+    const ssize_t sent = send_some(socket, pieces, allowed);
     if (sent < 0) return errno == EAGAIN || errno == EINTR ? std::nullopt : std::optional(socket_failure());
+    allowed -= sent;
     for (ssize_t left = sent; left > 0;) left -= std::ssize(take(pieces, left));
   }
   return Io::ok;
@@ -171,8 +174,8 @@ Task<Io> Stream::write(BytesView bytes, Duration patience) {
 }
 
 std::optional<Io> Stream::write_now(std::span<BytesView>& pieces) {
-  if (!secure()) return send_now(connection_.socket.get(), pieces);
-  while (true) {
+  if (!secure()) return send_now(connection_.socket.get(), pieces, bytes_in_a_turn_);
+  for (size_t sealed = 0; sealed < bytes_in_a_turn_; sealed += kSealBatchBytes) {
     thread_local Bytes batch;  // It stays in the processor's cache.
     const bool is_new = unsent_.empty();
     if (is_new) {
@@ -189,6 +192,7 @@ std::optional<Io> Stream::write_now(std::span<BytesView>& pieces) {
     Bytes().swap(sealed_);
     if (pieces.empty()) return Io::ok;
   }
+  return std::nullopt;
 }
 
 // A socket becomes writable only once a third of its buffer is free, which may be megabytes. So progress is

@@ -62,6 +62,8 @@ class Stream {
   // Ends our side, and discards input until the other side ends too. Closing with input unread would
   // reset the connection, and could destroy our last words.
   Task<> linger(Instant deadline);
+  // A longer write lets the loop turn before it goes on.
+  void send_in_a_turn_at_most(size_t bytes) { bytes_in_a_turn_ = bytes; }
 
  private:
   void note_turnaround();  // What has just come was sent in answer to what left last.
@@ -70,6 +72,7 @@ class Stream {
   Task<Io> write_rest(std::span<BytesView> pieces, Duration patience);
 
   Connection connection_;
+  size_t bytes_in_a_turn_ = SIZE_MAX;
   std::optional<Watch> watch_;
   Bytes sealed_;
   BytesView unsent_;  // Of that.
