@@ -4,6 +4,7 @@
 #include <cstring>
 
 #include "base/codec.h"
+#include "base/env/direct_reads.h"
 #include "base/env/file_pool.h"
 #include "base/env/known_to_block.h"
 
@@ -24,7 +25,32 @@ SimDisk::Page& SimDisk::Contents::writable(size_t index) {
   return *page;
 }
 
-class SimDisk::Inode final : public File {
+namespace {
+
+// Some are left to File::read(). A simulated failure may not come twice, so it is reported at once.
+class SimulatedReads final : public ReadsUnderWay {
+ public:
+  SimulatedReads(const File& file, std::span<const ByteRange> ranges)
+      : file_(file), ranges_(ranges.begin(), ranges.end()), bytes_(ranges.size()) {}
+
+  std::optional<BytesView> take(size_t index) override {
+    const auto [offset, size] = ranges_[index];
+    bytes_[index].resize(size);
+    if (offset % 8 == 7) return std::nullopt;
+    if (const Status read = file_.read(offset, bytes_[index].data(), size); !read)
+      throw Damaged(read.error().detail);
+    return bytes_[index];
+  }
+
+ private:
+  const File& file_;
+  std::vector<ByteRange> ranges_;
+  std::vector<Bytes> bytes_;
+};
+
+}  // namespace
+
+class SimDisk::Inode final : public File, public ReadsDirectly {
  public:
   Inode(SimDisk& disk, const Contents& contents) : disk_(disk), cached_(contents), durable_(contents) {}
 
@@ -57,6 +83,11 @@ class SimDisk::Inode final : public File {
 
   bool read_if_cached(uint64_t offset, char* into, size_t size) const override {
     return !disk_.random_.chance(disk_.faults.cache_miss) && copy_out(offset, into, size);
+  }
+
+  [[nodiscard]] std::unique_ptr<ReadsUnderWay> begin_reads(std::span<const ByteRange> ranges) const override {
+    if (disk_.faults.cache_miss == 0 || ranges.back().size % 2 == 0) return nullptr;
+    return std::make_unique<SimulatedReads>(*this, ranges);
   }
 
   Status write(uint64_t offset, BytesView bytes) override {

@@ -181,6 +181,7 @@ Status run(const NodeOptions& options) {
   }
 
   const uint64_t memory = options.memory != 0 ? options.memory : machine_memory() / 4;
+  expect_page_cache_of(machine_memory() - std::min(memory, machine_memory()));
   config.release.version = VARDE_VERSION;
   config.lanes = identity.lanes;
   config.seeds = identity.seeds;

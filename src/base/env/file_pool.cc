@@ -3,6 +3,7 @@
 #include <charconv>
 #include <mutex>
 
+#include "base/env/direct_reads.h"
 #include "base/env/disk_watch.h"
 
 namespace varde {
@@ -13,7 +14,7 @@ constexpr std::string_view kSuffix = ".data";
 std::string name_of(uint64_t id) { return fmt::format("{:016x}{}", id, kSuffix); }
 
 // Made on disk by the thread that first uses it. Making a file waits for the folder's syncs and removals.
-class NewFile final : public File {
+class NewFile final : public File, public ReadsDirectly {
  public:
   NewFile(Disk& disk, std::shared_ptr<DiskWatch> watch, std::string name, uint64_t to_leave)
       : disk_(disk), watch_(std::move(watch)), name_(std::move(name)), to_leave_(to_leave) {}
@@ -24,6 +25,9 @@ class NewFile final : public File {
   }
   bool read_if_cached(uint64_t offset, char* into, size_t size) const override {
     return made() && (*made())->read_if_cached(offset, into, size);
+  }
+  [[nodiscard]] std::unique_ptr<ReadsUnderWay> begin_reads(std::span<const ByteRange> ranges) const override {
+    return made() ? begin_direct_reads(**made(), ranges) : nullptr;
   }
   Status write(uint64_t offset, BytesView bytes) override {
     if (to_leave_ > 0 && disk_.free_bytes() < to_leave_ + bytes.size())

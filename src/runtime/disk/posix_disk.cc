@@ -8,6 +8,8 @@
 #include <algorithm>
 #include <atomic>
 
+#include "runtime/disk/cache_forecast.h"
+#include "runtime/disk/direct_reader.h"
 #include "runtime/disk/direct_writer.h"
 
 namespace varde {
@@ -16,8 +18,10 @@ namespace {
 namespace fs = std::filesystem;
 
 std::atomic<int64_t> open_files = 0;
+std::atomic<uint64_t> files_ever = 0;
+std::optional<CacheForecast> forecast;
 
-class PosixFile final : public File {
+class PosixFile final : public File, public ReadsDirectly {
  public:
   PosixFile(Fd fd, std::string path, uint64_t size)
       : fd_(std::move(fd)), path_(std::move(path)), size_(size) {
@@ -49,9 +53,18 @@ class PosixFile final : public File {
     const ssize_t got = preadv2(fd_.get(), &buffer, 1, off_t(offset), RWF_NOWAIT);
     // Not every file system can tell.
     if (got < 0 && errno != EAGAIN) return static_cast<bool>(read(offset, into, size));
-    if (std::cmp_equal(got, size)) return true;
+    if (std::cmp_equal(got, size)) {
+      if (forecast) forecast->note(number_, {offset, size});
+      return true;
+    }
     posix_fadvise(fd_.get(), off_t(offset), off_t(size), POSIX_FADV_WILLNEED);
     return false;
+  }
+
+  [[nodiscard]] std::unique_ptr<ReadsUnderWay> begin_reads(std::span<const ByteRange> ranges) const override {
+    if (!forecast) return nullptr;
+    for (const ByteRange range : ranges) forecast->note(number_, range);
+    return forecast->is_worth_using() ? nullptr : read_directly(fd_, ranges);
   }
 
   Status write(uint64_t offset, BytesView bytes) override {
@@ -107,6 +120,7 @@ class PosixFile final : public File {
   }
 
   Fd fd_;
+  const uint64_t number_ = ++files_ever;
   mutable std::atomic<int> advice_ = POSIX_FADV_NORMAL;
   mutable std::atomic<uint64_t> last_read_end_ = 0;
   std::string path_;
@@ -183,6 +197,8 @@ class PosixDisk final : public Disk {
 }  // namespace
 
 int64_t open_data_files() { return open_files; }
+
+void expect_page_cache_of(uint64_t bytes) { forecast.emplace(bytes); }
 
 Result<std::unique_ptr<Disk>> open_disk(const fs::path& folder) {
   if (access(folder.c_str(), F_OK) != 0 && errno == ENOENT) {

@@ -1,6 +1,7 @@
 #include "store/cache/fetch.h"
 
 #include "base/env/disk_watch.h"
+#include "base/finally.h"
 #include "base/thread_stats.h"
 #include "store/files/segment.h"
 
@@ -65,11 +66,39 @@ void Fetch::add(Miss miss) {
   misses_.push_back(std::move(miss));
 }
 
+ByteRange Fetch::range_of(const Read& read) const {
+  const uint64_t offset = misses_[read.first].recipe.extent.offset;
+  return {offset, misses_[read.last].recipe.extent.end() - offset};
+}
+
+void Fetch::begin_direct(std::span<Read> of_a_file) {
+  std::vector<ByteRange> ranges;
+  for (const Read& read : of_a_file) ranges.push_back(range_of(read));
+  const DataFile& data = *misses_[of_a_file.front().first].segment->file();
+  const std::shared_ptr<ReadsUnderWay> direct =
+      data.reads->during(bytes_, [&] { return begin_direct_reads(*data.file, ranges); });
+  for (size_t place = 0; Read & read : of_a_file) {
+    read.direct = direct;
+    read.place = place++;
+  }
+}
+
 // The first pass sets the disk going on all the reads, so that the second can wait for each in turn.
 void Fetch::run() {
   blocks_.resize(misses_.size());
+  for (auto first = reads_.begin(), end = first; first != reads_.end(); first = std::max(end, first + 1)) {
+    end = std::find_if(first, reads_.end(), [&](const Read& read) {
+      return misses_[read.first].slot == nullptr ||
+             misses_[read.first].segment != misses_[first->first].segment;
+    });
+    if (first != end) begin_direct({first, end});
+  }
+  const Finally await_the_rest([&] {
+    for (Read& read : reads_) read.direct.reset();
+  });
   for (const bool waits : {false, true}) {
     for (Read& read : reads_) {
+      if (read.direct && !waits) continue;
       try {
         if (!read.was_cached) read.was_cached = perform(read, waits) && !waits;
       } catch (const Damaged& damage) {
@@ -91,6 +120,8 @@ bool Fetch::perform(Read& read, bool waits) {
   Bytes larger;
   Bytes& buffer = last.end() - first.offset <= kLargestRead ? usual : larger;
   const std::optional<Stretch> stretch = data.reads->during(last.end() - first.offset, [&] {
+    if (const std::optional<BytesView> bytes = read.direct ? read.direct->take(read.place) : std::nullopt)
+      return std::optional<Stretch>(std::in_place, *data.file, first.offset, bytes->data());
     return waits ? Stretch(*data.file, first, last, buffer)
                  : Stretch::if_cached(*data.file, first, last, buffer);
   });
@@ -107,6 +138,7 @@ void Fetch::finish(Env& env) {
     if (read.directory) segment.open(*read.directory);
     if (blocks_[read.first]) segment.note_read(read.was_cached);
   }
+  for (const BlockRef& block : blocks_) __builtin_prefetch(block.get(), /*for writing*/ 1);
   for (size_t i = 0; i < misses.size(); ++i) {
     const auto& [segment, parent, slot, recipe] = misses[i];
     cache_->on_their_way.erase(misses[i].name());

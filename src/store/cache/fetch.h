@@ -3,6 +3,7 @@
 #pragma once
 
 #include "base/env/async.h"
+#include "base/env/direct_reads.h"
 #include "store/cache/recipe.h"
 
 namespace varde::storage {
@@ -47,11 +48,15 @@ class Fetch : public std::enable_shared_from_this<Fetch> {
     bool was_cached = false;  // By the operating system.
     std::optional<Directory> directory;
     std::optional<Damaged> damage;
+    std::shared_ptr<ReadsUnderWay> direct;  // Of its file, until it has been read.
+    size_t place = 0;                       // Among those.
   };
 
   void add(Miss miss);
   [[nodiscard]] bool joins_last_read(const Miss& miss) const;
+  [[nodiscard]] ByteRange range_of(const Read& read) const;
   void run();
+  void begin_direct(std::span<Read> of_a_file);
   bool perform(Read& read, bool waits);
   void finish(Env& env);
 

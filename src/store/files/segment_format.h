@@ -152,12 +152,12 @@ class Stretch {
  public:
   Stretch(const File& file, Extent first, Extent last, Bytes& buffer);
   static std::optional<Stretch> if_cached(const File& file, Extent first, Extent last, Bytes& buffer);
+  // Of bytes that have been read already.
+  Stretch(const File& file, uint64_t offset, const char* bytes)
+      : file_(file), offset_(offset), bytes_(bytes) {}
   [[nodiscard]] BytesView block(Extent extent) const;  // Verifies it.
 
  private:
-  Stretch(const File& file, uint64_t offset, const char* bytes)
-      : file_(file), offset_(offset), bytes_(bytes) {}
-
   const File& file_;
   uint64_t offset_;
   const char* bytes_;
