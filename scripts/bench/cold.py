@@ -137,14 +137,15 @@ def mix(node: Node, given: argparse.Namespace, seed: int) -> str:
     return f"{'; '.join(times)}; {course}; {checks}; each, with long edits: {each}"
 
 
-def floor(setup: Setup, rate: int, reply_bytes: int) -> None:
-    """The same arrivals and reply sizes, from a server that reads nothing."""
+def floor(setup: Setup, kept: Path, given: argparse.Namespace) -> None:
+    """The same arrivals and reply sizes, from a server that only reads and sends so many bytes."""
     address = f"127.0.0.1:{setup.port}"
-    load = ("--rate", rate, "--seconds", 15, "--warm-up", 2, "--threads", setup.threads)
-    server = setup.as_server(Varde.program, "floor", "--listen", address, "--scratch")
+    load = ("--rate", given.rate, "--seconds", min(given.seconds, 60) or 15, "--threads", setup.threads)
+    reading = ("--read", kept, "--threads", setup.node_threads)
+    server = setup.as_server(Varde.program, "floor", "--listen", address, *reading, "--scratch")
     with scratch_folder(setup) as folder, in_background([*server, str(folder)]):
         time.sleep(1)
-        target = ("--floor", f"http://{address}", "--reply-bytes", reply_bytes)
+        target = ("--floor", f"http://{address}", "--reply-bytes", given.floor)
         run(setup.as_client(Varde.program, "bench", *target, *load))
 
 
@@ -209,7 +210,7 @@ def main() -> None:
                 shutil.rmtree(folder)
             print(*(f"{program}, round {seed}: {result}" for result in results), sep="\n", flush=True)
     if given.floor:
-        floor(roomy, given.rate, given.floor)
+        floor(setup, kept, given)
 
 
 if __name__ == "__main__":
