@@ -92,6 +92,7 @@ bool Evaluator::matches_within_limit(const Predicate& read, Feature feature) {
     if (const auto answer = try_here(std::nullopt, feature, [&] { return read.matches(feature); }))
       return *answer;
   }
+  if (missed()) return false;  // Naming the question takes as long as its text is.
   static constexpr uint32_t kPastLimit = 1;
   const auto question = [&]() -> Question {
     return [read](auto /*was*/, auto is) {

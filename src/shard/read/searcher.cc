@@ -63,7 +63,7 @@ Task<Status> Searcher::search(const SearchRequest& request, const Predicate& rea
     const Result<Chart> chart = Chart::of(request.nearest->near.storage);
     return chart ? in_steps<Nearest>(request, read, reply, check, *chart) : refusal(chart.error());
   }
-  return request.tally ? in_steps<Tally>(request, read, reply, check)
+  return request.tally ? in_steps<Tally>(request, read, reply, check, &paused_sweeps_)
                        : in_steps<ByPosition>(request, read, reply, check);
 }
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "shard/protocol/messages.h"
+#include "shard/read/paused_sweeps.h"
 #include "shard/state/state.h"
 
 namespace varde {
@@ -26,6 +27,7 @@ class Searcher {
 
   Env& env_;
   const ShardState& state_;
+  PausedSweeps paused_sweeps_{env_};
   Instant counted_turn_;   // Of the loop,
   size_t turn_bytes_ = 0;  // and the rows that reads have copied in it.
 };

@@ -5,8 +5,7 @@ namespace {
 
 constexpr Duration kLongestRequest = 100ms, kSweptRow = 200ns;
 constexpr Duration kLatestReply = 1s;   // For a reply, however little of the work was done on this thread.
-constexpr Duration kLongestSweep = 1s;  // Of its tests. It cannot end early.
-constexpr Duration kCostlyTest = 4us;   // Of one row. A walk passes over about 16 for each.
+constexpr Duration kLongestSweep = 1s;  // Of its tests. A change of leader loses them.
 constexpr Duration kFetchedKilobyte = 200ns, kLongestUsingUp = 10ms;
 constexpr size_t kMostUnsure = 1024, kHeaviestRow = 64 << 10;
 
@@ -16,10 +15,11 @@ void Tally::consider(Evaluator& evaluator, const Version& row, SearchReply& repl
   const Feature feature = row.feature;
   const bool expand = row.dictionary != nullptr && read_.filter() != nullptr;
   const Predicate* test = interior_.test_for(feature);
-  if (test == nullptr) return;
-  if (!evaluator.matches(*test, expand ? expander_.expand(feature, *row.dictionary) : feature) ||
-      evaluator.missed())
-    return;
+  if (test == nullptr || evaluator.missed()) return;
+  const bool matches =
+      evaluator.matches(*test, expand ? expander_.expand(feature, *row.dictionary) : feature);
+  has_tests_aside_ |= evaluator.missed();
+  if (!matches || evaluator.missed()) return;
   if (marks_ != nullptr) {
     if (feature.is_stub() && !read_.box_decides(feature)) {
       marks_->unsure.emplace_back(feature.id(), row.begin);
@@ -113,7 +113,6 @@ bool Tally::walk(const Store& store, Stack& stack, Evaluator& evaluator, SearchR
     }
     from_ = *key;
     visited_ = position;
-    if (read_.filter() != nullptr) excess_of_tests_ += read_.cost(row.feature) - kCostlyTest;
     stride_.passed_over -= stride_.passed_over > 0 ? 1 : 0;
     if (level != Walk::kShows && !std::exchange(knows_hidden, true)) stack.find_hidden(walk_->keys_at_hand());
     if (!stack.hides(row.feature.id(), level)) consider(evaluator, row, reply);
@@ -124,6 +123,7 @@ bool Tally::walk(const Store& store, Stack& stack, Evaluator& evaluator, SearchR
 }
 
 bool Tally::sweep(const Store& store, Evaluator& evaluator, SearchReply& reply) {
+  const bool pauses = is_late_ && request_.ordered;
   for (std::vector<Bytes>& features = sweep_->features(); !features.empty();) {
     const Version row{Feature(features.back()), kNever, kForever};
     const std::optional<Key> key = row.feature.first_key_in(read_.area());
@@ -132,9 +132,11 @@ bool Tally::sweep(const Store& store, Evaluator& evaluator, SearchReply& reply) 
         !evaluator.attempt(store, [&] { consider(evaluator, row, reply); }))
       return false;
     features.pop_back();
-    if (evaluator.meter().spent()) break;
+    if (evaluator.meter().spent() || pauses) break;
   }
-  return sweep_->ended();
+  if (sweep_->ended()) return true;
+  if (pauses) paused_->pause(request_, reply, *std::exchange(sweep_, std::nullopt));
+  return pauses;
 }
 
 Task<> Tally::prepare(Env& env) {
@@ -156,7 +158,7 @@ bool Tally::step(const ShardState& state, Evaluator& evaluator, SearchReply& rep
   if (const auto layer = store.layers().find(stack->bottom());
       stack->flat() && marks_ == nullptr && layer != store.layers().end() &&
       stride_.passed_over > layer->second.rows + layer->second.old_versions && !starts_within_a_key() &&
-      !(request_.ordered && excess_of_tests_ > 0ns) && read_.cost() * layer->second.rows < kLongestSweep) {
+      read_.cost() * layer->second.rows < kLongestSweep) {
     sweep_.emplace(store, layer->first, request_.overlay ? request_.overlay->base : reply.at, read_.area());
     reply.count = reply.digest = 0;  // It begins again.
     reply.roster.clear();
@@ -170,7 +172,9 @@ bool Tally::step(const ShardState& state, Evaluator& evaluator, SearchReply& rep
   }
   const Duration before = effort.total;
   const uint64_t passed_over = stride_.passed_over;
-  const bool walks = walk_ || !stack->flat() || starts_within_a_key() || stride_.is_stuck();
+  // A stretch counts only whole, and may wait for the other thread at each of its rows.
+  const bool is_stuck = stride_.is_stuck() || (is_late_ && has_tests_aside_);
+  const bool walks = walk_ || !stack->flat() || starts_within_a_key() || is_stuck;
   const bool ended = walks ? walk(store, *stack, evaluator, reply) : stride(store, *stack, evaluator, reply);
   spent_ += effort.total - before;
   // A filter that sends every row to another thread always waits, and loses much by starting again.

@@ -3,9 +3,9 @@
 
 #include "map/feature/sketch.h"
 #include "shard/read/interior.h"
+#include "shard/read/paused_sweeps.h"
 #include "shard/read/stack.h"
 #include "shard/read/walk.h"
-#include "store/sweep.h"
 
 namespace varde {
 
@@ -20,8 +20,15 @@ class Tally {
     std::vector<std::pair<FeatureId, Timestamp>> unsure;  // Stubs, and their versions.
   };
 
+  // For a count, which goes on with its paused sweep if it has one.
+  Tally(const SearchRequest& request, const Predicate& read, SearchReply& reply, const Sought& sought,
+        PausedSweeps* paused)
+      : Tally(request, read, reply, sought, static_cast<Marks*>(nullptr)) {
+    paused_ = paused;
+    sweep_ = paused->resume(request, reply);
+  }
   Tally(const SearchRequest& request, const Predicate& read, const SearchReply& /*reply*/,
-        const Sought& sought, Marks* marks = nullptr)
+        const Sought& sought, Marks* marks)
       : request_(request),
         read_(read),
         sought_(sought),
@@ -47,6 +54,7 @@ class Tally {
   const Predicate& read_;
   const Sought& sought_;
   Marks* marks_;
+  PausedSweeps* paused_ = nullptr;  // Unless it takes marks.
   Key from_;
   Position visited_;  // Last, by a walk.
   Stride stride_;
@@ -58,10 +66,8 @@ class Tally {
   Expander expander_;
   Duration spent_{};
   std::optional<Instant> began_;
-  bool is_late_ = false;  // It should answer soon, which earns its request more time.
-  // What a walk's tests have cost beyond the rows that it passes over. If positive, a sweep would save
-  // little.
-  Duration excess_of_tests_{};
+  bool is_late_ = false;          // It should answer soon, which earns its request more time.
+  bool has_tests_aside_ = false;  // Another thread has had to test a row.
   std::optional<Instant>
       missed_at_;  // When the last step ended, if it has to wait for the disk or another thread.
 };

@@ -1,7 +1,6 @@
 // Counts that take longer than a request's usual time.
 #include <fmt/ranges.h>
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "base/env/promises.h"
 #include "sim/stage.h"
@@ -82,13 +81,16 @@ void add_a_pile(Stage& stage, const std::string& every_tenth_text = "abab") {
     ASSERT_EQ(stage.cluster.call(1, check::post("/transactions", body))->status, 200);
 }
 
+HttpRequest count_where(const std::vector<std::string>& terms) {
+  return check::get(fmt::format("/collections/marks/count?filter={}", fmt::join(terms, "%20AND%20")));
+}
+
 // Together they keep the thread busy for far longer than a request has.
 TEST(CountsOfAPile, WithACostlyFilterEarnTheirTimeAndLetOthersThrough) {
   Stage stage({.nodes = 1});
   ASSERT_NO_FATAL_FAILURE(add_a_pile(stage));
   const std::vector<std::string> terms(12, "ACCENTI(CASEI(t))%20NOT%20LIKE%20'%25a_b%25x%25'");
-  const HttpRequest count =
-      check::get(fmt::format("/collections/marks/count?filter={}", fmt::join(terms, "%20AND%20")));
+  const HttpRequest count = count_where(terms);
 
   stage.world.costs = CpuCosts{.turn = 10ms};
   const Duration began = stage.world.now();
@@ -123,21 +125,67 @@ TEST(CountsOfAPile, WithAFewLongTextsEarnTheirTime) {
   EXPECT_GT(stage.world.now() - began, 8s);  // The time that it has without earning any.
 }
 
-// It changes to a sweep, which cannot end early and so earns no time.
-TEST(OpenCountsOfAPile, WithACheapFilterEarnTheirTimeOnACrowdedThread) {
+// Each row's test goes to another thread, which gets to it only after up to 0.6 s.
+TEST(CountsOfAPile, WithTestsOnACrowdedOtherThreadEarnTheirTime) {
+  constexpr size_t kRows = 150;
   Stage stage({.nodes = 1});
-  ASSERT_NO_FATAL_FAILURE(add_a_pile(stage));
-  const std::vector<std::string> terms{"t%20LIKE%20'%25b'", "t%20LIKE%20'a_a%25'", "t%20LIKE%20'%25a_'"};
-  const HttpRequest count =
-      check::get(fmt::format("/collections/marks/count?filter={}", fmt::join(terms, "%20AND%20")));
-  stage.world.costs = CpuCosts{.turn = 50ms};
-  Scope scope;
-  const Result<HttpResponse> reply =
-      *stage.world.run(start(stage.cluster.clients(), scope, stage.cluster.send(0, count, 10min)));
+  ASSERT_EQ(stage.ask(1, check::post("/collections", R"({"id":"marks"})")).status, 201);
+  std::vector<std::string> writes, terms;
+  for (size_t i = 0; i < kRows; ++i) {
+    writes.push_back(
+        fmt::format(R"({{"op":"insert","collection":"marks","feature":{{"type":"Feature",)"
+                    R"("properties":{{"n":{}}},"geometry":{{"type":"Point","coordinates":[10,60]}}}}}})",
+                    i % 3));
+  }
+  const Bytes body = fmt::format(R"({{"writes":[{}]}})", fmt::join(writes, ","));
+  ASSERT_EQ(stage.cluster.call(1, check::post("/transactions", body))->status, 200);
+  for (int factor = 1; factor < 15'000; ++factor) terms.push_back(fmt::format("n*{}=0", factor));
+
+  stage.for_each_env([&](SimEnv& env) { env.job_time = 600ms; });
+  const Duration began = stage.world.now();
+  const Result<HttpResponse> reply = *stage.cluster.run(stage.cluster.send(0, count_where(terms), 10min));
   ASSERT_TRUE(reply) << reply.error().detail;
-  ASSERT_THAT(reply->body, testing::AnyOf(testing::HasSubstr(fmt::format(R"("count":{},)", kCommits * kEach)),
-                                          testing::HasSubstr("more to read than it has time for")));
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(reply->status, 200), "");
+  EXPECT_THAT(reply->body, testing::HasSubstr(fmt::format(R"("count":{},)", kRows / 3)));
+  EXPECT_GT(stage.world.now() - began, kAnswerWithin);
+}
+
+// These change to a sweep.
+class CheapCountsOfAPile : public testing::Test {
+ protected:
+  void begin(size_t counts) {
+    ASSERT_NO_FATAL_FAILURE(add_a_pile(stage_, "abba"));
+    stage_.world.costs = CpuCosts{.turn = 50ms};
+    const HttpRequest count = count_where({"t%20LIKE%20'%25b'", "t%20LIKE%20'a_a%25'", "t%20LIKE%20'%25a_'"});
+    while (counts_.size() < counts)
+      counts_.push_back(start(stage_.cluster.clients(), scope_, stage_.cluster.send(0, count, 10min)));
+    stage_.world.run_for(5s);
+    ASSERT_FALSE(counts_.front().ready());
+  }
+
+  void expect_right_answers() {
+    for (const auto& count : counts_) {
+      const Result<HttpResponse> reply = *stage_.world.run(count);
+      ASSERT_TRUE(reply) << reply.error().detail;
+      EXPECT_THAT(reply->body, testing::HasSubstr(fmt::format(R"("count":{},)", kCommits * kEach / 10 * 9)));
+    }
+  }
+
+  Stage stage_{{.nodes = 1}};
+  Scope scope_;
+  std::vector<Future<Result<HttpResponse>>> counts_;
+};
+
+TEST_F(CheapCountsOfAPile, EarnTheirTimeOnACrowdedThread) {
+  ASSERT_NO_FATAL_FAILURE(begin(3));
+  expect_right_answers();
+}
+
+TEST_F(CheapCountsOfAPile, KeepToTheirSnapshotAcrossTheirPauses) {
+  ASSERT_NO_FATAL_FAILURE(begin(1));
+  const Bytes one_more = R"({"writes":[{"op":"insert","collection":"marks","feature":{"type":"Feature",)"
+                         R"("properties":{"t":"abab"},"geometry":{"type":"Point","coordinates":[10,60]}}}]})";
+  ASSERT_EQ(stage_.cluster.call(1, check::post("/transactions", one_more))->status, 200);
+  expect_right_answers();
 }
 
 }  // namespace
