@@ -6,6 +6,7 @@ import signal
 import subprocess
 import threading
 import time
+import uuid
 from contextlib import ExitStack
 from functools import partial
 from http.server import SimpleHTTPRequestHandler, ThreadingHTTPServer
@@ -265,10 +266,17 @@ def test_status_names_old_disks_that_only_their_own_machines_can_tell(machines, 
 
 def test_status_names_a_disk_with_a_corrupt_log(machines, tmp_path):
     start_three(machines)
+
+    def long_log():
+        """Damage in its second block is neither beyond its end, nor like a write that was cut short."""
+        assert put(machines.urls[0], uuid.uuid4().hex) == 201
+        logs = tmp_path.glob("2/lane-*/*.log")
+        return next((log for log in logs if any(log.read_bytes()[3 * 4096 :])), None)
+
+    log = wait_until(long_log)
     machines.kill(2)
-    log = min(tmp_path.glob("2/lane-0/*.log"))
     with log.open("r+b") as file:
-        file.seek(4096 + 100)  # The first block holds only a header.
+        file.seek(len(log.read_bytes()[: 2 * 4096].rstrip(b"\0")) - 8)
         file.write(b"?" * 8)
     machines.start(2, *machines.join)
     wait_until(lambda: "Node 3: a part of its log was corrupt" in status(machines.urls[0]).stdout)
