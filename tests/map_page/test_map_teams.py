@@ -232,7 +232,7 @@ def test_keep_theirs_leaves_a_piece_of_a_co_editors_line(client, sign_in, page, 
     sign_in("kari", workspace)
     page.wait_for("#shown", "3 features")
     left = paths_after_keeping_theirs(page, ola, road)
-    assert ([second, YONDER, THERE] in left) == (name == "Path")
+    assert left == ([[second, YONDER, THERE]] if name == "Path" else [])
 
 
 @pytest.mark.parametrize("rise", [0, 14])

@@ -88,6 +88,21 @@ TEST_F(Transcript, TurnsGoByAgeAndPassOnAtTheVote) {
 )");
 }
 
+TEST_F(Transcript, ANewLeaderWhoseClockIsBehindStartsAboveTheNewestCommit) {
+  play(R"(
+5 vote a 1
+    log: Accept
+6 apply
+    a: committed at 5
+)");
+  env.wall_clock_error = -1h;
+  ClusterClock behind(env, 2);
+  ASSERT_LT(behind.now(), state().ledger().newest);
+  WaitQueue waiters(env);
+  const Concurrency successor(state(), behind, waiters, env.now());
+  EXPECT_GT(behind.now(), state().ledger().newest);
+}
+
 TEST_F(Transcript, ANewLeaderKeepsPreparedPartsAndCommitsAboveTheCeilingOfAnOldLog) {
   play(R"(
 1 old-ceiling 2001

@@ -135,7 +135,7 @@ class Transcript : public testing::Test, protected TestHost {
     world.run_for(500us);
     EXPECT_EQ(heard_, script);
   }
-  [[nodiscard]] const ShardState& state() const { return state_; }
+  [[nodiscard]] ShardState& state() { return state_; }
 
  private:
   static constexpr CollectionId kHouses = 1;
