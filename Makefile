@@ -13,7 +13,7 @@ QGIS = $(or $(QGIS_PREFIX_PATH),$(CURDIR)/.cache/qgis)
 UPGRADE_TESTS = tests/upgrade/test_upgrade.py
 
 .PHONY: build tuned demo fuzz formats releases qgis qgis-plugin dist deb clean compare
-.PHONY: quick tidy lint steady mutations test-packages test-programs
+.PHONY: quick tidy lint steady mutations mutation-programs test-packages test-programs
 .PHONY: test test-simulated test-real-time test-clusters test-upgrade test-all-clusters test-qgis test-guests
 .PHONY: sanitize sanitized sanitize-simulated sanitize-real-time sanitize-clusters
 .NOTPARALLEL:
@@ -120,9 +120,15 @@ formats: build
 	@ninja -C build -j $(JOBS) varde-formats
 	scripts/formats refresh
 
-mutations: build/build.ninja
+# Switches off each of the safety RULES, or else all.
+mutations: mutation-programs
+	@scripts/mutations $(RULES)
+
+# CMake finds the files that have rules.
+mutation-programs: build/build.ninja
 	@scripts/install-packages build
-	@scripts/mutations
+	@cmake -B build --log-level=warning >/dev/null
+	@ninja -C build -j $(JOBS) breakable-sim breakable-scripts
 
 qgis-plugin:
 	@scripts/build-qgis-plugin

@@ -1,19 +1,26 @@
-set(test_parts 12)
+set(test_parts 24)
 set(test_labels long)
 varde_library(sim varde_bench varde_check varde_host varde_simenv)
 varde_program(varde-sim main.cc)
 target_link_libraries(varde-sim varde_sim)
 if(NOT VARDE_SANITIZE)
   target_link_libraries(varde-sim jemalloc)
+  target_link_libraries(sim_test jemalloc)
 endif()
 
 add_test(NAME sim-few-seeds COMMAND varde-sim --seeds 20 --jobs 4 --twice-every 5)
-add_test(NAME sim-many-seeds COMMAND varde-sim --seed 21 --seeds 1000 --jobs 4)
-add_test(NAME sim-long-lived COMMAND varde-sim --long-lived --seed 1021 --seeds 2000 --jobs 4)
-add_test(NAME sim-destruction COMMAND varde-sim --destroy --seeds 1000 --jobs 4)
-add_test(NAME sim-zones COMMAND varde-sim --zones --seeds 100 --jobs 4)
-set_tests_properties(sim-zones sim-many-seeds sim-long-lived sim-destruction
-                     PROPERTIES LABELS long PROCESSORS 4 COST 100)
+
+# Plays the seeds from `first` to `last` in small parts, which fill whatever cores are free.
+function(add_seeds name first last part)
+  foreach(seed RANGE ${first} ${last} ${part})
+    add_test(NAME sim-${name}-${seed} COMMAND varde-sim ${ARGN} --seed ${seed} --seeds ${part})
+    set_tests_properties(sim-${name}-${seed} PROPERTIES LABELS long COST 2)
+  endforeach()
+endfunction()
+add_seeds(seeds 21 1020 25)
+add_seeds(long-lived 1021 3020 50 --long-lived)
+add_seeds(destruction 1 1000 25 --destroy)
+add_seeds(zones 1 100 10 --zones)
 add_dependencies(short_tests varde-sim)
 
 varde_program(varde-scale scale_main.cc)

@@ -1,6 +1,7 @@
 // varde-sim: plays seeds, each in a process of its own, so that a failed assertion is one more verdict.
 #include <fmt/format.h>
 #include <sys/mman.h>
+#include <sys/time.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -13,7 +14,9 @@
 namespace varde::sim {
 namespace {
 
-constexpr unsigned kSecondsPerSeed = 300;  // Of real time, after which a seed counts as a hang.
+// After either, a seed counts as a hang. On a busy machine it may wait long for a processor.
+constexpr time_t kCpuSecondsPerSeed = 300;
+constexpr unsigned kRealSecondsPerSeed = 3000;
 
 struct Options {
   uint64_t first = 1, count = 1, jobs = 1, most_failures = 20, twice_every = 50;
@@ -78,7 +81,9 @@ pid_t start_seed(uint64_t seed, const Options& options, Totals& totals) {
   const pid_t child = fork();
   VARDE_CHECK(child >= 0);
   if (child != 0) return child;
-  alarm(kSecondsPerSeed);
+  const itimerval cpu_limit{.it_value = {.tv_sec = kCpuSecondsPerSeed}};
+  VARDE_CHECK(setitimer(ITIMER_PROF, &cpu_limit, nullptr) == 0);
+  alarm(kRealSecondsPerSeed);
   const bool passed = passes(seed, options, totals);
   std::fflush(stdout);
   _exit(passed ? 0 : 1);
