@@ -183,3 +183,28 @@ An independent tester (a model) read the changes of tests up to the first record
   - Two tests follow the rules for pieces. In the plugin, *Keep mine* after a join now keeps a colleague's fix of the road that stays. On the map page, *Keep theirs* now drops a co-editor's line that partly lies on the road and has its name.
   - `merged-ends` can no longer be switched off. 400 seeds with an archive did not notice its absence, and `test_a_restore_that_goes_on_after_a_merge_revives_no_dropped_edit` fails without the rule.
     That search had stopped at `varde-sim --archive --seed 237`, which fails with every rule in force: `"mine"` brings back a deleted road with its end off the junction. **That is open,** and no check now plays that seed.
+
+## A reading of the changes that no tester had checked
+
+An independent tester (a model), who wrote none of them, read the changes that are marked above as unchecked.
+
+| Change | Verdict |
+| --- | --- |
+| *Keep theirs* and a co-editor's line | **Looser without cause, and restored.** It had come to ask only whether one line is among those left, so a stray piece would have passed. It compares the whole list again, for both names |
+| `floor-above-commits` | **Looser without cause, and restored.** The rule had no test left. `Transcript.ANewLeaderWhoseClockIsBehindStartsAboveTheNewestCommit` tests it directly |
+| The second's wait in `Dates.AreTrueRightAfterABurstOfLeaps` | **Looser without cause.** It hid a bug |
+| Two more turns for a slowed node | Looser, with cause: a node cannot answer without a turn, and only slowed ones get them |
+| Progress under a half fault: a try has 10 s in place of 2, and a 429 is tried again for 2 s | Looser, and was not listed. 10 s is what any request is promised. But a late success counts, so a node could take 22 s to adapt where the check names 12 |
+| A part that is 14 higher, in place of 5 | Looser, with cause: it follows the documented rule. No test of the page lies near that rule's limit |
+| The plugin's rival splits and *Keep mine* after a join | Other results, each still asserted exactly. The rival splits have a third case |
+| The model of checkouts | As strict: it demands one exact map and set of clashes. Its new rules restate the product's, so a wrong rule would pass in both |
+| The planner's 6 moves and shards of 600 MB | As strict. Both follow a budget that is three times as large |
+| The benchmark's redrawn roads | It hid wrong answers, and the overlap has since been put back |
+| `durable-term` | As strict on the rule, which the core's test demands before and after a tick. No history shows its absence |
+| A parcel that a rebase brings back; searches of 16 places; the warning of two zones; the part from another browser | As strict, or stricter |
+| Three tests that lose what goes round a cut; `AskingHosts`; `OpenLastCopies`; the drained node that misses a removal; `test_compression.py` | As strict. Only set-ups changed, and each restores the situation that its test is about |
+| The descriptor for writing | As strict as an expected failure, but it now shows our own descriptor's effect and not QGIS's |
+
+Not read: the set-ups of the torn features' tests. The test of mixed versions is gone with 0.4.0, and the paused shard's has moved to the simulator.
+
+`test_status_names_a_disk_with_a_corrupt_log` wrote its damage at a fixed place, which once lay beyond the end of a short log. It now waits for a longer log and damages a record. Its assertion is unchanged, and no other tester has checked that.

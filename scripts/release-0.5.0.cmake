@@ -1,4 +1,7 @@
 # scripts/build-release adds this to the build of 0.5.0, which had no precompiled headers.
+# Little inlining saves a quarter of the time to compile, and its nodes are still quick enough for the tests.
+add_compile_options(-O1 "SHELL:-mllvm -inline-threshold=25" "SHELL:-mllvm -inlinehint-threshold=25")
+
 function(precompile_release)
   set(libraries fmt/chrono.h fmt/format.h fmt/ranges.h spdlog/spdlog.h algorithm chrono functional map ranges)
   set(api api/collection/dataset.h api/http/call.h api/routes.h catalog/cache/view.h)

@@ -22,11 +22,13 @@ BUILD = ROOT / "build"
 FOLDER = BUILD / "tidy"
 JOBS = int(os.environ.get("JOBS") or len(os.sched_getaffinity(0)))
 BUNDLE_BYTES = 100_000
-# Unused aliases and using-declarations are reported only in the main file, and macros would reach later files.
+# Unused aliases and using-declarations are reported only in the main file, and macros would reach others.
 MUST_BE_MAIN = re.compile(r"^using (?!namespace |enum )[^=;]*;|^ *namespace \w+ =|^#\s*(define|undef) ", re.M)
 # Most of the names that a file declares outside functions and classes. One that is missed costs only time.
 DECLARED = re.compile(
-    r"^(?:class|struct|enum class|enum|using) (\w+)\b(?!::)|^\w[^(=\n]*? (\w+)[({]|(?:^constexpr.*?|,\s+)\b(k\w+) =",
+    r"^(?:class|struct|enum class|enum|using) (\w+)\b(?!::)"
+    r"|^\w[^(=\n]*? (\w+)[({]"
+    r"|(?:^constexpr.*?|,\s+)\b(k\w+) =",
     re.M,
 )
 
@@ -48,7 +50,7 @@ def sources() -> list[Path]:
 
 
 def read_commands() -> dict[Path, str]:
-    """Version 22 skips the libraries' own code, which halves its time. It needs its own precompiled headers."""
+    """Version 22 skips the libraries' code, which halves its time. It needs its own precompiled headers."""
     text = (BUILD / "compile_commands.json").read_text()
     entries = json.loads(text.replace("clang++-19", "clang++-22").replace("cmake_pch.hxx.pch", "tidy.pch"))
     wanted = (entry for entry in entries if not re.search("VARDE_BREAKABLE|test_headers", entry["command"]))
