@@ -102,17 +102,15 @@ class Link(Client):
         return list(reply.checked()["merges"])
 
     def write(
-        self, workspace: str, body: str, crs: str, key: str, parts: list[str], withdraw: bool = False
+        self, workspace: str, body: str, headers: dict[str, str], key: str, withdraw: bool = False
     ) -> Commit:
-        """A transaction whose ETags add no dependencies to a workspace. `parts` are junctions' tokens."""
+        """A transaction whose ETags add no dependencies to a workspace."""
         reply = self._transport.send(
             "POST",
             f"{_root_of(workspace)}/transactions",
             body,
             query={"track": "false" if workspace else None},
-            headers={"Content-Crs": crs}
-            | ({"Varde-Parts": ",".join(parts)} if parts else {})
-            | ({"Varde-Withdraw": "true"} if withdraw else {}),
+            headers=headers | ({"Varde-Withdraw": "true"} if withdraw else {}),
             tries=Tries(key, in_doubt=withdraw),
         ).checked()
         return Commit(reply["commit"], reply["ids"])

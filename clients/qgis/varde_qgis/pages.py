@@ -20,6 +20,7 @@ _Numbering = Callable[[FeatureId], int]
 class Page:
     def __init__(self, pages: Iterator[Features], number_of: _Numbering) -> None:
         self.made_at = time.monotonic()
+        self.snapshot = ""  # Once it has been read.
         self._pages, self._number_of, self._lock = pages, number_of, threading.Lock()
         self._contents: Future[tuple[list[Row], Page] | None] | None = None
 
@@ -32,6 +33,7 @@ class Page:
     def _fetch(self) -> tuple[list[Row], Page] | None:
         if (features := next(self._pages, None)) is None:
             return None
+        self.snapshot = features.snapshot
         numbers = [self._number_of(one.id) for one in features]
         return list(map(Row, numbers, features, features.to_wkb())), Page(self._pages, self._number_of)
 

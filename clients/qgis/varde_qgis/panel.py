@@ -22,7 +22,7 @@ from .provider import DEGREES
 from .rows import box_of
 from .saving import save
 from .site import Site, events, say, sites
-from .violations import findings_of
+from .violations import findings_of, parted, told
 from .waiting import wait
 from .watcher import Status, Watcher, status_of
 
@@ -61,6 +61,7 @@ class Panel(QgsDockWidget):
         self._expects_changes = False  # Since the user has saved.
         self._has_unread_changes = False
         self._history_site: Site | None = None
+        self._is_landing_refused = False  # Rather than a save.
         self.buttons: dict[str, QPushButton] = {}
         self.places, self.state, self.tabs = _Places(), plain_label(), QTabWidget()
         self.places.setSizeAdjustPolicy(QComboBox.SizeAdjustPolicy.AdjustToMinimumContentsLengthWithIcon)
@@ -71,7 +72,9 @@ class Panel(QgsDockWidget):
         self.history = Comparison(
             canvas, button("Show history", self._read_history), button("Undo…", self._undo)
         )
-        self.refused = Comparison(canvas, button("Save again", self._save_again))
+        self.refused = Comparison(
+            canvas, button("Save again", self._save_again), button("Land again…", self._land)
+        )
         self._titles = {
             self.changes: "Changes",
             self.clashes: "Clashes",
@@ -139,8 +142,7 @@ class Panel(QgsDockWidget):
         if site is not self._site:
             self._site, self._problem = site, ""
             self.news.set_findings([])
-            self.refused.set_findings([])
-            self.refused.note.clear()
+            self._forget_refusal()
             self._after_move(site)
 
     def _after_move(self, site: Site | None) -> None:
@@ -149,6 +151,8 @@ class Panel(QgsDockWidget):
             self.changes.set_findings([])
             self.clashes.set_findings([])
             self.clashes.forget_answers()
+            if self._is_landing_refused:
+                self._forget_refusal()
             self._offer([])
             self._update()
             if site:
@@ -157,13 +161,18 @@ class Panel(QgsDockWidget):
     def _after_save(self, site: Site) -> None:
         if site is self._site:
             self._expects_changes = True
-            self.refused.set_findings([])
-            self.refused.forget_answers()
-            self.refused.note.clear()
+            self._forget_refusal()
             self._update()
 
-    def _after_refusal(self, site: Site, refusal: Refusal) -> None:
+    def _forget_refusal(self) -> None:
+        self._is_landing_refused = False
+        self.refused.set_findings([])
+        self.refused.forget_answers()
+        self.refused.note.clear()
+
+    def _after_refusal(self, site: Site, refusal: Refusal, is_of_landing: bool = False) -> None:
         self._turn_to(site)
+        self._is_landing_refused = is_of_landing
         self.refused.note.setText(str(refusal))
         self.refused.set_findings(refusal.findings)
         self._update()
@@ -239,6 +248,9 @@ class Panel(QgsDockWidget):
             button.setEnabled(self._site is not None and (is_general or is_open))
         self.buttons["Rebase"].setEnabled(is_open and self.clashes.is_answered)
         self.buttons["Save again"].setEnabled(self.refused.is_answered)
+        self.buttons["Land again…"].setEnabled(is_open and self.refused.is_answered)
+        self.buttons["Save again"].setVisible(not self._is_landing_refused)
+        self.buttons["Land again…"].setVisible(self._is_landing_refused)
         self.buttons["Undo…"].setEnabled(bool(self.history.findings))
         self.places.setEnabled(self._site is not None)
         self.clashes.note.setText(
@@ -376,20 +388,19 @@ class Panel(QgsDockWidget):
             self._bring_up(self.clashes)
             raise ValueError("Nothing has landed. Look at the clashes and rebase first.")
         text = f"Put {_changes(changes)} on the live map, all at once."
+        parts = parted(self.refused.answers) if self._is_landing_refused else []
+        text += f" Junctions whose ends you part: {len(parts):,}." * bool(parts)
         if not ask(self, "Land", text, {"Message": ""}, messages.append):
             return
         try:
-            commit = wait("Landing", partial(_workspace(site).commit, messages[0], shown=changes))
+            land = partial(_workspace(site).commit, messages[0], shown=changes, part_ends=parts)
+            commit = wait("Landing", land)
         except RuleBroken as error:
             changed = {(one.collection, one.id): one for one in self.changes.findings}
             own = [changed.get((one["collection"], one.get("id"))) for one in error.violations]
-            findings = findings_of(site, error.violations, own)
-            advice = (
-                "Mend it, or choose to part the ends, and land again."
-                if any(one.choices for one in findings)
-                else ""
-            )
-            self._after_refusal(site, Refusal(f"Nothing has landed: {error.detail}. {advice}", findings))
+            findings = findings_of(site, error.violations, own, ("", site.workspace))
+            refusal = Refusal(f"Nothing has landed. {told(error.detail, findings)}", findings)
+            self._after_refusal(site, refusal, is_of_landing=True)
         except (Conflict, Stale) as error:
             self._read_status(site)
             self._bring_up(self.clashes if isinstance(error, Conflict) else self.changes)

@@ -93,10 +93,10 @@ class Rows:
         for first in range(0, len(boxes), _BOXES_AT_ONCE):
             some = boxes[first : first + _BOXES_AT_ONCE]
             whole = numpy.hstack([some[:, :2].min(axis=0), some[:, 2:].max(axis=0)])
-            near = places[_meet(self.edges, whole)]
-            hits[near] |= _meet(self.edges[:, near, None], some.T).any(axis=1)
+            near = places[meet(self.edges, whole)]
+            hits[near] |= meet(self.edges[:, near, None], some.T).any(axis=1)
         return [self.all[index] for index in places[hits].tolist()]
 
 
-def _meet(one: Any, other: Any) -> Any:
+def meet(one: Any, other: Any) -> Any:
     return (one[0] <= other[2]) & (one[2] >= other[0]) & (one[1] <= other[3]) & (one[3] >= other[1])

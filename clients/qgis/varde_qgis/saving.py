@@ -9,24 +9,26 @@ from __future__ import annotations
 
 import re
 import uuid
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Callable
 from dataclasses import dataclass, field
 from functools import partial
 from typing import TYPE_CHECKING
 
-from qgis.core import Qgis
+from qgis.core import Qgis, QgsRectangle
 
 from . import neighbours
 from .clashes import merge
 from .client import Commit, Conflict, Feature, OutcomeUnknown, RuleBroken, Stale, VardeError
+from .client.joints import joint_headers
 from .client.transport import encoded
 from .edits import Buffer, Edit, edits_of
 from .findings import Answers, Finding, Refusal
 from .pieces import relate
+from .rows import box_of, shape_of
 from .site import Site, events, say
 from .view import View
-from .violations import findings_of, parted
+from .violations import findings_of, parted, told
 from .waiting import Cancelled, wait
 
 if TYPE_CHECKING:
@@ -212,14 +214,25 @@ def _transact(
 ) -> Commit:
     systems = {edit.view.table.crs for edit in written}
     crs = "stored" if len(systems) > 1 else f"{systems.pop() or 'OGC:CRS84'}:xy"
-    parts = [] if site.workspace else parted(answers)  # A workspace's joints are checked as it lands.
-    send = partial(site.link.write, site.workspace, body, crs, uuid.uuid4().hex, parts)
+    headers = {"Content-Crs": crs}
+    if not site.workspace:  # A workspace's joints are checked as it lands.
+        headers |= joint_headers(parted(answers), _seen_at(written))
+    send = partial(site.link.write, site.workspace, body, headers, uuid.uuid4().hex)
     doubt = Doubt(send, written, buffers)
     try:
         return wait(f"Saving {len(written):,} features", send)
     except (OutcomeUnknown, Cancelled):
         site.doubt = doubt
         raise
+
+
+def _seen_at(edits: list[Edit]) -> str | None:
+    """When the user first saw where the shapes were or are. The save's own receipts are later than that."""
+    boxes: defaultdict[View, QgsRectangle] = defaultdict(QgsRectangle)
+    for edit in (one for one in edits if one.is_moved):
+        for side in filter(None, (edit.base, edit.mine)):
+            boxes[edit.view].combineExtentWith(shape_of(edit.wkb(side["geometry"])).boundingBox())
+    return min((at for view, box in boxes.items() for at in view.snapshots_of(box_of(box))), default=None)
 
 
 def _note_commit(written: list[Edit], commit: Commit) -> None:
@@ -264,5 +277,5 @@ def _refusal(site: Site, error: VardeError, written: list[Edit]) -> Refusal:
     findings = [written[int(place[1])].finding(text)] if place and int(place[1]) < len(written) else []
     if isinstance(error, RuleBroken):
         own = [written[one["write"]].finding("") if "write" in one else None for one in error.violations]
-        findings = findings_of(site, error.violations, own)
-    return Refusal(f"{text[:1].upper()}{text[1:]}.", findings)
+        findings = findings_of(site, error.violations, own, (site.workspace,))
+    return Refusal(told(text, findings), findings)

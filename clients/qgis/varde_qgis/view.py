@@ -19,7 +19,7 @@ from qgis.core import QgsFeedback
 from .client import BBox, Feature, FeatureId, Map
 from .client.cells import wkb_of
 from .pages import Searches
-from .rows import Row, Rows
+from .rows import Row, Rows, meet
 from .site import Site
 from .table import Table
 from .waiting import start, wait
@@ -79,6 +79,7 @@ class View:
         self.seen: dict[int, Seen] = {}
         self.round = 0  # A save, a discard, or a refresh outside editing begins the next.
         self.looked: list[BBox] = []  # Where it has shown every feature in this round.
+        self._reads: list[tuple[BBox, str]] = []  # Its searches in this round, with their snapshots.
         self._lock = threading.Lock()
         self._cache = _Cache(site.workspace, site.link.map(site.workspace, table.crs))
 
@@ -96,7 +97,7 @@ class View:
             self._cache = _Cache(self.site.workspace, self.site.link.map(self.site.workspace, self.table.crs))
             if begins_round:
                 self.round += 1
-                self.looked = []
+                self.looked, self._reads = [], []
                 if len(self.seen) > _MOST_SEEN:
                     for seen in self.seen.values():
                         seen.row = None
@@ -113,6 +114,10 @@ class View:
 
     def seen_in_round(self) -> Rows:
         return Rows([seen.row for seen in list(self.seen.values()) if seen.round == self.round and seen.row])
+
+    def snapshots_of(self, box: BBox) -> list[str]:
+        """The snapshots at which it has shown some of that box in this round."""
+        return [snapshot for read, snapshot in list(self._reads) if meet(read, box)]
 
     def search(
         self, box: BBox, cql: str, wider: str, limit: int | None, feedback: QgsFeedback | None
@@ -135,6 +140,8 @@ class View:
         held, count = [page], 0  # So that another layer can begin there too.
         kept: list[Row] = []
         while contents := wait(f"Reading {name}: {count:,} features so far", page.read, feedback):
+            if not count:
+                self._reads.append((box, page.snapshot))
             rows, page = contents
             count += len(rows)
             self._note(cache, rows, count <= MOST_ROWS)

@@ -2,17 +2,28 @@
 
 from __future__ import annotations
 
+import re
 from contextlib import suppress
 from dataclasses import replace
+from functools import partial
 
 from .client import VardeError
 from .client.differences import pointer_to
 from .client.values import Json
 from .findings import MAP, PART, Answers, Finding, side_of
 from .site import Site
+from .waiting import wait
 
 _JOINT = "joint"  # Begins the question about one.
 _MOST_READ = 200  # Of further features, only the names are shown.
+_ABOUT_A_TOKEN = re.compile(r"\. If that is meant, part the ends there with the token \w+")
+
+
+def told(detail: str, findings: list[Finding]) -> str:
+    """As sentences. The panel has a button in place of a junction's token."""
+    text = _ABOUT_A_TOKEN.sub("", detail)
+    advice = f" Mend it, or choose {PART}." * any(PART in one.choices for one in findings)
+    return f"{text[:1].upper()}{text[1:]}.{advice}"
 
 
 def parted(answers: Answers) -> list[str]:
@@ -20,8 +31,13 @@ def parted(answers: Answers) -> list[str]:
     return [str(one[1]) for one, answer in answers.items() if answer == PART and isinstance(one, tuple)]
 
 
-def findings_of(site: Site, violations: list[Json], own: list[Finding | None]) -> list[Finding]:
-    """`own` has each one's feature as the user has made it, if the user has."""
+def findings_of(
+    site: Site, violations: list[Json], own: list[Finding | None], places: tuple[str, ...]
+) -> list[Finding]:
+    """`own` has each one's feature as the user has made it, if the user has.
+
+    Other features are taken from the first of the `places` that has them.
+    """
     views = {one.view.table.name: one.view for one in site.providers()}
     known: dict[tuple[str, str], Finding] = {}
 
@@ -29,10 +45,11 @@ def findings_of(site: Site, violations: list[Json], own: list[Finding | None]) -
         collection, id = named["collection"], named.get("id")
         if (name := (collection, str(id))) not in known:
             known[name] = Finding(collection, id, "")
-            if (view := views.get(collection)) and id is not None and len(known) <= _MOST_READ:
+            if id is not None and len(known) <= _MOST_READ:
+                versions = (site.link.map(one, None).get(collection, id, track=False) for one in places)
                 with suppress(VardeError):  # The refusal itself matters more.
-                    [[feature]] = view.read([id])
-                    known[name] = Finding(collection, id, "", {MAP: side_of(feature)}, view.table.crs)
+                    feature = wait(f"Reading {collection}", partial(next, filter(None, versions), None))
+                    known[name] = Finding(collection, id, "", {MAP: side_of(feature)})
         return replace(known[name], text=text)
 
     findings = []
@@ -40,7 +57,7 @@ def findings_of(site: Site, violations: list[Json], own: list[Finding | None]) -
         field = violation.get("field", "")
         finding = replace(
             mine or on_the_map(violation, ""),
-            text=violation["detail"],
+            text=_ABOUT_A_TOKEN.sub("", violation["detail"]),
             contested=(pointer_to([field] if field == "geometry" else ["properties", field]),),
         )
         if junction := violation.get("junction"):
