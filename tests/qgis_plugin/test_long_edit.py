@@ -149,7 +149,7 @@ def test_two_editors_answer_a_clash_review_and_land(secured, tmp_path):
     iface.newProject(False)
     assert iface.addProject(path)  # It still names the workspace.
     iface.setActiveLayer(project.mapLayer(karis))
-    assert not workspace() and "has landed. You now see the live map" in messages()
+    assert not workspace() and "has landed, so your layers went back" in messages()
     assert all(limits(layer) == landed for layer in project.mapLayers().values())
 
 
@@ -252,7 +252,7 @@ def test_a_junction_that_has_moved_stops_the_landing(cluster):
     assert [one.id for one in panel().clashes.findings] == [roads.ids["a"]] and len(roads.stored()) == 2
     press("Rebase")
     press("Land…")
-    assert len(roads.stored()) == 3
+    assert len(roads.stored()) == 3 and "Nothing has landed" not in messages()
 
 
 def test_splits_and_merges_are_sent_as_such(cluster):

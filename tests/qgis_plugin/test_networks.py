@@ -62,6 +62,7 @@ def test_a_save_that_tears_a_junction_shows_it_and_can_part_its_ends(cluster):
     assert "token" not in (reason := refused(layer)) and "choose Part the ends" in reason
     [finding] = panel().refused.findings
     assert finding.id == roads.ids["a"] and finding.pieces[0].text == "The junction"
+    assert finding.text.startswith("Its end leaves")
     assert {one.id for one in finding.pieces[1:]} == set(roads.ids.values())
     assert not panel().buttons["Save again"].isEnabled() and panel().buttons["Land again…"].isHidden()
     answer(panel().refused, "Part the ends")

@@ -3,6 +3,7 @@
 import itertools
 import math
 import threading
+from contextlib import suppress
 
 from qgis.core import (
     NULL,
@@ -23,7 +24,8 @@ from qgis.core import (
 )
 from qgis.PyQt.QtCore import QDate, QPoint, Qt
 from qgis.PyQt.QtTest import QTest
-from qgis.PyQt.QtWidgets import QAction
+from qgis.PyQt.QtWidgets import QAction, QProgressDialog
+from qgis.utils import plugins
 from service import Service, line
 
 from qgis_plugin.desk import (
@@ -176,6 +178,16 @@ def test_requests_give_what_qgis_itself_finds(cluster):
     assert layer.extent().contains(own.extent())
 
 
+def test_a_wait_behind_a_dialog_of_qgis_is_cancelled_by_that(cluster):
+    dialog, never = QProgressDialog("Loading", "Abort", 0, 0, iface.mainWindow()), threading.Event()
+    dialog.setWindowModality(Qt.WindowModality.WindowModal)
+    dialog.show()
+    with cancelling(), suppress(module("waiting").Cancelled):
+        module("waiting").wait("Reading", never.wait)
+    never.set()
+    assert dialog.wasCanceled()
+
+
 def test_a_read_that_fails_or_is_cancelled_says_so(cluster):
     roads = Roads(Service(cluster.url), road((0, 0), (9, 9), name="a"))
     with behind_relay(roads) as (relay, layer):
@@ -293,12 +305,16 @@ def test_a_large_layer_uses_tiles_and_indexes(large):
 
     name, found = sample["properties"]["name"], []
     locator = module("locator").Locator(iface)
+    assert plugins["varde_qgis"]._locator.activePrefix() == "varde"
     locator.resultFetched.connect(found.append)
     locator.prepare(name.upper(), QgsLocatorContext())
     locator.fetchResults(name.upper(), QgsLocatorContext(), QgsFeedback())
     assert found and all(one.displayString.startswith(f"name: {name}") for one in found)
     locator.triggerResult(found[0])
     assert sum(one.selectedFeatureCount() for one in kinds.values()) == 1
+    for result in found:
+        locator.triggerResult(result)
+        assert sum(len(one.selectedFeatures()) for one in kinds.values()) == 1
     lines.selectByExpression(f"name = '{name}'")
     assert sample["id"] in [one["varde_id"] for one in lines.selectedFeatures()]
     assert len(lines.dataProvider().view.seen) < 30_000

@@ -47,7 +47,7 @@ class Locator(QgsLocatorFilter):
         return "Varde's Indexes"
 
     def prefix(self) -> str:
-        return "vd"
+        return "varde"  # QGIS ignores one of under three letters from a plugin.
 
     def clone(self) -> Locator:
         return Locator(self._iface)
@@ -84,5 +84,9 @@ class Locator(QgsLocatorFilter):
         if not result.userData or (layer := QgsProject.instance().mapLayer(result.userData[0])) is None:
             return
         _, number, wkb = result.userData
-        layer.selectByIds([number], Qgis.SelectBehavior.SetSelection)
-        show(self._iface.mapCanvas(), shape_of(bytes.fromhex(wkb)), layer.crs())
+        shape, named = shape_of(bytes.fromhex(wkb)), layer.dataProvider().address
+        for one in providers_in(QgsProject.instance()):  # Each kind of shape has its layer.
+            if (one.address.server, one.address.collection) == (named.server, named.collection):
+                is_its = not one.view.table.takes_one_kind or one.layer.geometryType() == shape.type()
+                one.layer.selectByIds([number] * is_its, Qgis.SelectBehavior.SetSelection)
+        show(self._iface.mapCanvas(), shape, layer.crs())

@@ -9,6 +9,7 @@ from concurrent.futures import Future
 from weakref import WeakValueDictionary
 
 from .client import FeatureId, Features
+from .garbage import collector_paused
 from .rows import Row
 from .waiting import start
 
@@ -30,6 +31,7 @@ class Page:
             self._contents = self._contents or start(self._fetch)
         return self._contents.result()
 
+    @collector_paused()
     def _fetch(self) -> tuple[list[Row], Page] | None:
         if (features := next(self._pages, None)) is None:
             return None

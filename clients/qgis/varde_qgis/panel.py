@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import html
 from collections.abc import Callable, Sized
 from functools import partial
 from typing import Any, cast
@@ -58,6 +59,7 @@ class Panel(QgsDockWidget):
         self._site: Site | None = None
         self._status: Status | None = None
         self._problem = ""
+        self._obstacle: str | None = None
         self._expects_changes = False  # Since the user has saved.
         self._has_unread_changes = False
         self._history_site: Site | None = None
@@ -122,11 +124,17 @@ class Panel(QgsDockWidget):
         return button
 
     def _attempt(self, act: Callable[[Site], None]) -> None:
+        """What stopped the last one stays in the message bar until now."""
+        bar = self._iface.messageBar()
+        for item in bar.items():
+            if html.unescape(item.text()) == self._obstacle:
+                bar.popWidget(item)
         try:
             if self._site:
                 act(self._site)
         except (VardeError, ValueError) as error:
-            say(detail_of(error), _Level.Critical)
+            self._obstacle = detail_of(error)
+            say(self._obstacle, _Level.Critical)
 
     # What it shows.
 

@@ -24,6 +24,7 @@ from .client.joints import joint_headers
 from .client.transport import encoded
 from .edits import Buffer, Edit, edits_of
 from .findings import Answers, Finding, Refusal
+from .garbage import collector_paused
 from .pieces import relate
 from .rows import box_of, shape_of
 from .site import Site, events, say
@@ -85,6 +86,7 @@ def save(site: Site, answers: Answers) -> None:
         del _under_way[site]
 
 
+@collector_paused()
 def save_through(provider: Provider, part: Buffer) -> dict[int, int] | None:
     """For a provider's call. It gives the new features' numbers by their provisional ones, or None."""
     site = provider.view.site

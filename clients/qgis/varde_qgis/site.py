@@ -97,7 +97,8 @@ class Site:
         """Unsaved edits never go to the live map without the user's word."""
         has_landed = description["id"] == self.workspace and description["state"] == "committed"
         if has_landed and not (self.has_unsaved_edits() or self.is_unsettled()):
-            say(f"{description['name']} has landed. You now see the live map.", Qgis.MessageLevel.Warning)
+            text = f"{description['name']} has landed, so your layers went back to the live map."
+            say(text, Qgis.MessageLevel.Warning)
             self.enter("")
 
 

@@ -18,6 +18,7 @@ from qgis.core import QgsFeedback
 
 from .client import BBox, Feature, FeatureId, Map
 from .client.cells import wkb_of
+from .garbage import collector_paused
 from .pages import Searches
 from .rows import Row, Rows, meet
 from .site import Site
@@ -191,6 +192,7 @@ class View:
     def _row(self, feature: Feature) -> Row:
         return Row(self.numbers.of(feature.id), feature, wkb_of(feature.geometry))
 
+    @collector_paused()
     def _note(self, cache: _Cache, rows: list[Row], keeps: bool) -> None:
         with self._lock:
             if len(cache.rows) > _MOST_SEEN:

@@ -17,13 +17,17 @@ from .waiting import wait
 _JOINT = "joint"  # Begins the question about one.
 _MOST_READ = 200  # Of further features, only the names are shown.
 _ABOUT_A_TOKEN = re.compile(r"\. If that is meant, part the ends there with the token \w+")
+_ITS_NAME = re.compile(r"^[^']* of '[^']*': ")
+
+
+def _as_sentence(detail: str) -> str:
+    """The panel has a button in place of a junction's token."""
+    return _ABOUT_A_TOKEN.sub("", detail[:1].upper() + detail[1:])
 
 
 def told(detail: str, findings: list[Finding]) -> str:
-    """As sentences. The panel has a button in place of a junction's token."""
-    text = _ABOUT_A_TOKEN.sub("", detail)
     advice = f" Mend it, or choose {PART}." * any(PART in one.choices for one in findings)
-    return f"{text[:1].upper()}{text[1:]}.{advice}"
+    return f"{_as_sentence(detail)}.{advice}"
 
 
 def parted(answers: Answers) -> list[str]:
@@ -57,7 +61,7 @@ def findings_of(
         field = violation.get("field", "")
         finding = replace(
             mine or on_the_map(violation, ""),
-            text=_ABOUT_A_TOKEN.sub("", violation["detail"]),
+            text=_as_sentence(_ITS_NAME.sub("", violation["detail"])),
             contested=(pointer_to([field] if field == "geometry" else ["properties", field]),),
         )
         if junction := violation.get("junction"):

@@ -11,7 +11,7 @@ from typing import TypeVar
 
 from qgis.core import QgsFeedback
 from qgis.PyQt.QtCore import QCoreApplication, Qt, QThread, QTimer
-from qgis.PyQt.QtWidgets import QProgressDialog, QWidget
+from qgis.PyQt.QtWidgets import QApplication, QProgressDialog, QPushButton, QWidget
 
 from .client import VardeError
 
@@ -51,6 +51,11 @@ class _Progress:
         """Events are handled only behind the dialog, which keeps the user from changing what is waiting."""
         if self._began is None or time.monotonic() - self._began < _QUIET_SECONDS:
             return False
+        # As that of the attribute table. Two would take turns, and each would lose the other's clicks.
+        other = QApplication.activeModalWidget()
+        if self._dialog is None and isinstance(other, QProgressDialog) and other.findChild(QPushButton):
+            QCoreApplication.processEvents()
+            return bool(other.wasCanceled())
         if self._dialog is None:
             self._dialog = QProgressDialog(text, "Cancel", 0, 0, self.window)
             self._dialog.setWindowTitle("Varde")
