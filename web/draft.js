@@ -26,6 +26,9 @@ export class Draft {
   geometry = null;
   // The properties, as typed.
   text = "{}";
+  // For the rule of joints: the snapshot that the map showed as this began, and the headers that answer a refusal.
+  seen;
+  answers = {};
 
   #root;
   #type;
@@ -269,12 +272,14 @@ export class Draft {
   async #send(write, more = {}) {
     const isRepeat = this.#unsettled.includes(write);
     if (!isRepeat) this.#unsettled.push(write);
+    write.joints ??= { ...(this.seen && { "Varde-Seen": this.seen }), ...this.answers };
     try {
-      const headers = { "Idempotency-Key": write.key, ...write.headers, ...more };
+      const headers = { "Idempotency-Key": write.key, ...write.headers, ...write.joints, ...more };
       const { json, etag } = await request(write.method, write.path, { body: write.body, headers, isRepeat });
       const id = this.id ?? json.id ?? json.ids?.[0];
       this.#stored = write.content && { id, etag: etag ?? `"${json.commit}"`, ...write.content };
       this.#unsettled = [];
+      this.seen = undefined; // It is older than the user's own write.
       if (!write.isSplit) return;
       [this.geometry, this.#earlier] = [write.content.geometry, []];
     } catch (error) {

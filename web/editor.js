@@ -102,6 +102,7 @@ export class Editor {
   }
 
   moveTo(root) {
+    this.refusals.forget(this.#draft);
     this.#draft.moveTo(root);
   }
 
@@ -167,6 +168,7 @@ export class Editor {
     this.#isSplitting = false;
     if (this.#draft) this.refusals.forget(this.#draft);
     this.#draft = draft;
+    if (draft) draft.seen = this.layers.seen;
     byId("properties").value = draft?.text ?? "";
     byId("fate").textContent = "";
     say(hint);
@@ -226,10 +228,22 @@ export class Editor {
     await this.#write(split, "Split in two.", "Not split").finally(() => (this.#isCut = false));
   }
 
+  // What a deletion does to the features that refer to it.
+  #consequences(target) {
+    const told = ({ id, references = {} }) =>
+      Object.entries(references)
+        .filter(([, { collection, onDelete }]) => collection === target && onDelete !== "refuse")
+        .map(([field, { onDelete }]) =>
+          `Features of ${id} that refer to it ${onDelete === "cascade" ? "are deleted too" : `lose their "${field}"`}.`,
+        );
+    return this.layers.collections.flatMap(told);
+  }
+
   // On the live map, the history is the way back.
   async #delete() {
     const [{ collection, id }, root] = [this.#draft, this.layers.root];
-    if (!root && !confirm("Delete this feature from the live map, for everyone?")) return;
+    const question = ["Delete this feature from the live map, for everyone?", ...this.#consequences(collection)];
+    if (!root && !confirm(question.join(" "))) return;
     await this.#write((draft) => draft.delete(), "Deleted.", "Not deleted", true);
     if (!root) await this.onHistory(collection, id);
   }
@@ -238,10 +252,14 @@ export class Editor {
     const draft = this.#typed();
     const { geometry } = draft;
     say("Sending…");
-    const writing = action(draft);
-    this.#show();
+    const write = (answers) => {
+      draft.answers = answers;
+      const writing = action(draft);
+      this.#show();
+      return writing;
+    };
     const isWritten = await this.refusals
-      .of(writing, draft, undone)
+      .of(write, draft, undone)
       .catch((error) => {
         if (error.status === 409) this.layers.load(); // It shows a vertex that has moved.
         throw error.status ? new Error(`${undone}: ${error.message.replace(/^write(s\[0]| 0): /, "")}`) : error;

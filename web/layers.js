@@ -36,6 +36,9 @@ export class Layers {
   // Called with the collections that have been made anew since the workspace's base, which only a rebase brings in.
   onOutrun = () => {};
 
+  // Of the live map, as its features were last loaded.
+  seen;
+
   #root = "";
   #layers = [];
   #outrun = [];
@@ -65,6 +68,7 @@ export class Layers {
   // What was shown of another map goes at once, whether or not this one loads.
   enter(root) {
     this.#root = root;
+    this.seen = undefined;
     this.onOutrun((this.#outrun = []));
     for (const layer of this.#layers) layer.show([]);
     this.ownEdits.inWorkspace = [];
@@ -125,6 +129,7 @@ export class Layers {
     const followed = answers.filter(({ page }) => page || this.root);
     const collections = followed.map(({ layer }) => layer.id);
     let [snapshot] = followed.map(({ page }) => page?.snapshot).sort();
+    this.seen = this.root ? undefined : snapshot;
     if (followed.length) snapshot ??= (await get(this.root, { signal })).base;
     if (snapshot) this.onView({ root: this.root, collections, bbox, snapshot });
     if (this.root && this.#tiled.length) this.ownEdits.inWorkspace = await OwnEdits.of(this.root, signal);

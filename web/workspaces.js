@@ -187,14 +187,17 @@ export class Workspaces {
     const shown = await this.changes.proof().catch((error) => (error.status === 410 ? this.#refuseUnlisted(id) : unlessAbsent(error)));
     if (await this.changes.check().catch(unlessAbsent)) await this.#refuseUnlisted(id);
     try {
-      await this.refusals.of(request("POST", `${root}/commit`, { body: { shown } }), this, "Not committed");
+      const commit = (headers) => request("POST", `${root}/commit`, { body: { shown }, headers });
+      await this.refusals.of(commit, this, "Not committed");
       ownEdits.note(edits);
     } catch (error) {
       this.list(); // An approval may have ended.
       // The page may have seen the landing while it waited in vain for the reply.
       if (id !== this.#id && isPassing(error) && (await hasLanded(id).catch(() => false))) return say(LANDED);
       if (error.status === 412) await this.#refuseUnlisted(id);
-      const needsRebase = error.status === 409 || error.problem?.code === "collection-deleted";
+      // To mend those, the user may need what colleagues have added since the base.
+      const isAboutOthers = error.violations?.some(({ rule }) => ["joints", "reference"].includes(rule));
+      const needsRebase = isAboutOthers || error.status === 409 || error.problem?.code === "collection-deleted";
       if (needsRebase && id === this.#id) return this.clashes.offerRebase(error.message);
       throw error;
     }
