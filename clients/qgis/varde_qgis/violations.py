@@ -7,7 +7,7 @@ from contextlib import suppress
 from dataclasses import replace
 from functools import partial
 
-from .client import VardeError
+from .client import Feature, FeatureId, VardeError
 from .client.differences import pointer_to
 from .client.values import Json
 from .findings import MAP, PART, Answers, Finding, side_of
@@ -45,14 +45,17 @@ def findings_of(
     views = {one.view.table.name: one.view for one in site.providers()}
     known: dict[tuple[str, str], Finding] = {}
 
+    def read(collection: str, id: FeatureId) -> Feature | None:
+        versions = (site.link.map(one, None).get(collection, id, track=False) for one in places)
+        return next(filter(None, versions), None)
+
     def on_the_map(named: Json, text: str) -> Finding:
         collection, id = named["collection"], named.get("id")
         if (name := (collection, str(id))) not in known:
             known[name] = Finding(collection, id, "")
             if id is not None and len(known) <= _MOST_READ:
-                versions = (site.link.map(one, None).get(collection, id, track=False) for one in places)
                 with suppress(VardeError):  # The refusal itself matters more.
-                    feature = wait(f"Reading {collection}", partial(next, filter(None, versions), None))
+                    feature = wait(f"Reading {collection}", partial(read, collection, id))
                     known[name] = Finding(collection, id, "", {MAP: side_of(feature)})
         return replace(known[name], text=text)
 
