@@ -26,8 +26,9 @@ from qgis.PyQt import sip
 from .client import BBox, VardeError
 from .filters import compiled, ids_named
 from .rows import Row, box_of
+from .turns import in_turns
 from .view import EVERYWHERE, View
-from .waiting import Cancelled
+from .waiting import Cancelled, is_on_main_thread
 
 _Filter = Qgis.FeatureRequestFilterType
 _Flag = Qgis.FeatureRequestFlag
@@ -91,6 +92,8 @@ class _Iterator(QgsAbstractFeatureIterator):
         self._rows = _rows(
             self._view, self._request, self._subset, _within(rectangle, self._crs), self._is_near()
         )
+        if self._request.feedback() and not is_on_main_thread():  # As when it is drawn.
+            self._rows = in_turns(self._rows)
         return True
 
     def close(self) -> bool:

@@ -87,6 +87,10 @@ def is_waiting() -> bool:
     return _progress.depth > 0
 
 
+def is_on_main_thread() -> bool:
+    return bool(QThread.currentThread() == QCoreApplication.instance().thread())
+
+
 def start(work: Callable[[], T]) -> futures.Future[T]:
     """Unlike a pool's, the thread does not keep QGIS from ending."""
     future: futures.Future[T] = futures.Future()
@@ -113,7 +117,7 @@ def wait(text: str, work: Callable[[], T], feedback: QgsFeedback | None = None) 
                 raise Cancelled
         return future.result()
 
-    if _progress.window is None or QThread.currentThread() != QCoreApplication.instance().thread():
+    if _progress.window is None or not is_on_main_thread():
         return until(lambda: feedback is not None and feedback.isCanceled())
     with _progress.waiting():
         return until(lambda: _progress.is_cancelled(text))
