@@ -206,6 +206,16 @@ def test_a_heap_at_one_place_has_a_tile_at_every_zoom(live, roads):
         assert tile.is_overview and shows(tile, TOWN)
 
 
+def test_a_heap_of_areas_is_not_divided_into_tiles_that_each_has_them_all(live, roads):
+    """Down to the streets, that would be a quarter of a million."""
+    rings = ([[x - 5, y - 3], [x + 5, y - 3], [x, y + 3], [x - 5, y - 3]] for x, y in spots(7000, 2))
+    load(live, roads, [feature({"type": "Polygon", "coordinates": [ring]}) for ring in rings])
+    place = place_of(*TOWN, 4)
+    path = f"/collections/{roads}/tiles/WebMercatorQuad/{'/'.join(map(str, place))}"
+    wait_until(lambda: live.call("GET", path, None).status_code != 503)
+    assert shows(Tile(live, roads, place), TOWN)
+
+
 def test_overviews_outlive_a_node_and_come_back_after_a_restore(make_cluster, tmp_path):
     source = make_cluster(nodes=3, shard_features=3000)
     rules = [{"maxZoom": 10, "filter": "odd = 1", "fields": ["odd"]}]

@@ -26,10 +26,38 @@ constexpr Duration kFinishing = 5ms, kKilobyteOfProperties = 5us;
 
 Weight weight_of(Feature feature) { return std::max<Weight>(feature.bytes().size(), kLeastWeight); }
 
+bool is_no_larger(Feature feature, const GridBox& area) {
+  const GridBox box = feature.box();
+  return box.max_x - box.min_x <= area.max_x - area.min_x && box.max_y - box.min_y <= area.max_y - area.min_y;
+}
+
+// Whether it has a page of features, which a sample shows to be mostly smaller than itself. Compact rows in
+// no order tell that for half the work of the rows that are drawn.
+Task<Result<bool>> is_crowded(Database& database, Session& session, const Look& look, const Query& query) {
+  static_assert(kPageRows * kLeastWeight > kLightTile / 2, "or the next round would undo its division");
+  constexpr uint32_t kSample = 64;
+  Search search{.query = query,
+                .limit = kPageRows,
+                .track = false,
+                .from = ReadFrom::here,
+                .compact = true,
+                .storage = look.storage};
+  if (CO_TRY(co_await database.search(session, search)).count < kPageRows) co_return false;
+  search.limit = kSample;
+  search.compact = false;
+  const Page sample = CO_TRY(co_await database.search(session, search));
+  const GridBox area = Predicate::area_of(query);
+  uint32_t small = 0;
+  for_each_row(sample.rows,
+               [&](Feature feature, Timestamp /*version*/) { small += is_no_larger(feature, area) ? 1 : 0; });
+  co_return small > kSample / 2;
+}
+
 // The pages of a search. They come in the order of the map, so the same features give the same bytes.
 class Pages {
  public:
-  Pages(Database& database, Session& session, WorkspaceId workspace, const Look& look, Query query)
+  Pages(Database& database, Session& session, WorkspaceId workspace, const Look& look, Query query,
+        ReadFrom from = ReadFrom::leader)
       : database_(database),
         session_(session),
         search_{.workspace = workspace,
@@ -37,6 +65,7 @@ class Pages {
                 .limit = kPageRows,
                 .track = false,
                 .ordered = true,
+                .from = from,
                 .storage = look.storage} {}
 
   [[nodiscard]] bool ended() const { return drawing.at != kNever && search_.cursor.empty(); }
@@ -112,6 +141,16 @@ class Pen {
     }
   }
 
+  // In one step, which spends: see allowance.h.
+  void paint(BytesView rows, Canvas& canvas) {
+    std::vector<Figure> figures;
+    for_each_row(rows, [&](Feature feature, Timestamp /*version*/) {
+      spend(tracing_.cost(feature));
+      trace(feature, figures);
+      for (Figure& figure : figures) canvas.add(feature.id(), std::move(figure), shown(feature));
+    });
+  }
+
  private:
   Pen(Env& env, Tracing tracing) : env_(env), tracing_(tracing) {}
 
@@ -172,6 +211,15 @@ Task<> paint(Pen& pen, const std::vector<Bytes>& pages, Canvas& canvas) {
     canvas.add(feature.id(), std::move(figure), properties);
     return Done{};
   });
+}
+
+// Spares the loop, which has the next pages to search for. The canvas is lost if this is cancelled.
+Task<> paint_elsewhere(const Pen& pen, std::vector<Bytes> pages, Canvas& canvas) {
+  auto job = [pen = Pen(pen), pages = std::move(pages), canvas = std::move(canvas)]() mutable {
+    for (const Bytes& rows : pages) pen.paint(rows, canvas);
+    return std::move(canvas);
+  };
+  canvas = co_await run_whole(pen.env(), Duration::max(), std::move(job));
 }
 
 Task<Bytes> sketch_of(Env& env, std::shared_ptr<const Canvas> canvas) {
@@ -242,21 +290,21 @@ Task<Result<std::optional<Drawing>>> Draughtsman::sketch(const Look& look, TileI
   const Query query = CO_TRY(query_of(look, id));
   const GridBox area = Predicate::area_of(query);
   Session session{.token = at_least};
-  Pages pages(database_, session, kLiveMap, look, query);
+  if (id.zoom < kFirstDetailedZoom) {
+    if (CO_TRY(co_await is_crowded(database_, session, look, query))) co_return std::nullopt;
+  }
+  Pages pages(database_, session, kLiveMap, look, query, ReadFrom::here);
   Pen pen = CO_TRY(co_await Pen::of(context_, look, id, Canvas::kSketchExtent));
   const auto canvas = std::make_shared<Canvas>(Canvas::kSketchExtent);
   const Weight most = id.zoom < kFirstDetailedZoom ? kLightTile : kHeaviestStreetSketch;
   for (Weight small = 0; !pages.ended();) {
     CO_TRY(co_await pages.read());
     for_each_row(pages.held.back(), [&](Feature feature, Timestamp /*version*/) {
-      const GridBox box = feature.box();
-      if (box.max_x - box.min_x <= area.max_x - area.min_x &&
-          box.max_y - box.min_y <= area.max_y - area.min_y)
-        small += std::min(weight_of(feature), kMostThatDivides);
+      if (is_no_larger(feature, area)) small += std::min(weight_of(feature), kMostThatDivides);
     });
     if (small > most && id.zoom < kDeepestDivision) co_return std::nullopt;
-    if (pages.ended() || pages.drawing.weight > most)
-      co_await paint(pen, std::exchange(pages.held, {}), *canvas);
+    if (pages.drawing.weight > (pages.ended() ? 0 : most))
+      co_await paint_elsewhere(pen, std::exchange(pages.held, {}), *canvas);
   }
   if (pages.drawing.weight == 0) co_return std::move(pages.drawing);
   pages.drawing.bytes = co_await sketch_of(context_.env, canvas);

@@ -34,6 +34,7 @@ constexpr Duration kKeptUp = 24h, kUnused = 10min, kTidying = 1s;
 constexpr Duration kRedrawnAfter = 6h;  // In case one was drawn before an override took effect.
 constexpr Duration kJoining = 10ms;
 constexpr size_t kMostSheets = 100'000;
+constexpr size_t kMostAtOnce = 4;  // So that some are searched for while others are painted.
 constexpr uint64_t kMostChanges = 8192;
 
 // Nothing if they are more than `most`, or the history is gone.
@@ -136,14 +137,22 @@ struct Overviews::Sheet {
   }
 };
 
-// One at a time, which bounds the memory that they take, and their share of the loop.
+// A few at a time, which bounds the memory that they take, and their share of the loop.
 template <class T>
 Task<T> Overviews::in_turn(Task<T> work) {
-  const Future<Done> turn = turns_.emplace_back(context_.env);
-  if (turns_.size() > 1) co_await turn;
+  if (drawing_ < kMostAtOnce) {
+    ++drawing_;
+  } else {
+    const Future<Done> turn = turns_.emplace_back(context_.env);
+    co_await turn;
+  }
   T result = co_await work;
-  turns_.pop_front();
-  if (!turns_.empty()) turns_.front().set(Done{});
+  if (turns_.empty()) {
+    --drawing_;
+  } else {
+    turns_.front().set(Done{});
+    turns_.pop_front();
+  }
   co_return std::move(result);
 }
 

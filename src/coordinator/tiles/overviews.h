@@ -83,7 +83,8 @@ class Overviews {
   size_t memory_bytes_;
   std::map<std::pair<Look, tile::TileId>, std::shared_ptr<Sheet>> sheets_;
   std::map<Look, Wanted> wanted_;
-  std::deque<Future<Done>> turns_;  // The first is drawing.
+  size_t drawing_ = 0;
+  std::deque<Future<Done>> turns_;  // Of those that wait to draw.
   std::set<HostId> silent_;
   bool is_tidying_ = false;
   Scope chores_;
