@@ -6,6 +6,7 @@ PostGIS has one server here, and Varde three replicas. `desktop_session.py` is t
 
 import argparse
 import os
+import random
 import subprocess
 import time
 from pathlib import Path
@@ -73,9 +74,12 @@ def main() -> None:
         run(["ogr2ogr", f"PG:{theirs.address}", roads, "roads", "-lco", "LAUNDER=NO"])
         theirs.sql("ANALYZE roads")
         environment = os.environ | {"QT_QPA_PLATFORM": "offscreen", "PYTHONPATH": str(ROOT / "clients/qgis")}
-        for repeat in range(given.repeats):
+        for seed in random.sample(range(10_000), given.repeats):
+            ours.stop()  # So that it has no overviews.
+            ours.start()
+            ours.even_out()
             for kind in ("plugin", "cache", "postgis"):
-                session = [HERE / "desktop_session.py", kind, ours.url, theirs.address, repeat]
+                session = [HERE / "desktop_session.py", kind, ours.url, theirs.address, seed]
                 command = setup.as_client("micromamba", "run", "-p", prefix, "python", *session)
                 with scratch_folder(setup) as profile:
                     subprocess.run(

@@ -1,4 +1,4 @@
-"""One QGIS of desktop.py: KIND URL POSTGIS REPEAT. It prints seconds, and what it found.
+"""One QGIS of desktop.py: KIND URL POSTGIS SEED. It prints seconds, and what it found.
 
 "cache" is the design that journal/qgis-plugin.md gave up: an ordinary layer in memory, filled for each view.
 """
@@ -9,6 +9,7 @@ import statistics
 import sys
 import time
 from collections.abc import Callable
+from itertools import pairwise
 from typing import Any
 
 import numpy
@@ -35,7 +36,7 @@ from varde_qgis.client import Client
 from varde_qgis.client.wkb import from_wkb
 from varde_qgis.rows import box_of, shape_of
 
-KIND, URL, POSTGIS, REPEAT = sys.argv[1:]
+KIND, URL, POSTGIS, SEED = sys.argv[1:]
 WIDTH, HEIGHT, PIXEL_METRES = 1200, 800, 0.0254 / 96
 PATIENCE_MS = 20_000
 ROADS = 300
@@ -44,7 +45,7 @@ ROADS = 300
 def timed(name: str, work: Callable[[], object]) -> None:
     began = time.perf_counter()
     found = work()
-    print(f"{KIND:8}{name:44}{time.perf_counter() - began:8.3f}  {found}", flush=True)
+    print(f"{KIND:8}{name:50}{time.perf_counter() - began:8.3f}  {found}", flush=True)
 
 
 class Cache:
@@ -126,8 +127,8 @@ def save_roads() -> None:
     if cache:
         cache.fill(None)
     field = next(field.name() for field in reversed(layer.fields().toList()) if field.isNumeric() or cache)
-    choice = random.Random(REPEAT + KIND)
-    for _ in range(3):
+    choice = random.Random(SEED + KIND)
+    for _ in range(5):
         layer.startEditing()
         features = list(layer.getFeatures())
         centre = choice.choice(features).geometry().centroid()
@@ -149,8 +150,8 @@ def save_roads() -> None:
 def draw_nation() -> None:
     """In the densest of some places, since the generated map is mostly towns and empty land."""
     client, degrees, metres = Client(URL), QgsCoordinateReferenceSystem("EPSG:4326"), "EPSG:25832"
-    total, choice = client.count("nordkart"), random.Random(REPEAT)
-    numbers = [choice.randrange(total) for _ in range(40)]
+    total, choice = client.count("nordkart"), random.Random(SEED)
+    numbers = [choice.randrange(total) for _ in range(120)]
     places = [
         shape_of(client.search("nordkart", filter=f"n = {n}").to_wkb()[0]).centroid().asPoint()
         for n in numbers[20:]
@@ -173,7 +174,10 @@ def draw_nation() -> None:
             shown[:] = opened("nordkart", "LineString", "Polygon")
         return drawn(shown, metres, box)
 
-    for scale in (2_000, 9_900) + (25_000, 100_000, 500_000, 3_000_000) * (KIND != "cache"):
+    # First all of it, as a new layer is shown. Then the most features, and a random scale from each range.
+    ranges = pairwise((500, 3_000, 10_000, 20_000, 50_000, 200_000, 1_000_000))
+    scales = [round(choice.uniform(3e6, 6e6)), 9_990, *(round(choice.uniform(*one)) for one in ranges)]
+    for scale in (one for one in scales if KIND != "cache" or one < 10_000):
         box = QgsRectangle.fromCenterAndSize(
             centre, WIDTH * PIXEL_METRES * scale, HEIGHT * PIXEL_METRES * scale
         )
@@ -201,7 +205,7 @@ def draw_nation() -> None:
         )
         seconds.append(time.perf_counter() - began)
     rest = f"at most {max(seconds):.3f}, {found} of 20 found"
-    print(f"{KIND:8}{'look up a number':44}{statistics.median(seconds):8.3f}  {rest}")
+    print(f"{KIND:8}{'look up a number':50}{statistics.median(seconds):8.3f}  {rest}")
 
 
 application = QgsApplication([], False)
