@@ -3,12 +3,31 @@
 namespace varde {
 namespace {
 
-constexpr size_t kMostBranches = 16;
-constexpr Duration kTimeForALevel = 200ms;
-
-size_t hosts_in_a_branch(size_t hosts) { return (hosts + kMostBranches - 1) / kMostBranches; }
+constexpr size_t kRelays = 16;
+constexpr Duration kTimeForALevel = 200ms, kGraceForALevel = 20ms;
 
 }  // namespace
+
+void Stragglers::note_an_end() {
+  ++ends_;
+  ended_.notify();
+}
+
+Task<> Stragglers::wait(Duration grace) {
+  while (3 * ends_ < 2 * calls_) co_await ended_.wait_until(env_.now() + 1s);
+  const Instant deadline = env_.now() + std::max<Duration>(env_.now() - began_, grace);
+  while (ends_ < calls_ && co_await ended_.wait_until(deadline)) {
+  }
+}
+
+// Two levels reach 512 hosts. A third means two more chances of a slow one.
+size_t HostTree::hosts_in_a_branch(size_t hosts) {
+  return hosts <= kMostAskedDirectly ? 1 : (hosts + kRelays - 1) / kRelays;
+}
+
+Duration HostTree::grace_for(size_t hosts) {
+  return kGraceForALevel + (hosts > 1 ? grace_for(hosts_in_a_branch(hosts)) : 0ms);
+}
 
 // Each host has relays of its own, and always the same, so that links stay few and nobody gets them all.
 std::vector<std::vector<HostId>> HostTree::branches_of(std::span<const HostId> hosts) const {

@@ -15,6 +15,7 @@ struct RollCall {
     std::vector<HostId> present;
     void merge(Reply other) { present.insert(present.end(), other.present.begin(), other.present.end()); }
   };
+  bool brief = false;
 };
 
 class HostTreeTest : public testing::Test {
@@ -32,8 +33,8 @@ class HostTreeTest : public testing::Test {
     for (NodeId node = 1; node <= 1000; ++node)
       hosts_.emplace_back(world_.host(ids_.emplace_back(host_id(node, 0))));
   }
-  Gathered<RollCall::Reply> ask() {
-    return world_.run(world_.host(ids_[0]), hosts_[0].tree.ask(RollCall{}, ids_)).value();
+  Gathered<RollCall::Reply> ask(RollCall call = {}) {
+    return world_.run(world_.host(ids_[0]), hosts_[0].tree.ask(call, ids_)).value();
   }
 
   sim::World world_{1};
@@ -66,6 +67,22 @@ TEST_F(HostTreeTest, GoesRoundSilentHostsAndWaitsForThemOnlyOnce) {
   world_.heal();
   ask();
   EXPECT_THAT(ask().silent, testing::IsEmpty());
+}
+
+// Every place in a branch has its turn, and so every relay.
+TEST_F(HostTreeTest, ABriefQuestionLacksOnlyTheSlowHosts) {
+  constexpr NodeId kApart = 32;
+  for (NodeId place = 2; place <= kApart + 1; ++place) {
+    std::set<HostId> slow;
+    for (NodeId node = place; node <= 1000; node += 4 * kApart) slow.insert(host_id(node, 0));
+    for (const HostId host : ids_) world_.host(host).send_delay = slow.contains(host) ? 250ms : 0ms;
+    const Duration began = world_.now();
+    const Gathered<RollCall::Reply> gathered = ask({.brief = true});
+    EXPECT_LT(world_.now() - began, 150ms);
+    EXPECT_EQ(gathered.silent, slow);
+    EXPECT_EQ(gathered.merged.present.size(), ids_.size() - slow.size());
+    world_.run_for(1s);
+  }
 }
 
 }  // namespace

@@ -1,7 +1,9 @@
 #include "coordinator/search/host_clocks.h"
 
+#include "base/rules.h"
 #include "catalog/protocol.h"
 #include "coordinator/context.h"
+#include "shard/protocol/canvass.h"
 
 namespace varde {
 
@@ -24,7 +26,9 @@ struct HostClockRequest {
   };
   bool checks_replicas = false;
   std::optional<uint64_t> roster;  // Of the hosts that are asked.
-  static constexpr std::tuple kAdded{Added{kRosterFormat, &HostClockRequest::roster}};
+  bool brief = false;
+  static constexpr std::tuple kAdded{Added{kRosterFormat, &HostClockRequest::roster},
+                                     Added{HostTree::kBriefFormat, &HostClockRequest::brief}};
 };
 
 namespace {
@@ -72,12 +76,36 @@ Task<Result<Timestamp>> HostClocks::fresh_time(Instant deadline) {
   co_return co_await round_.join(deadline, round);
 }
 
+// Two late hosts of one team are seldom both late again.
+Task<bool> HostClocks::hear_every_majority() {
+  for (int tries = 0; tries < 2; ++tries) {
+    const auto heard = co_await router_.hosts().ask(TeamsRequest{}, catalog_.hosts());
+    if (heard.silent.empty()) all_were_quick_at_ = rpc_.env().now();
+    if (heard.merged.has_every_majority() || !enforced("clock-majorities")) co_return true;
+    if (heard.silent.size() < 2) break;
+  }
+  co_return false;
+}
+
 Task<Result<Timestamp>> HostClocks::ask_all() {
+  HostTree& tree = router_.hosts();
+  // Naming its teams costs a host a look at each replica, but saves a round if another is late.
+  const bool expects_stragglers = tree.are_many(catalog_.hosts().size()) &&
+                                  (!all_were_quick_at_ || *all_were_quick_at_ + 1s < rpc_.env().now());
+  if (expects_stragglers && co_await hear_every_majority()) co_return rpc_.clock().now();
+
   const std::vector<HostId> hosts = catalog_.hosts();
   const uint64_t roster = roster_of(hosts);
-  auto heard = co_await router_.hosts().ask(HostClockRequest{.roster = roster}, hosts);
-  if (!heard.silent.empty())
-    heard = co_await router_.hosts().ask(HostClockRequest{.checks_replicas = true, .roster = roster}, hosts);
+  const bool brief = tree.can_be_brief() && !expects_stragglers;
+  auto heard = co_await tree.ask(HostClockRequest{.roster = roster, .brief = brief}, hosts);
+  if (heard.silent.empty()) {
+    if (brief) all_were_quick_at_ = rpc_.env().now();
+  } else {
+    all_were_quick_at_.reset();
+    const auto is_late = [&](HostId host) { return !tree.was_silent(host); };
+    if (brief && std::ranges::any_of(heard.silent, is_late) && co_await hear_every_majority()) co_return rpc_.clock().now();
+    heard = co_await tree.ask(HostClockRequest{.checks_replicas = true, .roster = roster}, hosts);
+  }
   if (hosts.empty() || heard.merged.knows_others)
     co_return Error{Errc::unavailable, "a node has joined or left"};
   std::set<NodeId>& unsure = heard.merged.unsure;

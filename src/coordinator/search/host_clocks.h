@@ -2,7 +2,8 @@
 //
 // A commit's time comes from the clock of one of its shards' leaders, whose vote a majority of that shard has
 // logged. Those hosts' clocks have passed it, and start beyond it after a restart. So it is enough to hear
-// one host of each such majority that still has its disk.
+// one host of each such majority that still has its disk. The slowest hosts are waited for only if the others
+// cannot show that they include one.
 #pragma once
 
 #include "catalog/catalog.h"
@@ -22,11 +23,13 @@ class HostClocks {
 
  private:
   Task<Result<Timestamp>> ask_all();
+  Task<bool> hear_every_majority();
 
   Rpc& rpc_;
   Router& router_;
   Catalog& catalog_;
   SharedRound round_;
+  std::optional<Instant> all_were_quick_at_;
 };
 
 }  // namespace varde

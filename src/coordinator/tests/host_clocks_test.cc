@@ -1,6 +1,7 @@
 #include "coordinator/search/host_clocks.h"
 
 #include "catalog/tests/test_cluster.h"
+#include "shard/protocol/canvass.h"
 
 namespace varde {
 namespace {
@@ -11,6 +12,8 @@ TEST_F(AskingHosts, ANodeThatWasNotAskedIsMissedWhateverItsId) {
   std::map<NodeId, HostClocks> clocks;
   const auto serve = [&](NodeId id) {
     clocks.try_emplace(id, nodes_.at(id)->rpc, nodes_.at(id)->member.router(), catalog(id));
+    nodes_.at(id)->member.router().hosts().serve<TeamsRequest>(
+        [](const TeamsRequest& /*request*/) -> Task<TeamsRequest::Reply> { co_return {}; });
   };
   const auto has_heard_all = [&] { return static_cast<bool>(run(5, clocks.at(5).fresh_time(soon(5)))); };
   found(3);

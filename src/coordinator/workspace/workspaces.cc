@@ -1,6 +1,7 @@
 #include "coordinator/workspace/workspaces.h"
 
 #include "coordinator/commit/retries.h"
+#include "coordinator/search/canvass.h"
 #include "coordinator/search/cells.h"
 #include "coordinator/tokens.h"
 #include "coordinator/workspace/edit_rights.h"
@@ -108,8 +109,19 @@ Task<Result<Workspace>> Workspaces::create(Session& session, Workspace& workspac
   WorkspaceRecord record{.about = workspace};
   if (scope.box) record.pinned = to_grid(*scope.box);
   context_.clock.observe(session.token.value_or(kNever));
-  record.about.base = CO_TRY(
-      co_await Reader(context_, deadline).settled_time(scope.projected ? std::nullopt : record.pinned));
+  const GridBox area = scope.projected ? kEverywhere : record.pinned.value_or(kEverywhere);
+  Reader reader(context_, deadline);
+  // A workspace's reads lock what they rest on. So among many hosts it does not wait until the slowest has
+  // heard that later commits are to go above the base.
+  const bool settles_aside = !first && context_.router.hosts().are_many(context_.catalog.hosts().size()) &&
+                             is_worth_a_canvass(context_, area);
+  record.about.base = CO_TRY(co_await (settles_aside ? reader.fresh_time({area}) : reader.settled_time(area)));
+  Scope aside;
+  std::optional<Future<Gathered<Canvassed>>> settled;
+  if (settles_aside) {
+    const Question question{.at = record.about.base, .settles = true, .area = area, .brief = true};
+    settled = start(context_.env, aside, context_.router.hosts().ask(question, context_.catalog.hosts()));
+  }
   // A revert's rows depend on its base, and may be staged under its id.
   const Naming naming = retry_key.empty() || first
                             ? Naming{context_.env.random().next() | 1}
@@ -152,6 +164,7 @@ Task<Result<Workspace>> Workspaces::create(Session& session, Workspace& workspac
   Task<Result<Timestamp>> opening =
       first ? committer_.commit(plan, deadline) : committer_.commit_for(session, plan, deadline);
   advance(session, CO_TRY(co_await std::move(opening)));
+  if (settled) co_await within(context_.env, deadline - context_.env.now(), *settled, {});
   co_return record.about;
 }
 

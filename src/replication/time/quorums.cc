@@ -103,4 +103,23 @@ std::vector<GroupId> Quorums::unconfirmed(const Names& names) {
   return groups;
 }
 
+void Quorums::for_each_vote(FunctionRef<bool(BytesView)> may_fork, VisitVote visit) const {
+  for (const auto& [id, replica] : hub_.replicas()) {
+    charge(300ns);
+    const std::optional<Claim> claim = replica->claim();
+    const raft::Log& log = replica->core().log();
+    const Membership& members = log.members();
+    // has_applied() is also false of one that is in doubt, damaged or leaving.
+    if (!claim || !replica->has_applied(0) || replica->machine()->is_frozen() ||
+        replica->core().wants_snapshot() || members.joint() || !members.votes(hub_.self))
+      continue;
+    bool forks = false;
+    for (raft::Index index = log.last().index; index > replica->applied() && !forks; index = index - 1) {
+      const raft::EntryView entry = log.at(index);
+      forks = entry.kind == raft::Kind::command && may_fork(entry.data);
+    }
+    if (!forks) visit(members.voters, claim->key, replica->machine()->end_of_claim());
+  }
+}
+
 }  // namespace varde

@@ -32,6 +32,11 @@ class Quorums {
   // The groups for which `names` do not show that a majority still followed after they were asked for.
   std::vector<GroupId> unconfirmed(const Names& names);
 
+  // Visits the sound replicas whose logs end with this host among the voters, and whose machines have keys.
+  // It leaves out those that are changing their voters, or have yet to apply a command that `may_fork`.
+  using VisitVote = FunctionRef<void(const std::vector<HostId>& voters, uint64_t begin, uint64_t end)>;
+  void for_each_vote(FunctionRef<bool(BytesView)> may_fork, VisitVote visit) const;
+
  private:
   struct Team {
     Membership members;

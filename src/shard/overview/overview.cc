@@ -17,10 +17,23 @@ Timestamp time_of_the_map(const Question& question) {
   return question.overlay ? question.overlay->base : question.at.value_or(kNever);
 }
 
+Task<TeamsRequest::Reply> tell_teams(const Quorums& quorums, HostId self) {
+  TeamsRequest::Reply reply;
+  std::vector<HostId> team;
+  quorums.for_each_vote(&is_a_split, [&](const std::vector<HostId>& voters, Key begin, Key end) {
+    team = voters;
+    std::ranges::sort(team);
+    reply.teams[team][self].add({begin, end});
+  });
+  co_return reply;
+}
+
 }  // namespace
 
 Overview::Overview(ShardContext context, Quorums& quorums) : context_(context), quorums_(quorums) {
   context.router.hosts().serve<Question>([this](const Question& question) { return answer(question); });
+  context.router.hosts().serve<TeamsRequest>(
+      [this](const TeamsRequest& /*request*/) { return tell_teams(quorums_, context_.rpc.self()); });
 }
 
 Seat Overview::add(Shard& shard) {
@@ -39,6 +52,7 @@ void Overview::remove(const Shard& shard) {
 Task<Canvassed> Overview::answer(const Question& question) {
   const Instant deadline = context_.env.now() + HostTree::kTimeToAnswer;
   context_.clock.observe(question.at.value_or(kNever));
+  if (question.at && question.settles) commons_.locks.raise_floor(*question.at);
   Quorums::Names pledges;
   if (question.confirm && enforced("canvass-confirms"))
     pledges = co_await quorums_.ask_followers(HostTree::kTimeToAnswer);
@@ -163,8 +177,6 @@ Canvassed Overview::compose(const Question& question, const Quorums::Names& pled
   if (enforced("canvass-pending")) name_pending(question, named);
   if (question.fence) name_unfenced(*question.fence, named);
   if (question.topic == Topic::commits) name_committers(question, named);
-  RegionLocks& locks = commons_.locks;
-  if (question.at && question.settles) locks.raise_floor(*question.at);
   for (const CollectionId collection : question.collections) {
     const Layer layer = live_layer(collection);
     std::vector layers{layer};
@@ -177,7 +189,7 @@ Canvassed Overview::compose(const Question& question, const Quorums::Names& pled
       name(holdings_.unsurveyed(layer));
       answer.add(holdings_.traits(layer, named));
     } else if (question.at && enforced("canvass-lock")) {
-      locks.record({layer, question.area}, time_of_the_map(question));
+      commons_.locks.record({layer, question.area}, time_of_the_map(question));
     }
   }
   for (const GroupId id : named) {

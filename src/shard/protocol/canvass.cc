@@ -1,6 +1,7 @@
 #include "shard/protocol/canvass.h"
 
 #include "base/hash.h"
+#include "replication/raft/types.h"
 
 namespace varde {
 
@@ -37,6 +38,26 @@ void Canvassed::add(Traits more) {
   traits.add(std::move(more));
   has_too_many_traits |= !traits.check_size();
   if (has_too_many_traits) traits = {};
+}
+
+void TeamsRequest::Reply::merge(Reply other) {
+  for (auto& [voters, keys] : other.teams) teams[voters].merge(keys);
+}
+
+bool TeamsRequest::Reply::has_every_majority() const {
+  Coverage vouched;
+  for (const auto& [voters, keys] : teams) {
+    charge(200ns);
+    const Membership members{.voters = voters};
+    const auto agreed = std::ranges::find_if(keys, [&](const auto& one) {
+      return members.is_majority([&](HostId voter) {
+        const auto told = keys.find(voter);
+        return told != keys.end() && told->second.sum == one.second.sum;
+      });
+    });
+    if (agreed != keys.end()) vouched.merge(agreed->second);
+  }
+  return vouched.is_whole();
 }
 
 SurveyRequest Question::survey_of(Key key) const {

@@ -73,8 +73,23 @@ struct Question {
   };
   std::optional<Fence> fence;
   Sought sought;  // Of one collection. A host may leave out the shards whose indexes have none of it.
+  bool brief = false;  // As in host_tree.h.
+  static constexpr std::tuple kAdded{Added{6, &Question::brief}};
 
   [[nodiscard]] SurveyRequest survey_of(Key key) const;  // The same question of traits, for one shard.
+};
+
+// Asks each host in which keys it has a sound vote, and with whom. shard/README.md says what that proves.
+struct TeamsRequest {
+  static constexpr Verb kVerbOfTree = 125;
+  struct Reply {
+    std::map<std::vector<HostId>, std::map<HostId, Coverage>> teams;  // By their voters, in order.
+
+    void merge(Reply other);
+    // Whether every key has a majority of its present voters among those who have answered.
+    [[nodiscard]] bool has_every_majority() const;
+  };
+  bool brief = true;
 };
 
 // Asks a host for the traits that its replicas of these shards have, though nobody leads them. They may lack

@@ -1,5 +1,7 @@
 #include "shard/state/ledger.h"
 
+#include <boost/mp11/algorithm.hpp>
+
 namespace varde {
 
 // It knows of time and of the catalogue what the parent would, had that taken on the keys itself.
@@ -27,6 +29,12 @@ Command decode_command(BytesView bytes, Format known) {
   auto [format, command] = decode_trusted<std::pair<uint32_t, Command>>(bytes);
   VARDE_CHECK(kFirstFormat <= format && format <= known);
   return std::move(command);
+}
+
+bool is_a_split(BytesView command) {
+  Decoder decoder(command);
+  decoder.read<uint32_t>();
+  return decoder.varint() == boost::mp11::mp_find<Command, command::Split>::value;
 }
 
 }  // namespace varde

@@ -201,5 +201,6 @@ Ledger ledger_for(const command::Split::Lost& lost, const Ledger& parent);
 // different times, so only this number may decide by which format's rules a command is applied.
 Bytes encode_command(const Command& command, Format format);
 Command decode_command(BytesView bytes, Format known);
+bool is_a_split(BytesView command);
 
 }  // namespace varde

@@ -160,6 +160,79 @@ TEST_F(NarrowDeposedHost, VouchesForNothingAboveItsCeiling) {
 
 TEST_F(NarrowDeposedHost, FindsNoFreshTime) { EXPECT_EQ(count(leader_, town(0)), std::nullopt); }
 
+// Two nodes are cut off with a shard and a clock that is ahead, until well after the others have answered.
+class NarrowLateMajority : public Narrow {
+ protected:
+  NarrowLateMajority() : Narrow({.nodes = 9, .settings = {.repair_after = 1h}}) {}
+};
+
+TEST_F(NarrowLateMajority, IsWaitedFor) {
+  World& world = stage_.world;
+  std::vector<Key> cuts;
+  for (int32_t x = 1; x < town(kTowns - 1).west; ++x) cuts.push_back(key_at({x, 0}));
+  ASSERT_EQ(stage_.ask(1, split_request(cuts)).status, 204);
+  world.run_for(20s);
+  const std::vector<ShardState> shards = stage_.cluster.shards(1);
+  const ShardState last = *std::prev(std::ranges::find(shards, false, &ShardState::on_map));
+  const std::set<NodeId> late{last.leader, last.replicas[last.replicas[0] == last.leader ? 1 : 0]};
+  NodeId asked = 0;
+  for (NodeId node = 1; node <= 9; ++node) {
+    if (late.contains(node)) continue;
+    asked = node;
+    for (const NodeId other : late) {
+      world.cut(node, other);
+      world.cut(other, node);
+    }
+  }
+  set_both_clocks(world.host(host_id(last.leader, 0)), 20s);
+  ASSERT_EQ(commit(last.leader, {house_in(town(kTowns - 1))}), 200);
+  world.after(200ms, [&] { world.heal(); });
+  EXPECT_EQ(search(asked, kValley).read.answer.size(), 1);
+}
+
+// What a node sends takes 250 ms. A request that needs one of its shards still waits, and so does a schema.
+TEST(Office, DoesNotWaitForTheSlowestOfManyHosts) {
+  constexpr NodeId kNodes = 36;
+  Stage stage({.nodes = kNodes, .settings = {.recent_window = 24h, .repair_after = 1h}});
+  std::vector<Key> cuts;
+  for (int32_t x = 1; x < kValley.east; ++x) cuts.push_back(key_at({x, 0}));
+  ASSERT_EQ(stage.ask(1, split_request(cuts)).status, 204);
+  stage.world.run_for(30s);
+  std::vector<check::Write> houses;
+  for (int32_t x = 0; x < kValley.east; ++x) houses.push_back(house_in({x, 0, x, 0}));
+  const Timestamp acknowledged = stage.commit(1, houses).document.commit.value();
+  stage.world.run_for(1s);
+  const std::string roads = "/collections/" + check::collection_name("roads");
+  const std::string whole = fmt::format(R"("approximateCount":{})", houses.size());
+  ASSERT_THAT(stage.ask(1, check::get(roads)).body, testing::HasSubstr(whole));
+  stage.world.run_for(1s);
+
+  const Survey survey = *stage.cluster.run(stage.cluster.survey(1, 10s)).value();
+  std::set<NodeId> needed = survey.catalogue;
+  for (const ShardState& shard : std::span(survey.shards).first(3)) needed.insert(shard.leader);
+  const auto slow = std::ranges::find_if(survey.shards, [&](const ShardState& shard) {
+    return shard.leader > kNodes / 2 && !needed.contains(shard.leader);
+  });
+  ASSERT_NE(slow, survey.shards.end());
+  stage.world.host(host_id(slow->leader, 0)).send_delay = 250ms;
+  std::map<std::string, std::vector<Duration>> times;
+  const auto timed = [&](NodeId node, const HttpRequest& request) {
+    const Duration began = stage.world.now();
+    Answered reply = stage.ask(node, request);
+    times[request.target].push_back(stage.world.now() - began);
+    return reply;
+  };
+  for (NodeId node = 2; node <= kNodes / 2; ++node) {
+    EXPECT_THAT(timed(node, check::get(roads)).body, testing::HasSubstr(whole));
+    EXPECT_GE(timed(node, check::get(roads + "/items?limit=1")).document.snapshot, acknowledged);
+    EXPECT_EQ(timed(node, check::post("/workspaces", R"({"name":"office"})")).status, 201);
+  }
+  for (auto& [target, each] : times) {
+    std::ranges::sort(each);
+    EXPECT_LT(each[each.size() * 3 / 4], 200ms) << target;
+  }
+}
+
 // Two of the last town's three nodes die, and that leaves the catalogue and the first shards a majority.
 TEST(StrandedShard, LetsGdalOpenALayerButLoseNoField) {
   Stage stage({.nodes = 9, .settings = {.repair_after = 1h}});
