@@ -71,10 +71,9 @@ std::string Replicas::trouble() const { return hub_->budget.disk_trouble().value
 
 std::vector<GroupId> Replicas::waiting() const {
   std::vector<GroupId> groups;
-  for (const auto& [id, replica] : hub_->replicas()) {
-    const Membership& members = replica->members();
-    const bool unrecorded =
-        members.votes(hub_->self) && members.disk_of(hub_->self) != hub_->lives.current().disk;
+  for (const replica::Replica* replica : hub_->restless()) {
+    const GroupId id = replica->id();
+    const bool unrecorded = replica->votes_for_another_disk();
     const raft::Core& core = replica->core();
     const bool cut_off = is_cut_off(*hub_, *replica);
     const bool left_behind =
@@ -89,7 +88,7 @@ std::vector<GroupId> Replicas::waiting() const {
 Reach Replicas::reach() const {
   if (hub_->rpc.cluster_format() < kReachFormat) return {};
   Reach reach{hub_->links.broken(), hub_->laggards.behind()};
-  for (const auto& [id, replica] : hub_->replicas())
+  for (const replica::Replica* replica : hub_->restless())
     reach.cut_off += replica->core().sound() && is_cut_off(*hub_, *replica) ? 1 : 0;
   return reach;
 }

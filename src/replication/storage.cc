@@ -63,8 +63,17 @@ void Replica::write_base() {
   hub_.budget.review_soon();
 }
 
+void Replica::need_batches_from(BatchNumber oldest) {
+  hub_.budget.note_oldest_batch(id_, std::exchange(oldest_batch_, oldest), oldest);
+}
+
+void Replica::want_checkpoint() {
+  checkpointing_.want();
+  hub_.budget.note_wish(id_);
+}
+
 void Replica::rewrite() {
-  oldest_batch_ = hub_.wal.open_batch();
+  need_batches_from(hub_.wal.open_batch());
   write_base();
   write_entries(base_.at.index + 1);
 }
@@ -122,7 +131,7 @@ bool Replica::holds_up_the_log() const {
 void Replica::carry_forward(const raft::Log& stored) {
   if (!holds_up_the_log() || stored.start() != base_.at || stored.last() != core_.log().last()) return;
   carried_bytes_ = stored.bytes();
-  oldest_batch_ = hub_.wal.open_batch();
+  need_batches_from(hub_.wal.open_batch());
   batches_ = {{base_.at.index + 1, oldest_batch_}};
   write_base();
   hub_.wal.append(EntriesRecord{id_, base_.at, stored.read(base_.at.index + 1)});
@@ -151,13 +160,13 @@ bool Replica::install(Base snapshot, raft::Term senders_term, bool keys_have_lea
 }
 
 void Replica::request_checkpoint() {
-  checkpointing_.want();
+  want_checkpoint();
   hub_.budget.review_soon();
 }
 
 void Replica::start_checkpoint() {
   if (!machine_ || !is<Staying>() || checkpointing_.writing()) return;
-  checkpointing_.want();
+  want_checkpoint();
   // Data files beside an empty log would look like a log that was lost.
   if (has_dependants() || hub_.env.now() < checkpoint_not_before_ || hub_.wal.durable() == 0) return;
   checkpointing_.begin();
@@ -177,6 +186,7 @@ Task<> Replica::checkpoint() {
   if (!started) co_return;
   Result<Checkpoint> made = co_await *started;
   checkpointing_.end();
+  count_unflushed();
   hub_.advance_soon(*this);
   hub_.budget.checkpoint_ended(made ? std::nullopt : std::optional(made.error()));
   if (!made) {
@@ -188,7 +198,7 @@ Task<> Replica::checkpoint() {
   VARDE_CHECK(base.at >= base_.at);
   base.checkpoint = *std::move(made);
   hub_.wal.when_durable([replaced = std::exchange(base_, std::move(base))] {});
-  oldest_batch_ = oldest;
+  need_batches_from(oldest);
   write_base();
   ++hub_.stats.checkpoints;
   hub_.snapshots.checkpointed();

@@ -34,6 +34,7 @@ std::optional<Task<Status>> Shard::try_apply(BytesView command) {
 
 void Shard::apply(const Command& command) {
   shards_.wake(*this, Shards::kTicksAfterAChange);
+  ++upkeep_owed_;
   const std::tuple shape(ledger().epoch, ledger().frozen, ledger().keys);
   std::visit(
       [&]<class Kind>(const Kind& held) {
@@ -159,11 +160,19 @@ void Shard::tick(Timestamp long_ago) {
     });
     if (state_.store().wants_checkpoint()) group_.request_checkpoint();
     shards_.indexer_.look_at(*this);
-    if (leader_) leader_->tick(long_ago);
     const Timestamp cleaned = state_.store().cleaned_horizon();
-    if (std::exchange(cleaned_horizon_, cleaned) != cleaned ||
-        (leader_ && (leader_->superseded() || awaits_mending())))
-      seat_.stir();
+    if (std::exchange(cleaned_horizon_, cleaned) != cleaned) seat_.stir();
+  } catch (const Damaged& damage) {
+    return group_.report_damage(damage.what());
+  }
+  tick_leader(long_ago);
+}
+
+void Shard::tick_leader(Timestamp long_ago) {
+  if (!leader_) return;
+  try {
+    leader_->tick(long_ago);
+    if (leader_->superseded() || awaits_mending()) seat_.stir();
   } catch (const Damaged& damage) {
     group_.report_damage(damage.what());
   }

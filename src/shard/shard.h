@@ -39,7 +39,8 @@ class Shard : public Machine, Follower::Source {
   [[nodiscard]] bool has_unreported_override() const;
 
   void tick(Timestamp long_ago);
-  [[nodiscard]] bool may_rest() const;  // Nothing that tick() would do is urgent.
+  void tick_leader(Timestamp long_ago);  // Only the part of that which requests may be waiting for.
+  [[nodiscard]] bool may_rest() const;   // Nothing that tick() would do is urgent.
   [[nodiscard]] bool folding() const { return state_.folding() && !damaged_; }
   bool fold_some();  // False if there was nothing to fold, no memory for that, or it waits for the disk.
   [[nodiscard]] const ShardState& state() const { return state_; }
@@ -77,7 +78,8 @@ class Shard : public Machine, Follower::Source {
   Seat seat_;                    // While it leads.
   Timestamp cleaned_horizon_{};  // At the last tick.
   bool damaged_ = false, unreported_ = false;
-  int ticks_awake_ = 0;  // Zero while it rests.
+  int ticks_awake_ = 0;     // Zero while it rests.
+  size_t upkeep_owed_ = 0;  // Grows with ticks and entries, until it has had a whole tick.
   Scope scope_, going_;
 };
 

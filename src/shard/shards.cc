@@ -17,6 +17,10 @@ namespace {
 constexpr Duration kTick = 500ms, kWaitForRoom = 20ms;
 constexpr size_t kTicksToOutliveRequests = 24;
 constexpr size_t kMostTicksOfRest = 16, kFewestWoken = 32;
+// Where many shards are awake, one with little to do gets a whole tick every fourth time. An entry counts as
+// one.
+constexpr size_t kUpkeepOfATick = 4, kWorthATick = 4 * kUpkeepOfATick;
+constexpr double kWarmLoad = 0.003;
 
 template <class Request>
 bool reads_deleted(const Request& request, const Definitions& fence) {
@@ -231,6 +235,7 @@ void Shards::add(Shard& shard) {
   extents_.clear();
   replicas_.push_back(&shard);
   by_group_.emplace(shard.id(), &shard);
+  shard.upkeep_owed_ = kWorthATick;
   wake(shard, kTicksAfterAChange);
 }
 
@@ -276,6 +281,7 @@ Task<Result<HoldingsRequest::Reply>> Shards::holdings(KeyRange keys) {
 
 void Shards::changed(Shard& shard) {
   wake(shard, kTicksAfterAChange);
+  shard.upkeep_owed_ = kWorthATick;
   extents_.clear();
   spdlog::debug("shard {}: keys {:x} to {:x}, epoch {}{}", shard.info().id, shard.ledger().keys.begin,
                 shard.ledger().keys.end, shard.ledger().epoch, shard.ledger().frozen ? ", frozen" : "");
@@ -412,9 +418,18 @@ void Shards::tick_shards() {
   for (Meter meter(context_.env); next_to_tick_ < awake_.size();) {
     if (meter.spent()) return rest_of_round_.start(1ms, [this] { tick_shards(); });
     Shard& shard = *awake_[next_to_tick_];
-    charge(10us);
-    shard.tick(long_ago_);
-    if (shard.leader()) report_later(shard);
+    const bool is_warm = shard.leader() && shard.leader()->demand().load() > kWarmLoad;
+    shard.upkeep_owed_ += kUpkeepOfATick;
+    if (awake_.size() <= kFewestWoken || is_warm || shard.upkeep_owed_ >= kWorthATick ||
+        (shard.ticks_awake_ == 1 && shard.may_rest())) {
+      charge(10us);
+      shard.upkeep_owed_ = 0;
+      shard.tick(long_ago_);
+      if (shard.leader()) report_later(shard);
+    } else {
+      charge(shard.leader() ? 3us : 0us);
+      shard.tick_leader(long_ago_);
+    }
     if (shard.ticks_awake_ > 1 || shard.may_rest()) --shard.ticks_awake_;
     if (shard.ticks_awake_ > 0) {
       ++next_to_tick_;

@@ -35,12 +35,14 @@ Task<Canvassed> canvass(const Context& context, Question question) {
 
 Task<Canvassed> canvass_anyway(const Context& context, Question question) {
   HostTree& tree = context.router.hosts();
-  Canvassed answer = (co_await tree.ask(question, context.catalog.hosts())).merged;
+  Gathered<Canvassed> heard = co_await tree.ask(question, context.catalog.hosts());
+  Canvassed answer = std::move(heard.merged);
   if (!answer.coverage.is_whole() && enforced("canvass-coverage")) {
-    question.lists = true;
-    Gathered<Canvassed> listed = co_await tree.ask(question, context.catalog.hosts());
-    answer = std::move(listed.merged);
-    answer.silent = std::move(listed.silent);
+    if (!std::exchange(question.lists, true)) {
+      heard = co_await tree.ask(question, context.catalog.hosts());
+      answer = std::move(heard.merged);
+    }
+    answer.silent = std::move(heard.silent);
     Key next = 0;
     for (const KeyRange& led : joined(std::move(answer.led)))
       answer.rest.push_back({std::exchange(next, led.end), led.begin});

@@ -103,7 +103,8 @@ Task<Result<Timestamp>> HostClocks::ask_all() {
   } else {
     all_were_quick_at_.reset();
     const auto is_late = [&](HostId host) { return !tree.was_silent(host); };
-    if (brief && std::ranges::any_of(heard.silent, is_late) && co_await hear_every_majority()) co_return rpc_.clock().now();
+    if (brief && std::ranges::any_of(heard.silent, is_late) && co_await hear_every_majority())
+      co_return rpc_.clock().now();
     heard = co_await tree.ask(HostClockRequest{.checks_replicas = true, .roster = roster}, hosts);
   }
   if (hosts.empty() || heard.merged.knows_others)

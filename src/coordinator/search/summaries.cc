@@ -14,6 +14,8 @@ constexpr Duration kRenewedAfter = 10s, kRecalledFor = 30s;
 Task<Result<Traits>> gather_traits(const Context& context, Question question, bool with_remnants,
                                    Instant deadline) {
   const auto ask_hosts = with_remnants ? canvass_anyway : canvass;
+  // Among many hosts some shard is nearly always changing hands, and a second round costs more than lists.
+  question.lists = context.router.hosts().are_many(context.catalog.hosts().size());
   Canvassed answer = co_await ask_hosts(context, question);
   while (answer.is_surveying && context.env.now() < deadline) answer = co_await ask_hosts(context, question);
   if (with_remnants)

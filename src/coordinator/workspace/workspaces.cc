@@ -115,7 +115,8 @@ Task<Result<Workspace>> Workspaces::create(Session& session, Workspace& workspac
   // heard that later commits are to go above the base.
   const bool settles_aside = !first && context_.router.hosts().are_many(context_.catalog.hosts().size()) &&
                              is_worth_a_canvass(context_, area);
-  record.about.base = CO_TRY(co_await (settles_aside ? reader.fresh_time({area}) : reader.settled_time(area)));
+  record.about.base =
+      CO_TRY(co_await (settles_aside ? reader.fresh_time({area}) : reader.settled_time(area)));
   Scope aside;
   std::optional<Future<Gathered<Canvassed>>> settled;
   if (settles_aside) {

@@ -14,11 +14,8 @@ constexpr Duration kLater = 10ms;
 constexpr uint64_t kApplyBytesPerTurn = 1 << 20;
 constexpr Duration kApplyEffortPerTurn = 16ms;
 constexpr uint64_t kTicksPerInquiry = 8;
+constexpr size_t kLookedAtOnce = 128;
 constexpr const char* kRefillingMark = "refilling";  // How data format 1 marked a replaced disk.
-
-uint64_t digest(GroupId group, raft::Term term) {
-  return Random(Random(group).next() + static_cast<uint64_t>(term)).next();
-}
 
 // Whether the two may be part of one majority. A replica that is only being added or filled need not wait.
 bool may_count_together(const raft::Core& core, HostId self, HostId peer) {
@@ -98,6 +95,8 @@ Hub::Hub(Rpc& rpc, FilePool& files, ReplicaOptions options, Replicas::Factory fa
   });
 }
 
+Hub::~Hub() { by_id_.clear(); }
+
 // Nothing is written or removed until everything that decides what is kept has been read.
 Status Hub::recover() {
   Status recovered = read_and_resume();
@@ -175,6 +174,8 @@ Status Hub::read_and_resume() {
     if (found.lossy) stored.ballot.sound_in = 0;
     Replica& replica = *(replicas_[id] = std::make_unique<Replica>(*this, stored, found.oldest));
     stored.tail = {};
+    by_id_[id] = &replica;
+    survey.note(id);
     replica.recall_commit(stored.commit);
     if (found.lossy) replica.rewrite_if_unchanged();
     advance_soon(replica);
@@ -237,7 +238,7 @@ void Hub::greet_first_company(const Membership& members) {
   const auto is_outsider = [&](HostId host) { return node_of(host) != node_of(self); };
   if (!options.node.on_company || told_of_company_ || std::ranges::none_of(members.others(self), is_outsider))
     return;
-  survey();
+  watch_peers();
   peers.ping_all();
 }
 
@@ -283,8 +284,8 @@ void Hub::log_written() {
 }
 
 Replica* Hub::find(GroupId group) const {
-  const auto found = replicas_.find(group);
-  return found == replicas_.end() ? nullptr : found->second.get();
+  const auto found = by_id_.find(group);
+  return found == by_id_.end() ? nullptr : found->second;
 }
 
 Replica& Hub::find_or_add(GroupId group) {
@@ -293,6 +294,8 @@ Replica& Hub::find_or_add(GroupId group) {
   const auto kept = blank_ballots_.find(group);
   replica =
       std::make_unique<Replica>(*this, kept == blank_ballots_.end() ? BallotRecord{group} : kept->second);
+  by_id_[group] = replica.get();
+  survey.note(group);
   if (sound_when_abandoned_.erase(group) > 0) replica->trust();
   return *replica;
 }
@@ -368,14 +371,9 @@ void Hub::receive(HostId from, const RaftMessage& message) {
   replica->receive(from, message.message);
 }
 
-std::span<const GroupId> Hub::groups_with(HostId peer) const {
-  const auto found = in_digests_.find(peer);
-  return found == in_digests_.end() ? std::span<const GroupId>() : found->second;
-}
-
 void Hub::tell_following(HostId peer) {
   Following following;
-  for (const GroupId id : groups_with(peer)) {
+  for (const GroupId id : survey.in_digests(peer)) {
     const Replica* replica = find(id);
     if (replica && replica->core().leader() == peer) following.groups[id] = replica->core().term();
   }
@@ -388,7 +386,7 @@ void Hub::receive(HostId from, const Following& following) {
     return replica && replica->core().leading() && replica->core().log().members().has(from) ? replica
                                                                                              : nullptr;
   };
-  for (const GroupId id : groups_with(from)) {
+  for (const GroupId id : survey.in_digests(from)) {
     Replica* replica = led_for_it(id);
     const auto claim = following.groups.find(id);
     if (replica && (claim == following.groups.end() || claim->second != replica->core().term()))
@@ -455,8 +453,10 @@ void Hub::schedule_flush() {
 }
 
 void Hub::prefer(HostId follower) {
-  std::erase(preferred_, follower);
-  preferred_.push_back(follower);
+  constexpr size_t kMostPreferred = 64;
+  std::erase_if(preferred_, [&](const auto& each) { return each.second == follower; });
+  if (preferred_.size() == kMostPreferred) preferred_.erase(preferred_.begin());
+  preferred_.emplace_back(++preferences_, follower);
 }
 
 // Small entries can be dear, and a replica whose blocks come at once is advanced again in the same turn.
@@ -505,8 +505,9 @@ void Hub::remove(Replica& replica, Membership tombstone) {
   wal.append(kept);
   wal.when_durable([files = replica.base().checkpoint] {});
   // Taken out of the map first, because the machine's destructor may look at the others.
+  by_id_.erase(id);
   replicas_.extract(id);
-  survey_soon();
+  survey_soon(id);
   budget.review_soon();
 }
 
@@ -515,12 +516,13 @@ void Hub::flush_replicas() {
     Replica* replica = find(id);
     if (replica == nullptr) continue;
     replica->to_flush = false;
+    if (const uint64_t heeded = std::exchange(replica->preferences, preferences_); heeded < preferences_) {
+      for (const auto& [number, follower] : preferred_) {
+        if (number > heeded) replica->prefer(follower);
+      }
+    }
     replica->flush();
     schedule(*replica);
-  }
-  // In a wide commit, every group has the same news.
-  for (const HostId follower : std::exchange(preferred_, {})) {
-    for (const auto& [id, replica] : replicas_) replica->prefer(follower);
   }
 }
 
@@ -585,7 +587,7 @@ void Hub::tick_groups() {
 
 void Hub::tick() {
   timer_.start(Peers::kTick, [this] { tick(); });
-  if (std::exchange(survey_due_, false) || !strangers().empty()) survey();
+  watch_peers();
   vitals.tick();
   ceilings.tick();
   budget.tick();
@@ -603,19 +605,34 @@ void Hub::tick() {
   if (ticks_ % (Laggards::kPeriod / Peers::kTick) == 0) laggards.survey(*this);
   if (ticks_ % (Links::kRound / Peers::kTick) == 0) links.play_round();
   step_aside();
-  if (inquire) {
-    for (const auto& [id, replica] : replicas_) replica->consult_directory();
+  if (inquire) look_at_some();
+  look_after_the_restless(inquire);
+}
+
+// A replica that has a leader seldom learns anything from the directory, so those take turns.
+void Hub::look_at_some() {
+  auto next = replicas_.upper_bound(looked_at_);
+  for (size_t left = std::min(replicas_.size(), kLookedAtOnce); left > 0; --left, ++next) {
+    if (next == replicas_.end()) next = replicas_.begin();
+    looked_at_ = next->first;
+    if (!survey.restless().contains(looked_at_)) next->second->consult_directory();
   }
-  for (const GroupId id : unsettled_) {
+}
+
+void Hub::look_after_the_restless(bool inquire) {
+  for (const GroupId id : std::vector(survey.restless().begin(), survey.restless().end())) {
     Replica* replica = find(id);
     if (replica == nullptr) continue;
+    if (inquire) replica->consult_directory();
+    if (replica->core().leader() != kNoHost && !replica->core().wants_snapshot()) continue;
     if (replica->abandoned()) {
       if (replica->core().sound()) {
         keep_blank_ballot(replica->ballot_record());
         sound_when_abandoned_.insert(id);
       }
+      by_id_.erase(id);
       replicas_.erase(id);
-      survey_soon();
+      survey_soon(id);
       continue;
     }
     if (replica->core().wants_snapshot()) snapshots.fetch(id);
@@ -636,30 +653,24 @@ void Hub::step_aside() {
   }
 }
 
-void Hub::survey() {
-  std::map<HostId, Peers::Shared> shared;
-  unsettled_.clear();
-  in_digests_.clear();
-  for (const auto& [id, replica] : replicas_) {
-    const raft::Core& core = replica->core();
-    const uint64_t mark = digest(id, core.term());
-    for (const HostId host : core.log().members().others(self)) {
-      shared[host].led ^= core.leading() ? mark : 0;
-      if (core.leading()) in_digests_[host].push_back(id);
-    }
-    if (!core.sound()) {
-      for (const HostId sponsor : replica->sponsors()) {
-        if (sponsor != self) shared.try_emplace(sponsor);
-      }
-    }
-    if (core.leader() != kNoHost && !core.leading()) {
-      shared[core.leader()].followed ^= mark;
-      in_digests_[core.leader()].push_back(id);
-    }
-    if (core.leader() == kNoHost || core.wants_snapshot()) unsettled_.push_back(id);
-  }
-  for (const HostId host : strangers()) shared.try_emplace(host);
+void Hub::watch_peers() {
+  const std::vector<HostId> unmet = strangers();
+  if (!survey.update() && unmet.empty()) return;
+  std::map<HostId, Peers::Shared> shared = survey.shared();
+  for (const HostId host : unmet) shared.try_emplace(host);
   peers.watch(shared);
+}
+
+// A replica that has changed in this turn tells the survey only when it is flushed.
+std::vector<const Replica*> Hub::restless() const {
+  std::set<GroupId> groups = survey.restless();
+  groups.insert(to_advance_.begin(), to_advance_.end());
+  groups.insert(to_flush_.begin(), to_flush_.end());
+  std::vector<const Replica*> found;
+  for (const GroupId id : groups) {
+    if (const Replica* replica = find(id)) found.push_back(replica);
+  }
+  return found;
 }
 
 }  // namespace varde::replica

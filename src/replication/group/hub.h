@@ -1,10 +1,12 @@
 #pragma once
 
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <span>
 
 #include "replication/group/laggards.h"
 #include "replication/group/replica.h"
 #include "replication/group/snapshots.h"
+#include "replication/group/survey.h"
 #include "replication/log/budget.h"
 #include "replication/log/pacer.h"
 #include "replication/log/wal.h"
@@ -23,6 +25,7 @@ namespace varde::replica {
 class Hub {
  public:
   Hub(Rpc& rpc, FilePool& files, ReplicaOptions options, Replicas::Factory factory);
+  ~Hub();
 
   Status recover();
   [[nodiscard]] bool disk_was_empty() const { return disk_was_empty_; }
@@ -52,10 +55,12 @@ class Hub {
   void schedule_flush();
   // All groups ask the same follower first, so that one packet and one sync of its disk serve them all.
   void prefer(HostId follower);
-  void survey_soon() {
-    survey_due_ = true;
+  void survey_soon(GroupId group) {
+    survey.note(group);
     quorums.forget();
   }
+  // In order. They include every replica that is not calm, as in Survey.
+  [[nodiscard]] std::vector<const Replica*> restless() const;
   void greet_first_company(const Membership& members);
 
   [[nodiscard]] Fitness fitness() const { return fitness_; }
@@ -79,6 +84,7 @@ class Hub {
   Bulletin bulletin;
   Links links{rpc, [this] { peers.ping_all(); }};
   Peers peers;
+  Survey survey{*this};
   Laggards laggards;
   Quorums quorums{*this};
   LoneVoters lone_voters;
@@ -104,7 +110,6 @@ class Hub {
   void receive(HostId from, const RaftMessage& message);
   void receive(HostId from, const Following& following);
   void receive(HostId from, const Inquiry& inquiry);
-  [[nodiscard]] std::span<const GroupId> groups_with(HostId peer) const;
   void tell_of_tombstone(HostId peer, GroupId group);
   void tell_following(HostId peer);
   void recorded(HostId peer);
@@ -124,7 +129,9 @@ class Hub {
   void hedge();
   void tick_groups();
   void tick();
-  void survey();
+  void watch_peers();
+  void look_at_some();
+  void look_after_the_restless(bool inquire);
   void step_aside();
 
   std::vector<FileHandle> recovered_files_;
@@ -137,15 +144,16 @@ class Hub {
 
   std::deque<GroupId> to_advance_;
   std::vector<GroupId> backlog_, later_, to_flush_, ticking_, deferring_;
-  std::vector<HostId> preferred_;  // Followers that all groups are to ask first, the best last.
+  // Followers that all groups are to ask first, the best last, each with the number of that news.
+  std::vector<std::pair<uint64_t, HostId>> preferred_;
+  uint64_t preferences_ = 0;
   std::deque<Hedge> hedges_;
-  std::vector<GroupId> unsettled_;                     // Without a leader or a state, as of the last survey.
-  std::map<HostId, std::vector<GroupId>> in_digests_;  // Those that this host or that peer leads, likewise.
-  std::optional<Duration> applying_since_;             // The effort when this turn began to apply.
-  bool advance_scheduled_ = false, flush_scheduled_ = false, group_tick_scheduled_ = false,
-       survey_due_ = true;
+  GroupId looked_at_ = 0;
+  std::optional<Duration> applying_since_;  // The effort when this turn began to apply.
+  bool advance_scheduled_ = false, flush_scheduled_ = false, group_tick_scheduled_ = false;
   uint64_t ticks_ = 0;
   Timer yield_, later_timer_, hedge_timer_, group_timer_, timer_;
+  boost::unordered_flat_map<GroupId, Replica*> by_id_;  // Each message looks one up.
   std::map<GroupId, std::unique_ptr<Replica>> replicas_;
   Scope tasks_;
 };

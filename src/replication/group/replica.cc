@@ -48,11 +48,11 @@ Replica::Replica(Hub& hub, Recovery::Stored& stored, BatchNumber oldest)
       base_{stored.base->at, members_, std::nullopt, term_ends_},
       sound_in_(stored.ballot.sound_in),
       replay_to_(stored.ballot.replay_to),
-      oldest_batch_(oldest),
       batches_{{applied_ + 1, oldest}},
       written_ballot_(core_.ballot()),
       forks_(stored.base->forks),
       is_new_here_(false) {
+  need_batches_from(oldest);
   core_.lose_state();
   core_.know_committed(replay_to_);
   check_invariants();
@@ -72,6 +72,11 @@ Replica::~Replica() {
   machine_tasks_.reset();
   machine_.reset();
   hub_.budget.count(-unflushed_bytes_, -log_bytes_);
+  need_batches_from(UINT64_MAX);
+}
+
+bool Replica::votes_for_another_disk() const {
+  return members_.votes(hub_.self) && members_.disk_of(hub_.self) != hub_.lives.current().disk;
 }
 
 std::string Replica::trouble() const {
@@ -289,6 +294,7 @@ bool Replica::advance(uint64_t& budget) {
   if (checkpointing_.wanted() && parent_token_) start_checkpoint();
   release_parent();
   trust_missed_forks();
+  const raft::Index applied_before = applied_;
   for (bool first = true; behind() && budget > 0 && hub_.has_time_to_apply(); first = false) {
     const size_t bytes = core_.log().at(applied_ + 1).data.size();
     if (!first && bytes > std::max(budget, kCostOfAnEntry)) break;  // It begins the next turn.
@@ -310,7 +316,7 @@ bool Replica::advance(uint64_t& budget) {
     if (leading->handover) steer_handover(*leading);
   }
   core_.set_applied(applied_);
-  count_unflushed();
+  if (applied_ != applied_before) count_unflushed();
   return !behind();
 }
 
@@ -359,6 +365,7 @@ void Replica::take_machine(std::unique_ptr<Machine> machine) {
   VARDE_CHECK(std::holds_alternative<Stateless>(phase_) && machine && applied_ == base_.at.index);
   machine_ = std::move(machine);
   phase_ = Applying{};
+  count_unflushed();
 }
 
 void Replica::start_leading() {
@@ -459,12 +466,13 @@ void Replica::flush() {
     hub_.wal.when_capped(once_written(std::exchange(effects.receipt, std::nullopt), {}));
   if (effects.receipt || !effects.send_when_durable.empty())
     hub_.wal.when_durable(once_written(effects.receipt, std::move(effects.send_when_durable)));
-  const Standing standing{core_.term(), core_.leader(), version, core_.wants_snapshot(), core_.sound()};
+  const Standing standing{core_.term(),           core_.leader(), version,
+                          core_.wants_snapshot(), core_.sound(),  hub_.survey.is_calm(*this)};
   if (std::exchange(standing_, standing) != standing) {
     spdlog::debug("shard {}: term {}, leader {}, members v{}, log to {}, committed to {}; {}", id_, term(),
                   node_of(standing.leader), version, fmt::underlying(core_.log().last().index),
                   fmt::underlying(core_.commit()), trouble());
-    hub_.survey_soon();
+    hub_.survey_soon(id_);
     hub_.greet_first_company(core_.log().members());
     if (standing.wants_snapshot) hub_.snapshots.fetch(id_);
   }

@@ -91,6 +91,9 @@ class Replica final : public Group {
   void slow_tick();
   void hedge(raft::Awaited awaited);
   void prefer(HostId follower) { core_.prefer(follower); }
+  void share_round(std::vector<HostId>& asked) {
+    if (core_.leading()) core_.share_round(asked);
+  }
   [[nodiscard]] bool quiet() const;
   // Applies committed entries until `budget` (in bytes) is spent. False if some are left.
   bool advance(uint64_t& budget);
@@ -110,7 +113,8 @@ class Replica final : public Group {
   void replay_forks();
   void know_committed(raft::EntryId entry, raft::Term tellers_term);
 
-  [[nodiscard]] bool lone() const;  // It votes, and no other node does.
+  [[nodiscard]] bool lone() const;                    // It votes, and no other node does.
+  [[nodiscard]] bool votes_for_another_disk() const;  // By the members that it has applied.
   [[nodiscard]] std::optional<Claim> claim() const;
   bool trust();  // False if it was not in doubt.
   [[nodiscard]] TakeStock::Copy describe_copy() const;
@@ -168,6 +172,7 @@ class Replica final : public Group {
 
   // The hub's lists that it is on.
   bool to_advance = false, to_flush = false, ticking = false, deferring = false, hedging = false;
+  uint64_t preferences = 0;  // How many of the hub's it has heeded.
 
  private:
   // What the hub's survey last saw.
@@ -175,7 +180,7 @@ class Replica final : public Group {
     raft::Term term{};
     HostId leader = kNoHost;
     uint64_t members_version = 0;
-    bool wants_snapshot = false, sound = false;
+    bool wants_snapshot = false, sound = false, calm = false;
     bool operator==(const Standing&) const = default;
   };
 
@@ -243,6 +248,8 @@ class Replica final : public Group {
   void write_entries(raft::Index first);
   void write_base();
   void rewrite();
+  void need_batches_from(BatchNumber oldest);
+  void want_checkpoint();
   Task<> checkpoint();
 
   // replication/restart/forks.cc

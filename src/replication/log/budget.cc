@@ -5,7 +5,7 @@
 namespace varde::replica {
 namespace {
 
-constexpr Duration kReviewDelay = 5ms;  // A review visits every replica, so requests for one are gathered.
+constexpr Duration kReviewDelay = 5ms;  // So that requests for one are gathered.
 constexpr size_t kConcurrentCheckpoints = 4;
 constexpr uint32_t kStuckTicks = 6;
 constexpr Duration kFailingFor = 3s;
@@ -23,12 +23,6 @@ std::vector<std::pair<uint64_t, GroupId>> longest_applied_logs(const Hub& hub) {
   return logs;
 }
 
-bool wants_a_checkpoint(const Hub& hub) {
-  return std::ranges::any_of(hub.replicas(), [](const auto& each) {
-    return each.second->checkpointing() || each.second->checkpoint_requested();
-  });
-}
-
 }  // namespace
 
 // Of the reserve, data files leave an eighth to the log, and large entries a sixteenth to other records.
@@ -42,6 +36,18 @@ void Budget::count(uint64_t unflushed_bytes, uint64_t log_bytes) {
       log_bytes_ > std::max(log_before, memory / 4)) {
     review_soon();
   }
+}
+
+void Budget::note_oldest_batch(GroupId group, BatchNumber before, BatchNumber now) {
+  by_oldest_batch_.erase({before, group});
+  if (now != UINT64_MAX) by_oldest_batch_.emplace(now, group);
+}
+
+void Budget::forget_fulfilled_wishes() {
+  std::erase_if(wishing_, [&](GroupId id) {
+    const Replica* replica = hub_.find(id);
+    return replica == nullptr || !(replica->checkpointing() || replica->checkpoint_requested());
+  });
 }
 
 void Budget::log_written() {
@@ -61,7 +67,9 @@ void Budget::tick() {
   stuck_ticks_ = idle && hub_.wal.writing() ? stuck_ticks_ + 1 : 0;
   hangs_ = hub_.files.hangs_after(Peers::kTick);
   // A snapshot, or the shard's departure, may have left nothing to try again.
-  if (failed_checkpoints_ && !wants_a_checkpoint(hub_)) failed_checkpoints_.reset();
+  forget_fulfilled_wishes();
+  if (wishing_.empty()) failed_checkpoints_.reset();
+  live_bytes_.reset();
   hub_.wal.hurry();
   idle ? hub_.wal.cap() : hub_.wal.submit();
   if (unfinished_) review_soon();
@@ -148,20 +156,26 @@ void Budget::review() {
   scheduled_ = false;
   reviewed_disk_bytes_ = hub_.wal.disk_bytes();
   compact_logs();
-  // What must be written again does not count, or a small limit would rewrite it for ever.
-  uint64_t live_bytes = 0;
-  for (const auto& [id, replica] : hub_.replicas()) {
-    const raft::Log& log = replica->core().log();
-    live_bytes += 128 + log.bytes(replica->applied(), log.last().index);
-    if (const auto& checkpoint = replica->base().checkpoint) live_bytes += checkpoint->state.size();
-  }
-  const BatchNumber keep_from = hub_.wal.start_of_newest(hub_.options.log_bytes + 2 * live_bytes);
+  const BatchNumber keep_from = first_batch_to_keep();
   start_checkpoints(keep_from);
   BatchNumber oldest = hub_.rewrite_own_records(keep_from);
-  for (const auto& [id, replica] : hub_.replicas()) oldest = std::min(oldest, replica->oldest_batch());
+  if (!by_oldest_batch_.empty()) oldest = std::min(oldest, by_oldest_batch_.begin()->first);
   hub_.wal.release(oldest);
   hub_.wal.submit();
   unfinished_ |= oldest < keep_from || log_bytes_ > hub_.options.memory_bytes / 4;
+}
+
+// What must be written again does not count, or a small limit would rewrite it for ever.
+BatchNumber Budget::first_batch_to_keep() {
+  if (!live_bytes_ && hub_.wal.disk_bytes() > hub_.options.log_bytes) {
+    uint64_t& bytes = live_bytes_.emplace();
+    for (const auto& [id, replica] : hub_.replicas()) {
+      const raft::Log& log = replica->core().log();
+      bytes += 128 + log.bytes(replica->applied(), log.last().index);
+      if (const auto& checkpoint = replica->base().checkpoint) bytes += checkpoint->state.size();
+    }
+  }
+  return hub_.wal.start_of_newest(hub_.options.log_bytes + 2 * live_bytes_.value_or(0));
 }
 
 // Applied entries are kept for followers that lack them. The longest logs give way first. Entries that a
@@ -185,17 +199,34 @@ void Budget::compact_logs() {
   }
 }
 
+// In order. Where memory is short, any may be the largest.
+std::vector<Replica*> Budget::candidates_for_checkpoints(BatchNumber keep_from) const {
+  std::vector<Replica*> candidates;
+  if (unflushed_bytes_ > hub_.options.memory_bytes / 2) {
+    for (const auto& [id, replica] : hub_.replicas()) candidates.push_back(replica.get());
+    return candidates;
+  }
+  std::set<GroupId> groups = wishing_;
+  for (const auto& [oldest, id] : by_oldest_batch_) {
+    if (oldest >= keep_from) break;
+    groups.insert(id);
+  }
+  for (const GroupId id : groups) candidates.push_back(hub_.find(id));
+  return candidates;
+}
+
 void Budget::start_checkpoints(BatchNumber keep_from) {
   size_t running = 0;
   uint64_t staying = unflushed_bytes_;
+  forget_fulfilled_wishes();
   std::vector<Replica*> waiting;
-  for (const auto& [id, replica] : hub_.replicas()) {
+  for (Replica* replica : candidates_for_checkpoints(keep_from)) {
     if (replica->checkpointing()) {
       ++running;
       staying -= replica->unflushed_bytes();
     } else if (replica->oldest_batch() >= keep_from || !replica->rewrite_if_unchanged() ||
                replica->checkpoint_requested()) {
-      waiting.push_back(replica.get());
+      waiting.push_back(replica);
     }
   }
   const auto is_due = [&](const Replica* replica) {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "base/env/async.h"
 #include "base/env/file_pool.h"
 #include "replication/log/segment.h"
@@ -8,6 +10,7 @@
 namespace varde::replica {
 
 class Hub;
+class Replica;
 
 // Keeps a host's memory and log within their limits: by checkpoints and compaction while that is enough,
 // and then by refusing writes. Half of the memory is for unflushed state and a quarter for log entries
@@ -18,6 +21,8 @@ class Budget {
 
   // Adds to the totals. Differences may be negative, modulo 2^64.
   void count(uint64_t unflushed_bytes, uint64_t log_bytes);
+  void note_oldest_batch(GroupId group, BatchNumber before, BatchNumber now);  // UINT64_MAX stands for none.
+  void note_wish(GroupId group) { wishing_.insert(group); }                    // For a checkpoint.
   void log_written();
   void checkpoint_ended(const std::optional<Error>& failure);
   void review_soon();
@@ -41,10 +46,16 @@ class Budget {
   [[nodiscard]] bool checkpoints_fail() const;
   void review();
   void compact_logs();
+  BatchNumber first_batch_to_keep();
+  void forget_fulfilled_wishes();
+  [[nodiscard]] std::vector<Replica*> candidates_for_checkpoints(BatchNumber keep_from) const;
   void start_checkpoints(BatchNumber keep_from);
 
   Hub& hub_;
   uint64_t unflushed_bytes_ = 0, log_bytes_ = 0;
+  std::set<std::pair<BatchNumber, GroupId>> by_oldest_batch_;
+  std::set<GroupId> wishing_;           // Includes all that want a checkpoint or are writing one.
+  std::optional<uint64_t> live_bytes_;  // If they have been counted in this tick.
   uint64_t free_bytes_ = UINT64_MAX;
   uint64_t reviewed_disk_bytes_ = 0;
   uint64_t durable_at_tick_ = 0;

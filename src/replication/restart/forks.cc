@@ -50,7 +50,7 @@ void Replica::inherit(Replica& parent, const std::function<std::unique_ptr<Machi
   }
   parent_token_ = parent.dependants_;
   forked_at_ = hub_.env.now();
-  checkpointing_.want();
+  want_checkpoint();
   weigh_doubt();
   // Only one host ever leads the term of the fork, and it applies the fork only once while it does.
   if (parent.core_.leading() && parent.core_.term() == fork.term) {

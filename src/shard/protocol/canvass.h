@@ -72,7 +72,7 @@ struct Question {
     std::vector<HostId> told;  // In order. Empty if every host was.
   };
   std::optional<Fence> fence;
-  Sought sought;  // Of one collection. A host may leave out the shards whose indexes have none of it.
+  Sought sought;       // Of one collection. A host may leave out the shards whose indexes have none of it.
   bool brief = false;  // As in host_tree.h.
   static constexpr std::tuple kAdded{Added{6, &Question::brief}};
 

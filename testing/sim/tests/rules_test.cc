@@ -355,7 +355,7 @@ TEST(OpenRules, NewTitlesOfAnotherCollectionDoNotPutOffAHugeWriteInAWorkspace) {
   ASSERT_EQ(stage.ask(1, check::post("/collections", R"({"id":"wells"})")).status, 201);
   std::vector<Write> houses;
   for (int32_t index = 0; index < 100; ++index) houses.push_back(house_in(town(index % kTowns)));
-  std::vector<std::string> roots(5);
+  std::vector<std::string> roots(30);
   for (std::string& root : roots) root = stage.open_workspace();
   stage.for_each_env([](SimEnv& env) { env.send_delay = 60ms; });
   int title = 0;
@@ -371,9 +371,9 @@ TEST(OpenRules, NewTitlesOfAnotherCollectionDoNotPutOffAHugeWriteInAWorkspace) {
     stage.world.run_for(15ms);
   }
   int refused = 0;
-  for (NodeId node = 1; node <= 5; ++node) {
+  for (NodeId turn = 0; turn < roots.size(); ++turn) {
     const std::string body = check::transaction_body({}, houses);
-    const Answered written = stage.ask(node, check::post(roots[node - 1] + "/transactions", body));
+    const Answered written = stage.ask(turn % 5 + 1, check::post(roots[turn] + "/transactions", body));
     EXPECT_THAT(written.status, testing::AnyOf(200, 429, 503));
     refused += written.status == 200 ? 0 : 1;
   }
