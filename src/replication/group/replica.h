@@ -91,9 +91,6 @@ class Replica final : public Group {
   void slow_tick();
   void hedge(raft::Awaited awaited);
   void prefer(HostId follower) { core_.prefer(follower); }
-  void share_round(std::vector<HostId>& asked) {
-    if (core_.leading()) core_.share_round(asked);
-  }
   [[nodiscard]] bool quiet() const;
   // Applies committed entries until `budget` (in bytes) is spent. False if some are left.
   bool advance(uint64_t& budget);

@@ -70,13 +70,8 @@ bool Pacer::release_if_due(bool syncing) {
   joined_ = syncing;
   timer_at_.reset();
   timer_.cancel();
-  static const bool kShare = std::getenv("XSHARE") != nullptr;
-  std::vector<HostId> asked;
   for (const GroupId group : waiting_) {
-    Replica* replica = hub_.find(group);
-    if (replica == nullptr) continue;
-    if (kShare && waiting_.size() > 1) replica->share_round(asked);
-    replica->hurry();
+    if (Replica* replica = hub_.find(group)) replica->hurry();
   }
   waiting_.clear();
   return true;
@@ -92,8 +87,6 @@ void Pacer::note_round(Duration took) {
 Duration Pacer::patience() const { return std::max(kLeastPatience, gap_of_slow_rounds()); }
 
 Duration Pacer::gap(size_t commits) const {
-  static const char* const kGap = std::getenv("XGAP");
-  if (kGap) return std::atoi(kGap) * 1ms;
   const auto whole =
       std::chrono::duration_cast<Duration>(kLongestGap * pressure(hub_.vitals.busy(), kCalm, kBusy));
   return std::max(commits < kFairRound ? whole : std::min(whole, kFairGap),

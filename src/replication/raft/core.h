@@ -88,8 +88,6 @@ class Core {
   [[nodiscard]] std::optional<Awaited> awaited() const;
   void hedge(Awaited awaited);
   void prefer(HostId follower);  // A leader asks it first from now on.
-  // A leader that needs one follower prefers one that is in `asked` already. Otherwise it adds its first.
-  void share_round(std::vector<HostId>& asked);
 
   // News of commits from anyone but the leader must come with the teller's term. A leader of an earlier term
   // may still contradict them.

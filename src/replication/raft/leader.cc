@@ -246,15 +246,6 @@ void Core::prefer(HostId follower) {
   if (Progress* found = progress_of(follower)) std::rotate(as_leader().followers.data(), found, found + 1);
 }
 
-void Core::share_round(std::vector<HostId>& asked) {
-  const std::vector<Progress>& followers = as_leader().followers;
-  if (followers.empty() || log_.members().majority() != 2) return;
-  const auto shared = std::ranges::find_if(followers, [&](const Progress& each) {
-    return std::ranges::count(asked, each.host) > 0 && counts(each) && !each.probing && !each.refuses;
-  });
-  shared != followers.end() ? prefer(shared->host) : asked.push_back(followers.front().host);
-}
-
 void Core::note_quickest(Progress& follower) {
   const size_t place = &follower - as_leader().followers.data();
   if (place + 1 < log_.members().majority()) return;
