@@ -38,6 +38,16 @@ Letting any gained end do misses a tear between two roads that share both their 
 
 A split needs no ties: the shortened road's new end leads back to the junction through added lines. So the check does not depend on how pieces are recognised.
 
+## A deleted line that comes back
+
+A workspace moved one end off a junction, a colleague deleted that road, and `"mine"` brought it back as an addition, which parts nothing. The simulator found it.
+To keep the old ends in the workspace's edit would have done nothing for a sync. So a deletion notes the ends at the line's home, and an addition under an id that the client gave reads that note. If the junction has moved on since, the note at the place tells.
+
+## Edits from before the rule
+
+No place has a note for what left it earlier. The catalogue keeps the time from which notes are complete, and an older edit's new places are searched in the map that it was drawn on.
+Without history nothing can tell, so a lone new end is refused with a token. To refuse ends that meet each other too would have stopped every old split and move.
+
 ## Wrong guesses
 
 - That a line which returns to a place it had left may always do so. Two roads had moved, and one was then deleted and brought back by "mine": it landed alone at the old place. Now only the very version that the move made may go back.

@@ -28,12 +28,28 @@ An independent tester (a model) found two ways in which signs ended on a stub. P
 Moving the signs to the largest would have overruled somebody who gives the UUID to one piece on purpose. So the largest of those that ask gets the UUID, and no sign is written.
 And a workspace's ties go back to its base, so a piece that was cut off earlier counted as an heir when the rest was deleted. An heir of a feature that the workspace has reshaped must now lie on its last shape, or state its sources.
 
-A default that a workspace's piece has got is still contested with a colleague's value. The workspace does not record who wrote it, and to let every value that equals the default yield would drop typed ones in silence.
+## When the deletion is given up
+
+Being ordinary writes, consequences outlived their cause: after `"theirs"` to a join, the road was back and its signs stood on the other.
+
+| Design | Against |
+| --- | --- |
+| Work them out again at the landing | A reviewer would not see them |
+| Drop every edit of a feature that referred to the road | It drops what the editor wrote there too |
+| List the referrers in the deletion's edit | Up to a million in one note |
+| **Each referrer's edit lists its causes** | Chosen. A rebase that brings a feature back reads the edits of the referring collections, and only if the workspace has had consequences |
+
+An entry keeps the field's earlier value only if that was not the base's, so a later rebase cannot make it stale. A client's write of the field ends the entry.
+The same happens without `"theirs"`: of two equal joins that kept different ids, the later one's deletion lapses.
+
+The edit also lists the defaults that nobody wrote, and those give way to a colleague's value. To let every value that equals the default yield would drop typed ones in silence, so a piece on the live map is still contested.
 
 ## Measured
 
 The manual has the times. The nodes' processor time for a fix of a field was 2.0-2.7 ms without rules and 2.9-3.1 with all of them, for an insert 1.7-2.9 and 3.8-7.2, and for a deletion 1.9-2.2 and 6.6-8.4.
-An insert pays for searching every host for a UUID that the server has only just made. Leaving that out is the next step, and was not tried.
+An insert paid for searching every host for a UUID that the server had only just made. Nobody can know that before the commit, so it is now left out, except at a landing, and an insert costs what a plain one does.
+A cascade stays at about two and a half times. Reusing its first search for the check, and that search's rows for a look-up, saved two of its five reads and no time: 2.1-2.9 ms against 2.1-2.7. It was taken out.
+What remains is the vote of every shard on the premise that no other feature refers, where a plain deletion commits at one shard in one step. Only the second design above would end that.
 A fix without rules took 4.4-6.3 ms, against 4.9-5.6 before this work, in turn. That is within the machine's noise.
 
 The first seeds rarely caught a missing premise. A deletion searches longer than a new sign looks, so the two seldom overlap unless they are made to. Writers now meet in rounds, and each premise's absence shows in roughly one seed in ten.

@@ -76,6 +76,10 @@ class Roads:
         self.sign_ids.pop()
         return {"op": "delete", "collection": self.roads, "id": self.road_ids.pop()}
 
+    def delete_both(self, n: int) -> list[Write]:
+        sign = {"op": "delete", "collection": self.signs, "id": self.sign_ids[-1]}
+        return [self.delete(n)] if self.ruled else [self.delete(n), sign]
+
     def check(self) -> None:
         for name in (self.roads, self.signs):
             found = self.api.call("GET", f"/collections/{name}/items?limit=10000")["features"]
@@ -85,23 +89,25 @@ class Roads:
             raise RuntimeError("a sign is an orphan")
 
 
-KINDS: dict[str, Callable[[Roads, int], Write]] = {
-    "delete a road with its sign": Roads.delete,
+Draw = Callable[[Roads, int], Write | list[Write]]
+KINDS: dict[str, Draw] = {
     "fix a road's field": Roads.fix,
     "reshape a road": Roads.reshape,
     "fix a sign's field": Roads.fix_sign,
+    "delete a road with its sign": Roads.delete_both,
+    "delete a road, and only under rules its sign": Roads.delete,
     "refer to another road": Roads.repoint,
     "add a sign": Roads.sign,
 }
 
 
-def timed(cluster: Varde, roads: Roads, write: Callable[[Roads, int], Write]) -> tuple[float, float]:
+def timed(cluster: Varde, roads: Roads, write: Draw) -> tuple[float, float]:
     """The median, and the servers' processor time for each, in ms."""
     times, busy = [], cluster.cpu_seconds()
     for _ in range(FIXES):
         one = write(roads, math.floor(roads.random.random() ** 2 * len(roads.road_ids)))
         started = time.perf_counter()
-        roads.commit(one)
+        roads.commit(*one if isinstance(one, list) else [one])
         times.append(time.perf_counter() - started)
     return 1000 * statistics.median(times), 1000 * (cluster.cpu_seconds() - busy) / FIXES
 

@@ -394,10 +394,14 @@ class Signage final : public SideShow {
       const Reply reply = co_await settle(user, post(root + "/commit"), {200, 409, 410, 422});
       if (reply.status == 200)
         co_return co_await note_landing(user, std::move(intent), reply.document.commit.value());
-      if (reply.status != 409 || is_contested(user, intent, reply)) break;
+      if (reply.status != 409) break;
+      // A deletion that is given up must leave the signs as they are.
+      const bool gives_up = is_contested(user, intent, reply);
+      if (gives_up && intent.kind != Kind::join && intent.kind != Kind::erase) break;
       // After a rebase it may rest on pieces that it did not write.
       if (intent.kind == Kind::fix) intent.kind = Kind::reshape;
-      const std::string answer = fmt::format(R"({{"upTo":"{}","others":"merge"}})", reply.document.up_to);
+      const std::string answer = fmt::format(R"({{"upTo":"{}","others":"{}"}})", reply.document.up_to,
+                                             gives_up ? "theirs" : "merge");
       if ((co_await settle(user, post(root + "/rebase", answer), {200, 409, 410})).status != 200) break;
     }
     co_await user.ask({"DELETE", root}, {204, 404});

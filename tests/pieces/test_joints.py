@@ -92,6 +92,8 @@ class Workspace:
         done = varde("workspace", "commit", id, "--url", self.town.live.url, *options, check=False)
         return done.stderr if done.returncode else None
 
+    overrule = land
+
 
 class File:
     def edit(self, change):
@@ -123,8 +125,11 @@ class Checkout(File):
         self.town, self.path, self.first = town, folder / "town.gpkg", town.state()
         client.Client(town.live.url).checkout(self.path, town.name)
 
-    def land(self, parts=None):
-        options = ["--part-ends", parts] if parts else []
+    def overrule(self, parts=None):
+        return self.land(parts, "--keep", "mine")
+
+    def land(self, parts=None, *options):
+        options += ("--part-ends", parts) if parts else ()
         done = varde("sync", self.path, "--url", self.town.live.url, *options, check=False)
         return done.stdout + done.stderr if done.returncode else None
 
@@ -373,7 +378,7 @@ def test_bad_input_is_refused(town):
     live.call("PATCH", path, 404, json={"joints": ["missing"]})
     live.call("PATCH", path, 422, json={"joints": [live.collection(storageCrs="EPSG:3067")]})
     live.call("PATCH", path, 400, json={"joints": True})
-    for headers in ({"Varde-Parts": "yes"}, {"Varde-Seen": "yesterday"}):
+    for headers in ({"Varde-Parts": "yes"}, {"Varde-Seen": "yesterday"}, {"Varde-Seen": "7" + 15 * "f"}):
         town.commit(ATTACH, headers=headers, status=400)
     town.commit(ATTACH, live.workspace(), headers=ALL, status=400)
 
@@ -421,3 +426,52 @@ def test_it_comes_back(make_cluster, tmp_path, how):
     town.commit({"n": (MIDDLE, NORTH)}, status=422)
     town.commit(ATTACH, headers=seen, status=422)
     live.commit(update(ferries, "f") | {"patch": {"geometry": line(CUT, SOUTH)["geometry"]}}, status=422)
+
+
+@pytest.mark.parametrize("moves_on", [False, True])
+@pytest.mark.parametrize("way", [Workspace, Checkout])
+def test_mine_does_not_bring_a_deleted_road_back_detached(town, me, moves_on):
+    me.edit({"e": (ASIDE, EAST)})
+    town.commit({"e": None})
+    if moves_on:
+        town.commit({"w": (WEST, CUT), "n": (CUT, NORTH)})
+    assert (refusal := me.overrule()) and "leaves the junction" in refusal
+    assert "e" not in town.state()
+    assert not me.overrule(token_in(refusal))
+    assert town.state()["e"] == (ASIDE, EAST)
+
+
+@pytest.mark.parametrize("way", [Workspace, Checkout])
+def test_mine_brings_a_deleted_road_back_with_its_whole_junction(town, me):
+    me.edit(MOVE)
+    town.commit({"e": None})
+    assert not me.overrule()
+    assert town.state() == MOVE
+
+
+def bind(town):
+    town.live.call("PATCH", f"/collections/{town.name}", 200, json={"joints": [town.name]})
+
+
+@every_way
+@pytest.mark.parametrize("has_moved", [False, True])
+def test_an_edit_from_before_the_rule_is_judged_by_history(cluster, live, tmp_path, way, has_moved):
+    town = Town(live, joints=[], historySeconds=3600)
+    me = way(town, cluster, tmp_path)
+    me.edit(ATTACH)
+    town.commit(MOVE if has_moved else {"far": (WEST, NORTH)})
+    bind(town)
+    refusal = me.land()
+    assert "has since been moved" in refusal if has_moved else not refusal
+
+
+def test_without_history_a_dead_end_from_before_the_rule_must_be_confirmed(make_cluster, tmp_path):
+    cluster = make_cluster(nodes=1)
+    town = Town(Service(cluster.url), joints=[])
+    me = Checkout(town, cluster, tmp_path)
+    me.edit(ATTACH)
+    town.commit(MOVE)
+    bind(town)
+    outlast_window(cluster, town.name, by_seconds=2)
+    assert "before the rule was set" in me.land()
+    assert not me.land("all")

@@ -46,8 +46,11 @@ struct Collection {
   bool confused = false;  // Some host has taken it for another. It is closed until an admin opens it.
   // Its versions after the first of these, up to the second, are from a cluster whose dates were others.
   Timestamp undated_after{}, undated_until{};
+  // Every later commit to the collections that its rule of joints names has noted the ends that it took away.
+  Timestamp joints_since{};
   static constexpr std::tuple kAdded{Added{2, &Collection::succession}, Added{4, &Collection::ending},
-                                     Added{kDigestFormat, &Collection::confused}};
+                                     Added{kDigestFormat, &Collection::confused},
+                                     Added{kFieldRulesFormat, &Collection::joints_since}};
   bool operator==(const Collection&) const = default;
 
   [[nodiscard]] Terms terms() const { return {description, history, needs_approval}; }
@@ -55,6 +58,10 @@ struct Collection {
     description = terms.description;
     history = terms.history;
     needs_approval = terms.needs_approval;
+  }
+  [[nodiscard]] bool proposes_joints() const {
+    return proposal && proposal->pending() && !proposal->rules.joints.empty() &&
+           (!rules || rules->joints != proposal->rules.joints);
   }
   // See catalog/old/mending.h.
   [[nodiscard]] bool has_lost_terms() const {

@@ -77,8 +77,14 @@ bool is_record(Feature note, Timestamp written) {
 }
 
 bool is_edit(Feature note) {
+  const auto is_possible = [](const Provenance::Effect& effect) {
+    return sound(effect.field) &&
+           (!effect.was || make_feature({}, fmt::format(R"({{"was":{}}})", *effect.was)));
+  };
   const auto edit = decode<Edit>(note.payload());
   return edit && (!edit->older || !edit->older->feature || is_feature(*edit->older->feature)) &&
+         (!edit->provenance.erased || is_feature(*edit->provenance.erased)) &&
+         std::ranges::all_of(edit->provenance.effects, is_possible) &&
          std::ranges::all_of(edit->earlier, [](const auto& state) { return is_feature(state.second); });
 }
 

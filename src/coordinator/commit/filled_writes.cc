@@ -3,6 +3,7 @@
 
 #include "base/env/sort.h"
 #include "coordinator/commit/writes.h"
+#include "map/feature/json.h"
 
 namespace varde {
 
@@ -105,14 +106,25 @@ void Rewriter::follow_deletion(Rewrite& state) {
   if (!state.image) return;
   const Consequence& consequence = consequences_->all().at(state.key);
   charge(1us + per_kilobyte(2us, state.image->size()));
-  Result<std::optional<Bytes>> image = consequence.applied_to(Feature(*state.image));
+  Result<Bytes> image = consequence.with_values(Feature(*state.image));
   state.write = consequence.write;
   if (!image) {
     failure_ = {consequence.write, image.error()};
     return;
   }
+  const std::optional<Row>& base = state.was.base;
+  for (Provenance::Effect effect : consequence.effects) {
+    const Feature before(*state.image);
+    if (!base || !same_field(base->feature(), before, effect.field))
+      effect.was = json::find(before.properties(), json::quote(effect.field));
+    state.provenance.effects.push_back(std::move(effect));
+  }
   state.image = *std::move(image);
-  if (consequence.erases) state.fields = {.all = true};
+  if (consequence.erases) {
+    if (!base || base->bytes != state.image) state.provenance.erased = state.image;
+    state.image.reset();
+    state.fields = {.all = true};
+  }
   if (state.fields.all) return;
   for (const std::string& field : std::views::keys(consequence.values)) state.fields.properties.insert(field);
 }
@@ -151,9 +163,19 @@ Task<Status> Rewriter::complete(Rewrite& state) {
       }
     }
     Bytes filled = filler.with_defaults(Feature(*state.image));
+    if (transaction_.workspace != kLiveMap && !updated.all) {
+      std::ranges::set_difference(changed_fields(Feature(*state.image), Feature(filled)).properties,
+                                  updated.properties,
+                                  std::inserter(state.provenance.defaults, state.provenance.defaults.end()));
+    }
     state.image =
         updated.empty() ? std::move(filled) : lay_over(Feature(filled), Feature(*state.image), updated);
     occasion.taken = uuids_.taken_in(state.key, Feature(*state.image));
+    for (const Filling& one : filler.fillings()) {
+      if (one.kind == Filling::Kind::uuid &&
+          (occasion.taken.contains(one.field) || rules::uuid_in(Feature(*state.image), one.field).empty()))
+        state.new_uuids.insert(one.field);
+    }
   }
   if (filler.generated().empty() && state.image->size() <= kMaxFeatureBytes) co_return Done{};
   state.image = CO_TRY(co_await fill_without_stalling(context_.env, state.filler, state.was,

@@ -8,6 +8,7 @@
 #include "coordinator/commit/writes.h"
 #include "coordinator/pieces/drafted.h"
 #include "coordinator/search/receipts.h"
+#include "coordinator/search/searches.h"
 #include "coordinator/workspace/authorship.h"
 #include "shard/protocol/outline.h"
 #include "shard/protocol/overlay.h"
@@ -57,6 +58,8 @@ class ShortTransaction {
       if (!done_before_) co_return (looked ? verified : looked).error();
       co_return conclude();
     }
+    if (session_.seen != kNever && session_.seen > context_.clock.now())
+      CO_TRY(co_await await_snapshot(context_, session_.seen));
     const auto edit_draft = [this](Draft& draft) { return edit(draft); };
     const auto commit_in_time = [&] {
       return transaction_.workspace == kLiveMap
@@ -501,7 +504,8 @@ class ShortTransaction {
         // Then any change to the feature clashes, as after a replacement.
         if (feature.conditional && transaction_.conditions.tracked) feature.fields = {.all = true};
         draft.write(feature.key, feature.was, feature.was.base, std::move(feature.image), feature.fields,
-                    feature.new_id, authorship.writers(), generated_in(feature.filler.get(), feature.fields));
+                    feature.new_id, authorship.writers(), generated_in(feature.filler.get(), feature.fields),
+                    std::move(feature.provenance));
       }
       co_return co_await draft.unload(context_, committer_, deadline_);
     };

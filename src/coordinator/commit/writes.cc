@@ -65,6 +65,24 @@ Duration cost_to_apply(const Write& write, const Rewrite& state) {
   return 200ns + per_kilobyte(200ns, sent);
 }
 
+// What a client writes is its own, whatever a rule had put there. A replacement may only repeat a value.
+void take_over(const Write& write, Rewrite& state) {
+  Provenance& provenance = state.provenance;
+  if (provenance.effects.empty() && provenance.defaults.empty()) return;
+  if (write.op == Write::Op::erase || !state.image) {
+    provenance = {};
+    return;
+  }
+  const bool is_update = write.op == Write::Op::update;
+  const FieldSet named = is_update ? write.patch.fields() : FieldSet{};
+  const auto is_written = [&](const std::string& field) {
+    if (is_update) return named.all || named.properties.contains(field);
+    return !same_field(Feature(*state.image), Feature(write.feature), field);
+  };
+  std::erase_if(provenance.defaults, is_written);
+  std::erase_if(provenance.effects, [&](const Provenance::Effect& one) { return is_written(one.field); });
+}
+
 Status apply(const Write& write, size_t index, const ShownVertices* shown, Rewrite& state) {
   if (write.converted.geometry) {
     Write settled = write;
@@ -72,6 +90,7 @@ Status apply(const Write& write, size_t index, const ShownVertices* shown, Rewri
     return apply(settled, index, shown, state);
   }
   TRY(check(write, state, index));
+  take_over(write, state);
   state.deliberate |= write.if_match.has_value();
   state.conditional |= write.if_match && !write.if_match->empty();
   if (write.op == Write::Op::update) {
@@ -105,7 +124,11 @@ Status start_from(Lookup&& was, Rewrite& state) {
   TRY(was.check_known());
   state.was = std::move(was);
   if (state.was.visible()) state.image = state.was.visible()->bytes;
-  if (state.was.edit) state.fields = decode_trusted<Edit>(state.was.edit->feature().payload()).fields;
+  if (state.was.edit) {
+    Edit edit = decode_trusted<Edit>(state.was.edit->feature().payload());
+    state.fields = std::move(edit.fields);
+    state.provenance = std::move(edit.provenance);
+  }
   charge(200ns + per_kilobyte(200ns, state.image ? state.image->size() : 0));
   return Done{};
 }
@@ -300,6 +323,7 @@ Task<Status> Rewriter::inspect(std::span<const Rewrite> done) {
     if (one.was.visible()) item.before = one.was.visible()->feature();
     if (one.was.visible()) item.replaced = one.was.visible()->version;
     if (one.image) item.after = Feature(*one.image);
+    item.new_uuids = one.new_uuids;
   }
   co_return co_await inspection_.add(items, deadline_);
 }

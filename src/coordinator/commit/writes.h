@@ -28,11 +28,13 @@ struct Rewrite {
   Lookup was;
   bool new_id = false;
   std::optional<Bytes> image;
-  FieldSet fields;           // That have been written. On the live map it is always all.
-  uint32_t write = 0;        // The last one to it.
-  bool conditional = false;  // One of them names the version that it rests on.
-  bool deliberate = false;   // Or says that any will do.
-  SharedFiller filler;       // That has completed it, if any.
+  FieldSet fields;                  // That have been written. On the live map it is always all.
+  uint32_t write = 0;               // The last one to it.
+  bool conditional = false;         // One of them names the version that it rests on.
+  bool deliberate = false;          // Or says that any will do.
+  SharedFiller filler;              // That has completed it, if any.
+  Provenance provenance;            // In a workspace.
+  std::set<std::string> new_uuids;  // The fields in which the server has just made one.
 };
 
 class Rewriter {

@@ -37,11 +37,11 @@ Task<bool> lies_on_former(Env& env, Bytes heir, SharedReshaping deletion) {
 
 }  // namespace
 
-Result<std::optional<Bytes>> Consequence::applied_to(Feature feature) const {
-  if (erases) return std::optional<Bytes>();
+Result<Bytes> Consequence::with_values(Feature feature) const {
+  if (values.empty()) return Bytes(feature.bytes());
   json::ObjectWriter patch;
   for (const auto& [field, value] : values) patch.add({json::quote(field), value});
-  return std::optional(TRY(apply_patch(feature, {.properties = patch.finish()})));
+  return apply_patch(feature, {.properties = patch.finish()});
 }
 
 std::shared_ptr<const Ruling> Consequences::ruling_of(CollectionId collection) const {
@@ -135,7 +135,7 @@ Task<Status> Consequences::follow(Reader& reader, View view, const Referral& ref
     if (meter.spent()) co_await meter.refill();
     charge(300ns);
     const Known& one = known_.at(key);
-    Fate fate{one.write};
+    Fate fate{one.write, key.id};
     if (const auto heir = heirs_.find(key); heir != heirs_.end()) fate.heir = &heir->second;
     const bool acts = fate.heir != nullptr ? !fate.heir->own_name(referral).empty()
                                            : referral.on_delete != Reference::OnDelete::refuse;
@@ -157,11 +157,13 @@ Task<Status> Consequences::follow(Reader& reader, View view, const Referral& ref
     const std::optional<Bytes> name = one.after ? one.after->named(referral) : std::nullopt;
     const auto fate = name ? fates.find(*name) : fates.end();
     if (fate == fates.end()) continue;
-    const auto& [write, heir] = fate->second;
+    const auto& [write, cause, heir] = fate->second;
     // To drop what the request has just written would hide a mistake.
     if (heir == nullptr && (!one.before || one.before->named(referral) != name)) continue;
     Consequence& consequence = all_.try_emplace(key, write).first->second;
-    if (heir != nullptr || referral.on_delete == Reference::OnDelete::clear) {
+    const bool erases = heir == nullptr && referral.on_delete != Reference::OnDelete::clear;
+    consequence.effects.push_back({referral.to, cause, referral.field, erases});
+    if (!erases) {
       consequence.values[referral.field] = heir != nullptr ? value_for(referral, *heir, *one.after) : "null";
       continue;
     }

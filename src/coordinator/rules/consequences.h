@@ -4,15 +4,17 @@
 
 #include "coordinator/pieces/cuts.h"
 #include "coordinator/rules/references.h"
+#include "shard/protocol/provenance.h"
 
 namespace varde {
 
 struct Consequence {
   uint32_t write = 0;  // The deletion that leads to it.
   bool erases = false;
-  std::map<std::string, Bytes> values;  // By field: null, or the name of an heir.
+  std::map<std::string, Bytes> values;      // By field: null, or the name of an heir.
+  std::vector<Provenance::Effect> effects;  // Those two, with their causes.
 
-  [[nodiscard]] Result<std::optional<Bytes>> applied_to(Feature feature) const;
+  [[nodiscard]] Result<Bytes> with_values(Feature feature) const;
 };
 
 class Consequences {
@@ -37,6 +39,7 @@ class Consequences {
   // Of those that refer to one name.
   struct Fate {
     uint32_t write = 0;
+    FeatureId cause;
     const Referable* heir = nullptr;
   };
 

@@ -70,7 +70,28 @@ void Inspection::check_filled(const Item& item, const Suspect& written) {
                          std::move(detail)});
 }
 
-Task<> Inspection::add_ends(const Item& item, std::shared_ptr<const Ruling> ruling) {
+Timestamp Inspection::seen_by(const Item& item) const {
+  if (!item.edit) return session_.seen;
+  const Timestamp since = decode_trusted<Edit>(item.edit->payload()).since;
+  return since == kNever ? landing_.base : since;
+}
+
+Task<Result<std::map<FeatureKey, rules::Ends>>> Inspection::find_revived(std::span<const Item> items,
+                                                                         Instant deadline) {
+  std::map<FeatureKey, Timestamp> added;
+  for (const Item& item : items) {
+    if (item.before || !item.after || item.new_id) continue;
+    const std::shared_ptr<const Ruling> ruling =
+        context_.rule_book.of(context_.catalog.view(), item.key.collection);
+    if (!ruling || ruling->network.empty()) continue;
+    charge(300ns);
+    if (const Timestamp seen = seen_by(item); seen != kNever) added[item.key] = seen;
+  }
+  Reader reader(context_, deadline);
+  co_return co_await Junctions::ends_at_deletion(reader, added, landing_.undone_batch);
+}
+
+Task<> Inspection::add_ends(const Item& item, std::shared_ptr<const Ruling> ruling, rules::Ends former) {
   constexpr size_t kMemoryPerEnd = 400;
   Junctions::Line line;
   if (moves(item)) {
@@ -79,17 +100,17 @@ Task<> Inspection::add_ends(const Item& item, std::shared_ptr<const Ruling> ruli
   }
   if (const size_t ends = line.ends.lost.size() + line.ends.gained.size(); ends > 0) {
     const Feature feature = item.after ? *item.after : *item.before;
-    Timestamp seen = item.edit ? decode_trusted<Edit>(item.edit->payload()).since : session_.seen;
-    if (item.edit && seen == kNever) seen = landing_.base;
     line = {std::move(ruling),
             culprit_of(context_.catalog.view(), item.key, feature.client_id(), item.new_id, item.write),
             std::move(line.ends),
             !item.before,
-            seen,
+            !item.after,
+            seen_by(item),
             item.replaced,
             item.written,
             size_of(feature.box())};
-    memory_ += kMemoryPerEnd * ends;
+    if (!former.empty()) line.revival = rules::EndChange::between(former, line.ends.gained);
+    memory_ += kMemoryPerEnd * (ends + former.size());
     if (!neighbourhood_) neighbourhood_ = std::make_unique<Neighbourhood>(context_);
   }
   if (!neighbourhood_) co_return;
@@ -106,6 +127,8 @@ Task<std::vector<Change>> Inspection::notes() {
 Task<Status> Inspection::add(std::span<const Item> items, Instant deadline) {
   constexpr size_t kMemoryPerFeature = 512;
   std::vector<SharedSuspect> suspects;
+  std::map<FeatureKey, rules::Ends> revived;
+  if (reach_ == Reach::neighbours) revived = CO_TRY(co_await find_revived(items, deadline));
   for (const Item& item : items) {
     const std::shared_ptr<const Ruling> ruling =
         context_.rule_book.of(context_.catalog.view(), item.key.collection);
@@ -131,9 +154,10 @@ Task<Status> Inspection::add(std::span<const Item> items, Instant deadline) {
       memory_ += kMemoryPerFeature + written->image.size();
     if (!ruling->unique_keys.empty()) {
       if (!keys_) keys_ = std::make_unique<UniqueKeys>(context_);
-      keys_->replace(item.key, *ruling, item.before, written, violations_);
+      keys_->replace(item.key, *ruling, item.before, written, violations_, item.new_uuids);
     }
-    if (reach_ == Reach::neighbours && !ruling->network.empty()) co_await add_ends(item, ruling);
+    if (reach_ == Reach::neighbours && !ruling->network.empty())
+      co_await add_ends(item, ruling, std::move(revived[item.key]));
     if (reach_ != Reach::neighbours || !ruling->concerns_neighbours()) continue;
     if (!neighbourhood_) neighbourhood_ = std::make_unique<Neighbourhood>(context_);
     // The commit checks that `before` is what it replaces, so a geometry that stays is like any neighbour's.

@@ -20,6 +20,7 @@ class Inspection {
     bool new_id = false;
     std::optional<Feature> edit;      // A workspace's note of it, which may be older than the rules.
     Timestamp replaced{}, written{};  // The versions of `before` and `edit`.
+    std::set<std::string> new_uuids;  // As in Rewrite.
   };
   // Within a workspace, features may be in each other's way until it lands.
   enum class Reach : uint8_t { features, neighbours };
@@ -67,7 +68,10 @@ class Inspection {
   }
   void check_filled(const Item& item, const Suspect& written);
   Task<Result<Violations>> look_for_keys(Timestamp at, Leeway leeway);
-  Task<> add_ends(const Item& item, std::shared_ptr<const Ruling> ruling);
+  [[nodiscard]] Timestamp seen_by(const Item& item) const;
+  Task<Result<std::map<FeatureKey, rules::Ends>>> find_revived(std::span<const Item> items, Instant deadline);
+  // `former` are those that it had when a colleague deleted it.
+  Task<> add_ends(const Item& item, std::shared_ptr<const Ruling> ruling, rules::Ends former);
   Task<Result<Violations>> look_around(bool fresh, Leeway leeway);
   Task<Status> look_until_current(Leeway leeway);
   Task<Status> check_keys(Plan& plan, Leeway leeway);

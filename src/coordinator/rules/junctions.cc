@@ -22,6 +22,10 @@ uint64_t hash_of(rules::End end) {
   return hash64(encode(std::pair(std::bit_cast<uint64_t>(end.x), std::bit_cast<uint64_t>(end.y))));
 }
 
+FeatureKey note_of_deletion(const FeatureKey& line) {
+  return {line.collection, {line.id.home, hash64("ends", line.id.tag)}};
+}
+
 Task<rules::Ends> ends_elsewhere(Env& env, Bytes feature) {
   auto job = [feature = std::move(feature)] { return rules::ends_of(Feature(feature)); };
   co_return co_await offload(env, Work::costly, std::move(job));
@@ -53,12 +57,34 @@ Soon<rules::Ends> Junctions::ends_of(Env& env, std::optional<Feature> feature) {
   return rules::ends_of(*feature);
 }
 
+Task<Result<std::map<FeatureKey, rules::Ends>>> Junctions::ends_at_deletion(
+    Reader& reader, const std::map<FeatureKey, Timestamp>& features, uint64_t batch) {
+  std::map<FeatureKey, rules::Ends> all;
+  if (features.empty() || !enforced("revived-ends")) co_return all;
+  std::vector<FeatureKey> keys;
+  keys.reserve(features.size());
+  for (const FeatureKey& key : std::views::keys(features)) keys.push_back(note_of_deletion(key));
+  const auto notes = CO_TRY(co_await read_pedigrees(reader, keys, reader.context().clock.now()));
+  for (const auto& [key, seen] : features) {
+    charge(200ns);
+    const auto note = notes.find(note_of_deletion(key));
+    if (note == notes.end()) continue;
+    const Pedigree::Event& event = note->second.events.back();
+    if (event.at <= seen || (batch != 0 && event.batch == batch)) continue;
+    for (const auto& [x, y] : event.ties.ends)
+      all[key].push_back({std::bit_cast<double>(x), std::bit_cast<double>(y)});
+  }
+  co_return all;
+}
+
 void Junctions::replace(const FeatureKey& key, Line line) {
   const auto known = lines_.find(key);
   const bool counts = !line.ends.lost.empty() || !line.ends.gained.empty();
   if (known == lines_.end() && !counts) return;
   // A landing's merges come again in each attempt, and must not have everything read again.
-  const auto essence = [](const Line& one) { return std::tie(one.ruling, one.ends, one.is_added, one.seen); };
+  const auto essence = [](const Line& one) {
+    return std::tie(one.ruling, one.ends, one.is_added, one.seen, one.revival);
+  };
   if (known != lines_.end() && essence(known->second) == essence(line)) return;
   is_prepared_ = false;
   lines_.erase(key);
@@ -113,6 +139,14 @@ Task<> Junctions::prepare() {
       const Place from = head_of(place_of(&line, ends.gained[gained - 1]));
       const Place to = head_of(place_of(&line, ends.gained[gained]));
       if (from != to) links_[from] = to;
+    }
+  }
+  for (const auto& line : lines_) {
+    const rules::Ends& lost = line.second.revival.lost;
+    for (size_t i = 0; i < lost.size(); ++i) {
+      if (meter.spent()) co_await meter.refill();
+      charge(500ns);
+      junctions_[place_of(&line, lost[i])].strays.push_back({&line, i, true});
     }
   }
   for (const auto& line : lines_) {
@@ -176,13 +210,15 @@ Task<> Junctions::see(CollectionId collection, Feature feature, Timestamp versio
 // Whether the ends that it had, and that are not removed, fail to come to one place.
 bool Junctions::is_torn(const Entry& entry) {
   const auto& [place, junction] = entry;
+  if (junction.leavers.empty() && junction.strays.empty()) return false;
   const auto is_removed = [](const Leaver& one) { return one.destinations().empty(); };
   std::optional<std::set<Place>> common;
   // An end that arrives where another is removed takes its part, as in a join.
   if (!junction.standing.empty() || !junction.keepers.empty() ||
       (!junction.arrivals.empty() && std::ranges::any_of(junction.leavers, is_removed)))
     common = std::set{head_of(place)};
-  for (const Leaver& leaver : junction.leavers) {
+  for (const Leaver& leaver :
+       std::array{std::span(junction.leavers), std::span(junction.strays)} | std::views::join) {
     if (is_removed(leaver)) continue;
     std::set<Place> reached;
     for (const rules::End end : leaver.destinations()) {
@@ -239,7 +275,7 @@ Task<Status> Junctions::find_unseen(Reader& reader, std::span<const Entry* const
   co_return Done{};
 }
 
-// At these, ends arrive and meet nothing that the map has.
+// At these, ends arrive or have strayed, and the map has none.
 Task<Status> Junctions::find_gone(Reader& reader, std::span<const Entry* const> empty, Timestamp at) {
   std::vector<FeatureKey> keys;
   Meter meter(context_.env);
@@ -263,7 +299,7 @@ Task<Status> Junctions::find_gone(Reader& reader, std::span<const Entry* const> 
     const std::vector<Written>& arrivals = entry->second.arrivals;
     Departure last;
     Timestamp dropped{};
-    for (const CollectionId collection : arrivals.front()->second.ruling->network) {
+    for (const CollectionId collection : entry->second.first()->second.ruling->network) {
       const FeatureKey key = note_of(collection, entry->first.second);
       if (const auto note = given_up.find(key); note != given_up.end())
         dropped = std::max(dropped, note->second);
@@ -272,6 +308,15 @@ Task<Status> Junctions::find_gone(Reader& reader, std::span<const Entry* const> 
       const Pedigree::Event& event = note->second.events.back();
       if (event.batch == 0 || event.batch != landing_.undone_batch) last.add(collection, event);
     }
+    const auto is_left_behind = [&](const Leaver& stray) {
+      return last.at > stray.line->second.seen && last.has_moved && !stray.destinations().empty() &&
+             std::ranges::any_of(last.lines, [&](const FeatureKey& key) { return !lines_.contains(key); });
+    };
+    if (!session_.parts.all_seen && std::ranges::any_of(entry->second.strays, is_left_behind)) {
+      report(*entry, Fault::torn);
+      continue;
+    }
+    if (arrivals.empty()) continue;
     const bool returns =
         std::ranges::any_of(arrivals, [&](Written line) { return last.lines.contains(line->first); });
     const auto undoes_it = [&](Written line) {
@@ -291,6 +336,80 @@ Task<Status> Junctions::find_gone(Reader& reader, std::span<const Entry* const> 
   co_return Done{};
 }
 
+Timestamp Junctions::noted_since(const Ruling& ruling) const {
+  Timestamp since{};
+  for (const CollectionId id : ruling.network) {
+    charge(100ns);
+    if (const Collection* collection = context_.catalog.view().collection_with(id))
+      since = std::max(since, collection->proposes_joints() ? kForever : collection->joints_since);
+  }
+  return since;
+}
+
+// `box` is around these places.
+Task<Status> Junctions::find_gone_in_history(Reader& reader, std::span<const Entry* const> some, GridBox box,
+                                             Timestamp seen) {
+  std::map<rules::End, const Entry*> unexplained;
+  for (const Entry* entry : some) unexplained[entry->first.second] = entry;
+  for (const CollectionId collection : some.front()->second.first()->second.ruling->network) {
+    const Predicate read = CO_TRY(Predicate::compile({.collection = collection, .bbox = from_grid(box)}));
+    std::vector<Bytes> lines;
+    const auto take = [&](Feature feature, Timestamp /*version*/) {
+      if (!lines_.contains({collection, feature.id()})) lines.emplace_back(feature.bytes());
+    };
+    const Result<Timestamp> done = co_await reader.for_each(read, {ReadTime::exactly(seen)}, take);
+    if (done.is(Errc::history_gone)) {
+      // Ends that meet each other, as after a split or a move, are hardly meant to meet a third.
+      for (const Entry* entry : std::views::values(unexplained)) {
+        if (entry->second.arrivals.size() == 1 && !session_.parts.all_seen) report(*entry, Fault::unknown);
+      }
+      co_return Done{};
+    }
+    CO_TRY(done);
+    Meter meter(context_.env);
+    for (const Bytes& line : lines) {
+      if (meter.spent()) co_await meter.refill();
+      for (const rules::End end : co_await ends_of(context_.env, Feature(line))) {
+        if (const auto found = unexplained.extract(end)) report(*found.mapped(), Fault::gone);
+      }
+    }
+  }
+  reader.note_progress();
+  co_return co_await reader.pause();
+}
+
+// No note tells what left a place before the rule was set, so an edit from before that needs the old map.
+Task<Status> Junctions::find_gone_unnoted(Reader& reader, std::span<const Entry* const> empty) {
+  constexpr double kSlack = 32;
+  constexpr size_t kPlacesInASearch = 512;
+  std::map<std::pair<Timestamp, CollectionId>, std::multimap<Key, const Entry*>> doubts;
+  Meter meter(context_.env);
+  for (const Entry* entry : empty) {
+    if (meter.spent()) co_await meter.refill();
+    Timestamp seen = kForever;
+    for (const Written line : entry->second.arrivals) {
+      if (line->second.seen != kNever) seen = std::min(seen, line->second.seen);
+    }
+    if (seen < noted_since(*entry->second.first()->second.ruling))
+      doubts[{seen, entry->first.first}].emplace(first_key(entry->first.second.box()), entry);
+  }
+  for (const auto& [when, places] : doubts) {
+    for (auto next = places.begin(); next != places.end();) {
+      std::vector<const Entry*> some;
+      GridBox box = next->second->first.second.box();
+      for (double needed = 0; next != places.end() && some.size() < kPlacesInASearch; ++next) {
+        const GridBox grown = box.merged(next->second->first.second.box());
+        needed += next->second->second.first()->second.size;
+        if (!some.empty() && size_of(grown) > kSlack * needed) break;
+        box = grown;
+        some.push_back(next->second);
+      }
+      CO_TRY(co_await find_gone_in_history(reader, some, box, when.first));
+    }
+  }
+  co_return Done{};
+}
+
 Task<Result<Violations>> Junctions::judge(Timestamp at, Leeway leeway) {
   violations_.clear();
   std::vector<const Entry*> left, empty;
@@ -303,11 +422,11 @@ Task<Result<Violations>> Junctions::judge(Timestamp at, Leeway leeway) {
     if (junction.is_sound) continue;
     judged.push_back(&junction);
     if (!session_.parts.junctions.empty() && session_.parts.junctions.contains(token_of(entry))) continue;
-    if (junction.leavers.empty()) {
+    if (!session_.parts.all_seen && is_torn(entry) && enforced("whole-junctions")) {
+      report(entry, Fault::torn);
+    } else if (junction.leavers.empty()) {
       if (junction.standing.empty() && junction.keepers.empty() && enforced("snapped-ends"))
         empty.push_back(&entry);
-    } else if (!session_.parts.all_seen && is_torn(entry) && enforced("whole-junctions")) {
-      report(entry, Fault::torn);
     } else if (!junction.standing.empty() && !junction.keeps_a_written_one() && enforced("unseen-ends")) {
       left.push_back(&entry);
     }
@@ -315,6 +434,7 @@ Task<Result<Violations>> Junctions::judge(Timestamp at, Leeway leeway) {
   Reader reader(context_, leeway);
   CO_TRY(co_await find_unseen(reader, left));
   CO_TRY(co_await find_gone(reader, empty, at));
+  if (violations_.empty()) CO_TRY(co_await find_gone_unnoted(reader, empty));
   for (Junction* junction : judged) junction->is_sound = violations_.empty();
   judged_at_ = at;
   co_return std::exchange(violations_, {});
@@ -341,13 +461,18 @@ void Junctions::report(const Entry& entry, Fault fault) {
   for (const Violation::Culprit& one : features | std::views::drop(1) | std::views::take(kMostDescribed))
     others.push_back(describe(one));
   if (features.size() > kMostDescribed + 1) others.emplace_back("more");
-  if (others.empty()) others.emplace_back("its other end");
+  if (others.empty())
+    others.emplace_back(junction.strays.empty() ? "its other end" : "lines that have since moved");
   const std::string where = fmt::format("({}, {})", place.second.x, place.second.y);
   const std::string what =
       fault == Fault::gone ? fmt::format(
                                  "it ends at {}, where it would meet nothing: the junction there has since "
                                  "been moved or removed",
                                  where)
+      : fault == Fault::unknown ? fmt::format(
+                                      "it ends at {}, where it would meet nothing. It was drawn before the "
+                                      "rule was set, and no history shows whether a junction was there",
+                                      where)
       : fault == Fault::torn
           ? fmt::format("its end leaves the junction at {}, where it meets {}", where,
                         fmt::join(others, ", "))
@@ -381,6 +506,15 @@ Task<std::vector<Change>> Junctions::notes() const {
     }
     for (const auto& [collection, ties] : left)
       notes.push_back(change_of(note_of(collection, place.second), ties));
+  }
+  for (const auto& [key, line] : lines_) {
+    if (meter.spent()) co_await meter.refill();
+    charge(Duration(50ns) * (1 + line.ends.lost.size()));
+    if (!line.is_deleted) continue;
+    Ties ties{.sources = {{key.id, ""}}, .is_of_a_place = true};
+    for (const auto& [x, y] : line.ends.lost)
+      ties.ends.emplace_back(std::bit_cast<uint64_t>(x), std::bit_cast<uint64_t>(y));
+    notes.push_back(change_of(note_of_deletion(key), ties));
   }
   co_return notes;
 }

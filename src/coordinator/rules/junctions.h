@@ -4,6 +4,9 @@
 // The map as it is cannot tell a dead end from one that was snapped to a junction which has since moved. So a
 // commit that takes the last end from a place leaves a note there, in the form of a pedigree. A rebase
 // leaves one in its workspace, for each end that an answer gives up.
+//
+// A deletion also notes the line's ends at its home. An answer that brings the line back is judged as if it
+// had moved them.
 #pragma once
 
 #include "coordinator/commit/plan.h"
@@ -19,11 +22,12 @@ class Junctions {
     std::shared_ptr<const Ruling> ruling;
     Violation::Culprit name;
     rules::EndChange ends;
-    bool is_added = false;
-    Timestamp seen{};      // Of the map that it was drawn on. kNever if that is not known.
-    Timestamp replaced{};  // The version of the live map's.
-    Timestamp written{};   // In a workspace.
-    double size = 0;       // Of its box.
+    bool is_added = false, is_deleted = false;
+    Timestamp seen{};          // Of the map that it was drawn on. kNever if that is not known.
+    Timestamp replaced{};      // The version of the live map's.
+    Timestamp written{};       // In a workspace.
+    double size = 0;           // Of its box.
+    rules::EndChange revival;  // From when it was deleted, if that was after `seen`.
   };
   struct Spot {
     GridBox box;
@@ -42,6 +46,9 @@ class Junctions {
 
   static FeatureKey note_of(CollectionId collection, rules::End end);
   static Soon<rules::Ends> ends_of(Env& env, std::optional<Feature> feature);
+  // Of those features that have been deleted after their times, other than by that batch.
+  static Task<Result<std::map<FeatureKey, rules::Ends>>> ends_at_deletion(
+      Reader& reader, const std::map<FeatureKey, Timestamp>& features, uint64_t batch);
   void replace(const FeatureKey& key, Line line);  // One that keeps its ends is like any other feature.
   void set_landing(Landing landing) { landing_ = landing; }
   [[nodiscard]] size_t size() const { return lines_.size(); }
@@ -65,8 +72,9 @@ class Junctions {
   struct Leaver {
     Written line;
     size_t end = 0;  // Among those that it has lost.
+    bool is_revived = false;
     [[nodiscard]] std::span<const rules::End> destinations() const {
-      return line->second.ends.destinations_of(end);
+      return (is_revived ? line->second.revival : line->second.ends).destinations_of(end);
     }
   };
   struct Standing {
@@ -75,15 +83,19 @@ class Junctions {
   };
   struct Junction {
     std::vector<Leaver> leavers;
+    std::vector<Leaver> strays;  // They ended here when they were deleted, and come back elsewhere.
     std::vector<Written> arrivals, keepers;
     std::map<FeatureKey, Standing> standing;  // Those of the live map that are no `lines_`.
     bool is_sound = false;                    // It has been judged so, with just those.
 
-    [[nodiscard]] Written first() const { return leavers.empty() ? arrivals.front() : leavers.front().line; }
+    [[nodiscard]] Written first() const {
+      if (!leavers.empty()) return leavers.front().line;
+      return strays.empty() ? arrivals.front() : strays.front().line;
+    }
     [[nodiscard]] bool keeps_a_written_one() const { return !arrivals.empty() || !keepers.empty(); }
   };
   using Entry = std::pair<const Place, Junction>;
-  enum class Fault : uint8_t { torn, unseen, gone };
+  enum class Fault : uint8_t { torn, unseen, gone, unknown };
 
   [[nodiscard]] static Place place_of(Written line, rules::End end);
   [[nodiscard]] static uint64_t token_of(const Entry& entry);
@@ -91,6 +103,10 @@ class Junctions {
   bool is_torn(const Entry& entry);
   Task<Status> find_unseen(Reader& reader, std::span<const Entry* const> left);
   Task<Status> find_gone(Reader& reader, std::span<const Entry* const> empty, Timestamp at);
+  [[nodiscard]] Timestamp noted_since(const Ruling& ruling) const;
+  Task<Status> find_gone_unnoted(Reader& reader, std::span<const Entry* const> empty);
+  Task<Status> find_gone_in_history(Reader& reader, std::span<const Entry* const> some, GridBox box,
+                                    Timestamp seen);
   void report(const Entry& entry, Fault fault);
 
   const Context& context_;

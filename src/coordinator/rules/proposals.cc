@@ -156,6 +156,7 @@ Collection concluded(Collection collection, const Violations& violations) {
 // Errc::stale if the collection has changed meanwhile.
 Task<Status> conclude(const Context& context, Collection was, const Violations& violations) {
   Collection wanted = concluded(was, violations);
+  if (violations.empty() && was.proposes_joints()) wanted.joints_since = context.clock.now();
   // Only now, since what may end has stood throughout the audit.
   if (violations.empty() && (was.rules || was.needs_approval))
     wanted.ending = CO_TRY(co_await begin_ending(context, context.deadline()));

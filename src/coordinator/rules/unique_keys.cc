@@ -30,10 +30,13 @@ Violation repetition(const IndexFields& fields, const Values& values, const Viol
 }  // namespace
 
 void UniqueKeys::replace(const FeatureKey& key, const Ruling& ruling, std::optional<Feature> before,
-                         const SharedSuspect& after, Violations& violations) {
+                         const SharedSuspect& after, Violations& violations,
+                         const std::set<std::string>& new_uuids) {
   for (const auto& [fields, stands] : ruling.unique_keys) {
     Claims& claims = indexes_[{key.collection, fields}];
     if (const auto earlier = claims.extract(key.id)) taken_ -= earlier.mapped().values.empty() ? 0 : 1;
+    // Nobody else can have it, or learn it before the commit.
+    if (fields.size() == 1 && new_uuids.contains(fields[0])) continue;
     KeyOf wanted = after ? key_of(after->feature().properties(), fields) : KeyOf{};
     // The commit checks that `before` is what it replaces, so a key that stays is like any other feature's.
     // While the features are being checked, one that moved could be missed.

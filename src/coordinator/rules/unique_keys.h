@@ -16,7 +16,8 @@ class UniqueKeys {
   // `after` takes the place of `before`, and of what was given earlier for that feature. Either may be
   // absent. It adds a violation for a value that cannot be part of a key.
   void replace(const FeatureKey& key, const Ruling& ruling, std::optional<Feature> before,
-               const SharedSuspect& after, Violations& violations);
+               const SharedSuspect& after, Violations& violations,
+               const std::set<std::string>& new_uuids = {});
   [[nodiscard]] bool takes_any() const { return taken_ > 0; }
 
   Task<Result<Violations>> check(Timestamp at, Leeway leeway);

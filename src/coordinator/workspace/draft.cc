@@ -97,6 +97,12 @@ Timestamp since_of(const Lookup& found) {
   return found.edit ? decode_trusted<Edit>(found.edit->feature().payload()).since : kNever;
 }
 
+Provenance provenance_of(const Lookup& found) {
+  if (!found.edit) return {};
+  charge(300ns + per_kilobyte(1us, found.edit->bytes.size()));
+  return decode_trusted<Edit>(found.edit->feature().payload()).provenance;
+}
+
 Task<Result<Draft>> Draft::read(Reader reader, const Session& session, WorkspaceId id, ReadTime time) {
   std::vector<FetchRequest::Wanted> wanted{{record_row(id)}, {committed_row(id)}};
   FetchRequest::Reply reply = CO_TRY(co_await reader.fetch(std::move(wanted), time));
@@ -174,14 +180,14 @@ Task<Status> Draft::for_each_edit(const Context& context, Instant deadline,
 
 void Draft::write(const FeatureKey& key, const Lookup& was, const std::optional<Row>& base,
                   std::optional<Bytes> image, const FieldSet& fields, bool new_id,
-                  std::optional<std::vector<Edit::Writer>> writers,
-                  std::optional<GeneratedFields> generated) {
+                  std::optional<std::vector<Edit::Writer>> writers, std::optional<GeneratedFields> generated,
+                  std::optional<Provenance> provenance) {
   Edit edit = next_edit(was, fields, image);
-  if (record.older_edits && was.edit) edit.older = decode_trusted<Edit>(was.edit->feature().payload()).older;
-  if (!writers && was.edit) writers = decode_trusted<Edit>(was.edit->feature().payload()).writers;
-  if (writers) edit.writers = *std::move(writers);
-  if (!generated && was.edit) generated = decode_trusted<Edit>(was.edit->feature().payload()).generated;
-  if (generated) edit.generated = *std::move(generated);
+  Edit old = was.edit ? decode_trusted<Edit>(was.edit->feature().payload()) : Edit();
+  if (record.older_edits) edit.older = std::move(old.older);
+  edit.writers = std::move(writers ? *writers : old.writers);
+  edit.generated = std::move(generated ? *generated : old.generated);
+  edit.provenance = std::move(provenance ? *provenance : old.provenance);
   put(key, was, base, std::move(image), std::move(edit), new_id);
 }
 
@@ -208,7 +214,9 @@ void Draft::put(const FeatureKey& key, const Lookup& was, const std::optional<Ro
   const bool is_a_name =
       key.id.home >= kOffMap && !new_id && (!was.image || !was.image->feature().client_id().empty());
   edit.is_void = !base && !image;
-  if (edit.is_void && !is_a_name && !edit.older) return unwrite(key, was);
+  const bool has_effects = !edit.provenance.effects.empty();
+  if (has_effects) record.referring.insert(key.collection);
+  if (edit.is_void && !is_a_name && !edit.older && !has_effects) return unwrite(key, was);
   if (base) keep_history_of(key.id, base);
   const auto note_place = [&](Feature feature) {
     if (feature.has_geometry()) extend(record.places[key.collection], feature.box());
@@ -368,6 +376,7 @@ void Draft::resume(const Draft& earlier) {
   record.reshapings = earlier.record.reshapings;
   record.has_ties = earlier.record.has_ties;
   record.stale_pieces = earlier.record.stale_pieces;
+  record.referring = earlier.record.referring;
   record.rows = std::max(record.rows, earlier.record.rows) + 1;
   for (const GridBox& box : earlier.record.extent) extend(record.extent, box);
   if (earlier.record.pinned) keep_history_in(*earlier.record.pinned);

@@ -45,6 +45,7 @@ struct WorkspaceRecord {
   std::optional<std::pair<Timestamp, uint64_t>> undone;  // Of a revert: as in Tracing.
   // They were drawn before a rebase changed a feature, which has given them ground only since. They clash.
   std::set<FeatureKey> stale_pieces;
+  std::set<CollectionId> referring;  // Its deletions have had effects there, as in Provenance.
   static constexpr std::tuple kAdded{
       Added{2, &WorkspaceRecord::idle_editions}, Added{3, &WorkspaceRecord::last_rebase},
       Added{4, &WorkspaceRecord::places}, Added{5, &WorkspaceRecord::first_owner},
@@ -66,6 +67,7 @@ Pin base_pin(const WorkspaceRecord& record);
 // A stored record, without what earlier releases let it keep wrongly.
 WorkspaceRecord read_record(Feature note, const CatalogView& view);
 Timestamp since_of(const Lookup& found);  // As in its Edit. kNever if it has none.
+Provenance provenance_of(const Lookup& found);
 
 class Draft {
  public:
@@ -91,11 +93,11 @@ class Draft {
                              bool with_void = false) const;
 
   // Makes `image` the workspace's version of a feature whose base is `base`; `was` is from this draft's view.
-  // Without `writers` or `generated`, those stay as they were.
+  // Without any of the last three, that stays as it was.
   void write(const FeatureKey& key, const Lookup& was, const std::optional<Row>& base,
              std::optional<Bytes> image, const FieldSet& fields, bool new_id = false,
              std::optional<std::vector<Edit::Writer>> writers = {},
-             std::optional<GeneratedFields> generated = {});
+             std::optional<GeneratedFields> generated = {}, std::optional<Provenance> provenance = {});
   // A revert's write, which is the feature's first. It may be made from another version than its base.
   void write_back(const FeatureKey& key, const Lookup& was, std::optional<Bytes> image,
                   std::optional<Edit::Older> older, std::vector<Edit::Writer> writers,

@@ -29,6 +29,7 @@ Relative relative_of(FeatureId id, const Descent& descent, const Lookup& own, co
                     std::inserter(one.my_sources, one.my_sources.end()));
   one.their_sources = descent.sources;
   one.is_in_doubt = descent.is_in_doubt;
+  if (own.image && !own.base) one.defaults = provenance_of(own).defaults;
   // A revert's edits were made before the base, which has this one as it has been since.
   const bool is_too_new = descent.first != kNever && descent.first <= base;
   if (own.edit || !(is_too_new || own.unknown)) return one;

@@ -6,6 +6,7 @@
 #include "coordinator/pieces/fetch_each.h"
 #include "coordinator/rights.h"
 #include "coordinator/workspace/landing.h"
+#include "coordinator/workspace/lapses.h"
 #include "coordinator/workspace/merging.h"
 #include "shard/protocol/pins.h"
 
@@ -44,21 +45,41 @@ std::set<std::string> contested_in(const rules::Filler& filler, const Kindred& k
 
 // Lays the draft's edit of a feature, if it has one, over the new base.
 Status carry_over(Draft& draft, const rules::Filler& filler, const FeatureKey& key, const Lookup& mine,
-                  const Lookup& theirs, bool give_up) {
+                  const Lookup& theirs, bool give_up, const Restored* restored) {
   if (theirs.base) draft.keep_history_of(key.id, theirs.base);
   if (!mine.edit) return Done{};
   if (theirs.unknown) return listing_too_old();
-  std::optional<Bytes> image;
-  if (!give_up) image = TRY(merged_image(filler, mine, theirs));
-  if (give_up || (!mine.image && !(mine.base && theirs.base))) {
+  Edit edit = decode_trusted<Edit>(mine.edit->feature().payload());
+  auto [image, provenance] =
+      restored != nullptr ? *restored : Restored{bytes_of(mine.image), std::move(edit.provenance)};
+  bool is_left = !give_up && (image || (mine.base && theirs.base) || (provenance.erased && !mine.base));
+  for (std::optional<Bytes>* own : {&image, &provenance.erased}) {
+    if (is_left && *own) *own = filler.merge(bytes_of(mine.base), *own, bytes_of(theirs.base)).feature;
+    if (is_left) TRY(check_merged_size(*own));
+  }
+  if (restored != nullptr && image && theirs.base && provenance.effects.empty())
+    is_left &= !filler.differ_only_in_generated(theirs.base->feature(), Feature(*image));
+  if (!is_left) {
     draft.unwrite(key, mine);
     return Done{};
   }
-  const auto fields =
-      theirs.base ? decode_trusted<Edit>(mine.edit->feature().payload()).fields : FieldSet{.all = true};
   if (image && !theirs.base) draft.revive(key.collection, box_of(key.id.home));
-  draft.write(key, mine, theirs.base, std::move(image), fields);
+  draft.write(key, mine, theirs.base, std::move(image), theirs.base ? edit.fields : FieldSet{.all = true},
+              false, {}, {}, std::move(provenance));
   return Done{};
+}
+
+// Those of them that the workspace has deleted are back after the rebase.
+std::set<FeatureKey> returning(const Kindred& kindred, const std::set<FeatureKey>& given_up) {
+  std::set<FeatureKey> features = given_up;
+  for (const auto& [head, kin] : kindred.by_head()) {
+    charge(Duration(200ns) * kin.rows.size());
+    for (size_t i = 0; i < kin.rows.size(); ++i) {
+      if (given_up.contains(head) || (!(*kin.family)[i].mine && kin.merge.members[i].feature))
+        features.insert(kin.key_of(i));
+    }
+  }
+  return features;
 }
 
 }  // namespace
@@ -125,17 +146,26 @@ Task<Status> Lander::move_base(Draft& draft, Timestamp up_to, const Findings& fi
         context_.rule_book.of(context_.catalog.view(), key.collection);
     if (own.image && ruling && !ruling->network.empty()) dropped[key] = own.image->bytes;
   };
+  std::map<FeatureKey, Restored> restored;
+  if (!draft.record.referring.empty()) {
+    restored = CO_TRY(
+        co_await without_effects_of(returning(kindred, given_up), context_, draft, session_, leeway()));
+  }
   const auto carry = [&](const Finding& finding, const Lookup& mine, const Lookup& theirs) -> Result<bool> {
-    if (kindred.headed_by(finding) != nullptr) return true;
+    if (kindred.members().contains(key_of(finding))) return true;
+    const auto own = restored.extract(key_of(finding));
     if (given_up.contains(key_of(finding))) drop(key_of(finding), mine);
     TRY(carry_over(draft, *filler_of(finding.collection), key_of(finding), mine, theirs,
-                   given_up.contains(key_of(finding))));
+                   given_up.contains(key_of(finding)), own ? &own.mapped() : nullptr));
     // A write that changed nothing becomes their version, and so stays unlisted.
-    idle &= !mine.edit || bytes_of(mine.base) == bytes_of(mine.image);
+    idle &= !own && (!mine.edit || bytes_of(mine.base) == bytes_of(mine.image));
     return true;
   };
   const Findings needed = CO_TRY(co_await needing_work(draft, findings));
   CO_TRY(co_await compare(draft, up_to, needed, carry));
+  Findings unlisted;
+  for (const FeatureKey& key : std::views::keys(restored)) unlisted.push_back({key.collection, key.id});
+  CO_TRY(co_await compare(draft, up_to, unlisted, carry));
   Meter meter(context_.env);
   for (const auto& [head, kin] : kindred.by_head()) {
     co_await meter.pace();

@@ -206,7 +206,16 @@ class Merger {
     spend(2us + per_kilobyte(30us, Feature(own).properties().size() + Feature(changed).properties().size()));
     const Bytes base = with_properties(Feature(own), Feature(base_of(under)).properties());
     const Bytes laid = with_properties(Feature(own), Feature(changed).properties());
-    Merged fields = result_.keeps_my_shapes ? merge_changes(base, own, laid) : merge_changes(base, laid, own);
+    FieldSet yielding;
+    for (const std::string& name : family_[piece].defaults) {
+      spend(2us);
+      if (result_.keeps_my_shapes && same_field(Feature(own), Feature(*family_[piece].mine), name) &&
+          !same_field(Feature(base), Feature(laid), name))
+        yielding.properties.insert(name);
+    }
+    Merged fields = result_.keeps_my_shapes
+                        ? merge_changes(base, lay_over(Feature(own), Feature(base), yielding), laid)
+                        : merge_changes(base, laid, own);
     std::ranges::move(fields.contested, std::back_inserter(merged.contested));
 
     // A value that was given to only a part of the piece cannot stand for all of it.

@@ -16,8 +16,9 @@ struct Relative {
   // Its shape in the base is not known, and I have kept that. `base` and `mine` have no geometry, and of the
   // fields only those that I have changed.
   bool is_unseen = false;
-  bool is_in_doubt = false;  // They may have cut pieces from it that are no longer remembered.
-  bool is_stale = false;     // I drew it before the base had their last changes to its sources.
+  bool is_in_doubt = false;        // They may have cut pieces from it that are no longer remembered.
+  bool is_stale = false;           // I drew it before the base had their last changes to its sources.
+  std::set<std::string> defaults;  // Fields of my piece that nobody has written.
 
   void become_unseen();  // If I have changed nothing of it.
 };

@@ -15,6 +15,7 @@
 #include "map/feature/patch.h"
 #include "shard/protocol/generated.h"
 #include "shard/protocol/messages.h"
+#include "shard/protocol/provenance.h"
 
 namespace varde {
 
@@ -51,6 +52,7 @@ struct Edit {
   // If it changes a line or polygon: the time of the map on which that was begun. No rebase moves it.
   Timestamp since{};
   GeneratedFields generated;
+  Provenance provenance;
   static constexpr std::tuple kAdded{Added{2, &Edit::older}, Added{3, &Edit::forgotten},
                                      Added{4, &Edit::writers}, Added{6, &Edit::since}};
 };

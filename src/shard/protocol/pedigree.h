@@ -37,6 +37,7 @@ struct Ties {
   std::vector<Step> steps;
   Timestamp forgotten{};       // It had too many steps, and has dropped those up to this time.
   bool is_of_a_place = false;  // Not of a feature. See coordinator/rules/junctions.h.
+  std::vector<std::pair<uint64_t, uint64_t>> ends;  // Of a deleted line, likewise. The bits of doubles.
   bool operator==(const Ties&) const = default;
 
   [[nodiscard]] bool is_needed() const {

@@ -1,0 +1,121 @@
+#include "coordinator/workspace/lapses.h"
+
+#include "base/rules.h"
+#include "coordinator/workspace/merging.h"
+#include "map/feature/json.h"
+
+namespace varde {
+namespace {
+
+using Effect = Provenance::Effect;
+
+struct Referrer {
+  std::optional<Bytes> base;
+  Restored now;
+  bool is_restored = false;
+};
+
+// The later effects on that field rested on the first one that lapses.
+void undo(Referrer& referrer, const FeatureKey& cause) {
+  auto& [image, provenance] = referrer.now;
+  std::map<std::string, Effect> lapsed;
+  std::vector<Effect> kept;
+  for (Effect& effect : provenance.effects) {
+    if (lapsed.contains(effect.field)) continue;
+    if (FeatureKey{effect.collection, effect.cause} == cause) {
+      lapsed.emplace(effect.field, effect);
+    } else {
+      kept.push_back(std::move(effect));
+    }
+  }
+  provenance.effects = std::move(kept);
+  std::optional<Bytes> feature = image ? image : provenance.erased ? provenance.erased : referrer.base;
+  if (lapsed.empty() || !feature) return;
+  for (const auto& [field, effect] : lapsed) {
+    charge(1us + per_kilobyte(2us, feature->size()));
+    json::ObjectWriter value;
+    if (effect.was) value.add({json::quote(field), *effect.was});
+    const std::optional<Bytes> earlier =
+        effect.was ? with_properties(Feature(*feature), value.finish()) : referrer.base;
+    if (earlier) feature = lay_over(Feature(*feature), Feature(*earlier), {.properties = {field}});
+  }
+  provenance.erased.reset();
+  (std::ranges::any_of(provenance.effects, &Effect::erases) ? provenance.erased : image) = std::move(feature);
+  referrer.is_restored = true;
+}
+
+// The edits that have effects.
+Task<Result<std::map<FeatureKey, Referrer>>> referrers_in(const Context& context, const Draft& draft,
+                                                          const Session& session, Leeway leeway) {
+  constexpr size_t kBytesPerReferrer = 512;
+  std::map<FeatureKey, Referrer> referrers;
+  Reader reader(context, leeway);
+  size_t bytes = 0;
+  const auto take = [&](std::span<const EditMark> marks) -> Task<Status> {
+    std::vector<FeatureKey> keys;
+    for (const EditMark& mark : marks) {
+      if (draft.record.referring.contains(mark.collection))
+        keys.push_back({mark.collection, mark.position.id});
+    }
+    const auto look = [&](size_t first, size_t count) -> Task<Result<bool>> {
+      const Reader::Lookups lookups =
+          CO_TRY(co_await reader.look_up(std::span(keys).subspan(first, count), draft.view()));
+      Meter meter(context.env);
+      for (const Lookup& found : lookups.found) {
+        if (meter.spent()) co_await meter.refill();
+        const FeatureKey key = keys[first++];
+        Provenance provenance = provenance_of(found);
+        if (provenance.effects.empty()) continue;
+        CO_TRY(found.check_known());
+        for (const auto* row : {&found.base, &found.image, &found.edit})
+          bytes += kBytesPerReferrer + (*row ? (*row)->bytes.size() : 0);
+        referrers[key] = {bytes_of(found.base), {bytes_of(found.image), std::move(provenance)}};
+      }
+      CO_TRY(co_await session.hold(Session::Need::kept, bytes, reader.deadline()));
+      co_return true;
+    };
+    co_return co_await reader.in_batches(keys.size(), look);
+  };
+  CO_TRY(co_await draft.for_each_edit(context, leeway.deadline(), take, /*with_void=*/true));
+  co_return referrers;
+}
+
+}  // namespace
+
+Task<Result<std::map<FeatureKey, Restored>>> without_effects_of(std::set<FeatureKey> lapsed,
+                                                                const Context& context, const Draft& draft,
+                                                                const Session& session, Leeway leeway) {
+  std::map<FeatureKey, Restored> restored;
+  if (lapsed.empty() || draft.record.referring.empty() || !enforced("consequences-lapse")) co_return restored;
+  auto referrers = CO_TRY(co_await referrers_in(context, draft, session, leeway));
+  Meter meter(context.env);
+  std::map<FeatureKey, std::set<FeatureKey>> affected;  // By cause.
+  for (const auto& [key, referrer] : referrers) {
+    if (meter.spent()) co_await meter.refill();
+    charge(Duration(300ns) * referrer.now.provenance.effects.size());
+    for (const Effect& effect : referrer.now.provenance.effects)
+      affected[{effect.collection, effect.cause}].insert(key);
+  }
+  while (!lapsed.empty()) {
+    const FeatureKey cause = lapsed.extract(lapsed.begin()).value();
+    if (meter.spent()) co_await meter.refill();
+    charge(100ns);
+    const auto found = affected.extract(cause);
+    if (!found) continue;
+    for (const FeatureKey& key : found.mapped()) {
+      if (meter.spent()) co_await meter.refill();
+      Referrer& referrer = referrers.at(key);
+      const bool was_erased = !referrer.now.image;
+      undo(referrer, cause);
+      if (was_erased && referrer.now.image) lapsed.insert(key);
+    }
+  }
+  for (auto& [key, referrer] : referrers) {
+    if (meter.spent()) co_await meter.refill();
+    charge(100ns);
+    if (referrer.is_restored) restored.emplace_hint(restored.end(), key, std::move(referrer.now));
+  }
+  co_return restored;
+}
+
+}  // namespace varde
