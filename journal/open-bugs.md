@@ -37,6 +37,8 @@ The README lists every open bug that users can meet. This page has what is known
 - By reading: `Shard::tick` reads a data file's directory on the loop, so the whole thread stalls if all reads hang.
 - By reading: a check that ends just before 18 s of a planned stop may leave its commit no time.
 - By reading: once an owner has removed every editor, and no change names one, the map page takes all pieces of a split line for the owner's.
+- `DatesUnderFaults` with seed 35, alone among 120, gets an error where it turns a date into a timestamp. The cause was not sought.
+- `varde-sim --seed 700853` once failed on a restore's progress. It passes at `d93f236f`.
 
 ## Checks that are weaker than they should be
 

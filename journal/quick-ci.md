@@ -86,3 +86,36 @@ and clang-tidy also reads each such header by itself. Four faults planted in one
 | 0.5.0 at `-O1`, or with little inlining too | 9% and 23% less, for slower nodes in tests with deadlines |
 | The simulator's tests at `-O1` with little inlining and no line tables | A third less, or about 15 s of a run. But the linker would prefer their copies of inline functions to the optimised ones |
 | Installing the linters while the first files compile | Not run. apt may replace the C library's headers under a precompiled header |
+
+## A second cold run
+
+It took 1,927 s again: 1,036 for part 1, in which every core was busy, and then 875 for the simulator on its 8 cores, beside 620 for the Python tests on 24.
+The CPU-seconds below are from a machine that is about twice as fast as that one, at a load of 40 to 300.
+
+| Step | CPU-s | Change |
+| --- | --: | --- |
+| This program and its tests | 3,640 | None |
+| The sanitized build | ≈4,300, by eight files | None |
+| 0.5.0 | ≈2,300, a guess | `-O1` with little inlining, which saved 23% in an earlier sample |
+| clang-tidy | ≈3,800, by 18 files | 1,680 in a whole run with bundles. A third of that went to reading nine bundles' files again, and now only those are that a complaint names |
+| The mutations' play | ≈1,500, by its time on five jobs | Moved to part 2 |
+| Seeds | ≈2,200, at 0.85 each | In 130 parts in place of four |
+| `sim_test` | 410 | In 24 parts in place of 12, and with jemalloc |
+| The Python tests | Over 2,550, without the nodes that detach | 20 workers on all cores, in place of 16 on 24 |
+
+**clang-tidy.** With one cheap check a file takes 1.6 s, and with all 6. Leaving out the two that the profile blames saves under a tenth. Probably the first check that asks for a node's parent makes it load and map
+the whole precompiled header. A bundle pays that once: 21 files took 14 s. Two checks report only in the main file, so a file that has something for them is always a bundle's main file. Eight faults planted in one bundle were all found.
+Names that clash cost only time, so this has none of a unity build's trouble.
+
+**Idle time.** The Python tests mostly wait, and had three quarters of the cores to themselves. The simulator and the mutations now run on all cores at `SCHED_IDLE`. That had been left for fear of the balancer's view of idle time.
+But the whole Python suite, with eight workers on 16 cores at a load of up to 300, failed one test of 4,281, for a fault in its set-up. A seed's limit is now in processor time.
+
+**Order.** `tests/durations.txt` lacked 44 files, among them the longest, `test_races.py`, which therefore started late. The sanitized build goes first, so that its slowest test runs beside the other builds.
+
+By these figures part 1 should take 800 to 850 s and part 2 550 to 650. That is arithmetic: the cut in CPU is about a fifth of part 1, and the rest is idle time.
+
+| Tried and left | Result |
+| --- | --- |
+| Making seeds cheaper | The profile is flat: `memmove` leads with 3.4%, and no function of ours has 2%. The 6,370 s that CTest showed were time on crowded cores, times each test's processors |
+| Unity builds, on eight files | 19% less when sanitized, and 26% otherwise. A clash of names would break the build, or choose another overload |
+| The sanitized build without line tables, or with the fast register allocator | 8% and 11% of one file, for poorer reports or slower tests |
