@@ -192,7 +192,7 @@ An independent tester (a model), who wrote none of them, read the changes that a
 | --- | --- |
 | *Keep theirs* and a co-editor's line | **Looser without cause, and restored.** It had come to ask only whether one line is among those left, so a stray piece would have passed. It compares the whole list again, for both names |
 | `floor-above-commits` | **Looser without cause, and restored.** The rule had no test left. `Transcript.ANewLeaderWhoseClockIsBehindStartsAboveTheNewestCommit` tests it directly |
-| The second's wait in `Dates.AreTrueRightAfterABurstOfLeaps` | **Looser without cause.** It hid a bug |
+| The second's wait in `Dates.AreTrueRightAfterABurstOfLeaps` | **Looser without cause, and restored.** It hid [a bug](bugs/stale-reading-made-a-majority.md). The fix makes two tests of `ClockOfFive` hear a clock once more, which no other tester has checked |
 | Two more turns for a slowed node | Looser, with cause: a node cannot answer without a turn, and only slowed ones get them |
 | Progress under a half fault: a try has 10 s in place of 2, and a 429 is tried again for 2 s | Looser, and was not listed. 10 s is what any request is promised. But a late success counts, so a node could take 22 s to adapt where the check names 12 |
 | A part that is 14 higher, in place of 5 | Looser, with cause: it follows the documented rule. No test of the page lies near that rule's limit |

@@ -53,9 +53,22 @@ ClusterClock::Offset ClusterClock::offset_of(Timestamp clock, Duration lead) con
   return {offset_of(clock - lead), offset_of(std::max(clock, last_) - lead), read_at_};
 }
 
+// The clocks that had strayed the same way may have been put right since they were read. They must be heard
+// again, or a majority could be made of clocks that were never wrong together.
+void ClusterClock::mind_step(Offset from, Offset to) {
+  const bool rose = to.least > from.most + kAgreement, fell = to.most < from.least - kAgreement;
+  if (!agreed_ || !(rose || fell)) return;
+  std::erase_if(others_, [&](const auto& other) {
+    return rose ? other.second.least > *agreed_ + kAgreement : other.second.most < *agreed_ - kAgreement;
+  });
+}
+
 void ClusterClock::hear(NodeId node, const ClockReading& reading) {
-  if (node != self_ && (now() <= reading.clock + kLongLeap || !was_set_))
-    others_[node] = offset_of(reading.clock, reading.own_lead);
+  if (node != self_ && (now() <= reading.clock + kLongLeap || !was_set_)) {
+    const Offset offset = offset_of(reading.clock, reading.own_lead);
+    if (const auto known = others_.find(node); known != others_.end()) mind_step(known->second, offset);
+    others_[node] = offset;
+  }
   if (!agreed_) review();
   if (!agreed_) hear_majority(reading);
 }
@@ -137,6 +150,8 @@ void ClusterClock::jump_to(Timestamp to) {
 }
 
 void ClusterClock::review() {
+  const Duration own = offset_of(env_.wall_clock());
+  mind_step(std::exchange(own_, {own, own}), {own, own});
   review_at_ = read_at_ + kReviewPeriod;
   if (read_at_ > std::exchange(reviewed_at_, read_at_) + kLongLeap) woke_at_ = read_at_;
   std::erase_if(others_, [&](const auto& other) { return other.second.heard + kOldestReading < read_at_; });

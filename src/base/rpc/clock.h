@@ -113,6 +113,7 @@ class ClusterClock {
     Instant began, ended;
   };
 
+  void mind_step(Offset from, Offset to);  // Between two readings of one wall clock.
   void follow(Timestamp seen);
   void note_step(Timestamp to);
   void count_debt();
@@ -131,6 +132,7 @@ class ClusterClock {
   Duration debt_{};
   Terms terms_;
   std::map<NodeId, Offset> others_;
+  Offset own_;                           // At the last review.
   std::optional<Duration> agreed_;       // The majority's offset.
   bool was_set_ = false;                 // It has had one in this life.
   std::optional<Instant> set_alone_at_;  // Then the nodes that it has heard will have to do.

@@ -565,13 +565,12 @@ TEST(Dates, AreTrueRightAfterABurstOfLeaps) {
       EXPECT_THAT(stage.ask(id, check::get(target)).body,
                   testing::HasSubstr(
                       fmt::format(R"("time":"{:%FT%H}:)", fmt::gmtime(static_cast<time_t>(now / 1s)))));
-      if (!drags) stage.world.run_for(1s);  // The others must hear that it is right, as the next test shows.
     }
   }
 }
 
 // The last reading of the first clock and the second clock itself look like a majority.
-TEST(OpenDates, AreTrueWhereOneClockGoesWrongJustAsAnotherIsPutRight) {
+TEST(Dates, AreTrueWhereOneClockGoesWrongJustAsAnotherIsPutRight) {
   Stage stage({.nodes = 3});
   set_wall_clock(stage.cluster.node(1), 1h);
   stage.world.run_for(2s);
@@ -584,7 +583,7 @@ TEST(OpenDates, AreTrueWhereOneClockGoesWrongJustAsAnotherIsPutRight) {
   const Answered history = stage.ask(2, check::get(roads + "/items/" + house + "/history"));
   ASSERT_EQ(history.status, 200) << history.body;
   const std::string hour = fmt::format(R"("time":"{:%FT%H}:)", fmt::gmtime(static_cast<time_t>(now / 1s)));
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(history.body, testing::HasSubstr(hour)), R"(\"time\":)");
+  EXPECT_THAT(history.body, testing::HasSubstr(hour));
 }
 
 TEST(Dates, AreTrueAfterALeapOnOneSideOfAPartition) {

@@ -38,7 +38,19 @@ TEST_F(ClockOfFive, GoesOnlyAsFarAsAMajority) {
   hear({4h, 0s, 0s, 0s});
   EXPECT_EQ(ms_ahead(), 0);
   hear({4h, 3s});
+  EXPECT_EQ(ms_ahead(), 0);  // Node 2 may have been put right before node 3 went wrong.
+  hear({4h});
   EXPECT_EQ(ms_ahead(), 3000);
+}
+
+TEST_F(ClockOfFive, MakesNoMajorityOfClocksThatWereNeverWrongTogether) {
+  for (const Duration error : {1h, -1h}) {
+    hear({0s, 0s, 0s, 0s});
+    hear({0s, 0s, error, error});
+    hear({error});  // Those two have been put right, but are not heard yet.
+    EXPECT_EQ(ms_ahead(), 0);
+    EXPECT_LT(clock_.lead().value(), 1ms);
+  }
 }
 
 TEST_F(ClockOfFive, KeepsItsLeadAndNeverFalls) {
@@ -46,7 +58,7 @@ TEST_F(ClockOfFive, KeepsItsLeadAndNeverFalls) {
   hear({0s, 0s, -1h, -1h});
   EXPECT_EQ(ms_ahead(), 215'000);
   const Timestamp before = clock_.now();
-  hear({-1h});
+  hear({-1h, 0s, -1h, -1h});
   EXPECT_GT(clock_.now(), before);
   EXPECT_GT(clock_.lead(), 1h);
 }
