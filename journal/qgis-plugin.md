@@ -139,6 +139,35 @@ The save's changes (boxes found together and during the search, quicker outlines
 The first wide view waits for the pyramid, which reads every feature: about 8 s on three crowded cores. Drawing the asked tile first would not help a new layer, whose first view is all of it.
 Keeping a pyramid for every large collection would cost maps without tiles 9% (`tiles.md`). So that wait stays, and the plugin says what it waits for.
 
+## On cores of its own
+
+With eight free cores, most of those misses were gone. What was left, with each change by itself:
+
+| Found | Change | Before | After |
+| --- | --- | --: | --: |
+| One save in five met a full collection of Python's garbage, of 0.09 to 0.15 s. Slowest of 14 | The collector rests during a save and while a page is decoded. The objects of a pause count as one young collection, so full ones also get rarer | 0.26 s | 0.13 s |
+| The same change, in a first view of 22,000 features | | 1.30-1.39 | 1.17-1.25 |
+| Two layers drew again in 0.72 s together, and in 0.49 one after the other. So it was Python's lock after all | They take turns, 500 features at a time | 1.17-1.25 | 0.94-1.10 |
+| The first wide view waited 3.8 s for the pyramid | See [tiles.md](tiles.md#the-first-pyramid) | | 1.89-2.02 |
+| It was asked for only once the layer had been furnished | As the layer is added | 1.89-2.02 | 1.44-1.66 |
+
+A view of 22,000 features is now 0.2 s of decoding, 0.25 of making rows and shapes, and 0.5 of handing over and painting. A layer in memory paints them in 0.15 s, which is the limit.
+What stands in the way is a call into Python and three back for each feature. Writing each answer to a GeoPackage for QGIS's own provider would avoid them for plain symbols, and was not tried.
+
+## What only the real window showed
+
+The tests call the plugin's parts. A walk with a mouse, on the Finnish sheet and the large map, found what they could not:
+
+- QGIS ignores a plugin's search prefix of under three letters, so the documented `vd` found nothing. A hit was also selected in whichever layer of its collection came last.
+- The attribute table handles events each second, behind its own dialog. That ended ours, which came back half a second later, and each lost the clicks meant for the other. A wait now uses a dialog that is already there.
+- A red "Nothing has landed" stayed up after the landing.
+
+## Joints
+
+A save's receipts are read as it is sent, so the rule took the user to have seen everything. The plugin's own check of neighbours covered that only for unfiltered layers in the project.
+A save now says when its place was first drawn. The start of the editing would have been simpler, but refuses a deletion beside a road that is newer than that and has been on the screen all along.
+After a refused landing, a colleague's feature is read from the live map, since the workspace lacks it.
+
 ## The seeded test
 
 `tests/qgis_plugin/test_model.py` passed 30 seeds of 40 saves. Seeds 1 to 3 caught each of these when it was taken out: the ETags (3 of 3), remembering an unanswered save (3), passing a colleague's value to pieces (3), and keeping the first version seen (2).

@@ -133,6 +133,25 @@ On a machine without compilers, the mix kept its latency gates in all twelve run
 A profile at 9,000 a second on 3 million features gave overviews about 5% and the index 1.5%. A third of the former is joining sketches.
 One pair of 114 s at that rate on 8 million, on the busy machine, gave 6,051 operations a CPU-second without and 6,493 with, and a lag of 53 s.
 
+## The first pyramid
+
+A new layer in QGIS shows all of the map, and so waits for the whole pyramid. With 3 million features on three one-thread nodes and eight free cores, that took 8.7 CPU-seconds, of which 7.4 were on the three loops.
+Half of all rows were read only to learn that a tile is too heavy: 686 such tiles of 4,400 rows each. Each row has three runs after a restart, in turn, unless it gives one figure.
+
+| Step | Seconds |
+| --- | --: |
+| Before | 3.7-3.9 |
+| Painting on other threads, four quarters at a time. One node led most of the shards in this run | 4.2 |
+| And reading from the node's own replica | 2.0-2.5 |
+| And a compact search in no order to tell a heavy tile | 1.5-2.0 |
+
+- A count would be exact, but takes 130 ns a row and cannot stop early. At each of 14 levels that is more than the reads that it saves.
+- Compact rows have no boxes, and dividing a heap of features that are larger than the tile would never end. So a sample of 64 plain rows must be mostly small.
+- Drawing pyramids unasked, or as a browser lists a connection, would hide the wait and charge maps that nobody draws.
+
+The price is paid during those seconds. Beside 6,000 operations a second, in three pairs, drawing took 3.8-4.7 s before and 1.8-2.3 after. Its worst second had a search p99 of 5-6 ms before and 6-13 after,
+and a fix p99 of about 13 and 17-20. Single later seconds reached 35-72 ms with either build.
+
 ## What is not solved
 
 - A detailed tile costs a quarter of `ST_AsMVT` at zoom 16, and half or more at zoom 18. The aim was a fifth. At zoom 18 drawing was a fifth of the profile even before these changes, and the rest is the request, its search and the hop to the leader.

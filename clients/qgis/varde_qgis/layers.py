@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import math
 from dataclasses import replace
+from functools import partial
 
 from qgis.core import (
     QgsDataProvider,
@@ -26,6 +27,7 @@ from .address import PROVIDER, Address
 from .provider import Provider
 from .site import Site, site_of
 from .view import MOST_ROWS
+from .waiting import start
 
 FARTHEST_FEATURES = 10_000  # The scale beyond which a large layer gives way to its tiles.
 _IS_FURNISHED, _TILES_OF, _LATITUDE = "varde/furnished", "varde/tilesOf", "varde/latitude"
@@ -56,10 +58,13 @@ def add_layer(project: QgsProject, address: Address, name: str) -> QgsVectorLaye
 
 
 def limit_scale(provider: Provider) -> None:
+    """The server also begins on a new layer's tiles, while the layer is being furnished."""
     layer = provider.layer
     if is_large(provider) and not layer.customProperty(_IS_FURNISHED):
         layer.setScaleBasedVisibility(True)
         layer.setMinimumScale(FARTHEST_FEATURES)
+        if layer.isSpatial():
+            start(partial(provider.view.site.link.await_tiles, provider.address.collection))
 
 
 def furnish(project: QgsProject, provider: Provider) -> None:
