@@ -11,7 +11,7 @@ constexpr Duration kHalfForgotten = 500ms;
 constexpr Duration kHiccup = 10ms, kLasting = 40ms;
 // A loop whose replies take twice this on average has a slowest hundredth of about 10 ms.
 constexpr Duration kHarmlessDelay = 1ms;
-constexpr Duration kLeastHedge = 35ms;
+constexpr Duration kLeastHedge = 35ms, kLeastHedgeWhenSwamped = 750ms;
 constexpr double kClearlySlower = 1.5;
 
 constexpr Duration kLoadLifetime = 3s;
@@ -23,6 +23,10 @@ constexpr double kLargestShare = 0.9;  // The rest bring news of the leader.
 // one more for each few points beyond.
 constexpr int kPressedLoad = 70;
 constexpr double kPointsForAHelper = 2;
+// Beside a swamped leader, copies take most of a popular shard's searches however busy they are, and though
+// they wait for its grants.
+constexpr double kLeastRoom = 1.2;
+constexpr int kTimesAsSlow = 8;
 
 }  // namespace
 
@@ -67,18 +71,20 @@ Duration ReaderChoice::prompt() const { return std::max(2 * quickest_, kHarmless
 bool ReaderChoice::has_room(StatedLoad load) { return load <= kHarmlessLoad; }
 
 size_t ReaderChoice::choose(std::span<const Replica> replicas, bool popular, Random& random) const {
-  const size_t chosen = choose_by_load(replicas, random);
+  const size_t chosen = choose_by_load(replicas, popular, random);
   return chosen == 0 && popular ? choose_by_delay(replicas, random) : chosen;
 }
 
-size_t ReaderChoice::choose_by_load(std::span<const Replica> replicas, Random& random) const {
+size_t ReaderChoice::choose_by_load(std::span<const Replica> replicas, bool popular, Random& random) const {
   const Replica& leader = replicas.front();
   if (has_room(leader.load)) return 0;
   const int most_excess = leader.load - kHarmlessLoad;
+  const bool swamped = popular && leader.load >= kSwampedLoad;
+  const Duration late = kHiccup + (swamped ? kTimesAsSlow : 1) * std::max(leader.delay, prompt());
+  const double least = swamped ? kLeastRoom / std::max(static_cast<double>(replicas.size() - 1), 2.0) : 0;
   const auto room_of = [&](const Replica& other) {  // Up to one.
     const int excess = leader.load - std::max(other.load + kClearlyBusier, kHarmlessLoad);
-    const bool is_late = other.delay > kHiccup + std::max(leader.delay, prompt());
-    return excess <= 0 || is_late ? 0.0 : static_cast<double>(excess) / most_excess;
+    return other.delay > late ? 0.0 : std::max(static_cast<double>(excess) / most_excess, least);
   };
   const double wanted = 2 + std::max(leader.load - kPressedLoad, 0) / kPointsForAHelper;
   double room = 0;
@@ -114,8 +120,8 @@ size_t ReaderChoice::choose_by_delay(std::span<const Replica> replicas, Random& 
   return chosen;
 }
 
-Duration ReaderChoice::hedge_after(Duration delay) const {
-  return kLeastHedge + 4 * std::max(delay, quickest_);
+Duration ReaderChoice::hedge_after(Duration delay, StatedLoad load) const {
+  return (load < kSwampedLoad ? kLeastHedge : kLeastHedgeWhenSwamped) + 4 * std::max(delay, quickest_);
 }
 
 }  // namespace varde

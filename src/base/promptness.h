@@ -17,6 +17,9 @@ namespace varde {
 // In percent of a processor. A host states none below kRoomyLoad.
 using StatedLoad = uint8_t;
 inline constexpr StatedLoad kRoomyLoad = 50;
+// Commits and grants need what is left of such a leader, and all its copies depend on those. So nobody turns
+// to it for being slow at a copy (journal/villages.md).
+inline constexpr StatedLoad kSwampedLoad = 88;
 constexpr StatedLoad to_state(double load) {
   const auto percent = static_cast<StatedLoad>(std::clamp(100 * load, 0.0, 100.0));
   return percent < kRoomyLoad ? 0 : percent;
@@ -59,12 +62,13 @@ class ReaderChoice {
   // move only a popular shard's searches: where all are slow they would move every shard's, and the grants
   // for those would make all slower.
   size_t choose(std::span<const Replica> replicas, bool popular, Random& random) const;
-  // How long to wait before also asking a replica with this delay. When all are slow, nobody hedges soon.
-  [[nodiscard]] Duration hedge_after(Duration delay) const;
+  // How long to wait before also asking a replica with this delay, whose answer depends on a host with
+  // this load. When all are slow, nobody hedges soon.
+  [[nodiscard]] Duration hedge_after(Duration delay, StatedLoad load = 0) const;
 
  private:
   [[nodiscard]] Duration prompt() const;
-  size_t choose_by_load(std::span<const Replica> replicas, Random& random) const;
+  size_t choose_by_load(std::span<const Replica> replicas, bool popular, Random& random) const;
   size_t choose_by_delay(std::span<const Replica> replicas, Random& random) const;
 
   Duration quickest_{};

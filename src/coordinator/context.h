@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/env/promises.h"
+#include "coordinator/commit/area_turns.h"
 #include "coordinator/database.h"
 #include "coordinator/rules/rule_book.h"
 #include "coordinator/search/host_clocks.h"
@@ -29,6 +30,7 @@ struct Context {
   mutable Recent<std::vector<Finding>> listings;  // Their clashes.
   mutable Recent<ChangeRun> feeds;
   mutable SharedRound fresh_everywhere{env}, settled_everywhere{env};
+  mutable AreaTurns area_turns{env};
   std::optional<Instant> stops_work_at;  // Once its host is stopping.
 
   [[nodiscard]] Instant deadline() const { return env.now() + kRequestTime; }

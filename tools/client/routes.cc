@@ -301,8 +301,9 @@ std::optional<Routes::Hedge> Routes::hedge_for(const Trip& first, Instant now) c
   std::ranges::for_each(range.followers, consider);
   if (first.to_follower) consider(range.leader);
   if (!best) return std::nullopt;
-  return Hedge{{first.near, *best, first.answerer, /*to_follower=*/*best != range.leader},
-               choice_.hedge_after(least)};
+  return Hedge{
+      {first.near, *best, first.answerer, /*to_follower=*/*best != range.leader},
+      choice_.hedge_after(least, std::max(known_of(*best, now).load, known_of(range.leader, now).load))};
 }
 
 Routes::Peer& Routes::choose(std::optional<Key> near, Instant now) {

@@ -76,6 +76,17 @@ TEST(ReaderChoice, AnIdleFollowerThatIsFarOrSilentGetsNothing) {
   EXPECT_EQ(spread(200us, {1ms, 30ms, 1s}, {100, 0, 0})[0], 10'000);
 }
 
+TEST(ReaderChoice, ASwampedLeaderOfAPopularShardGetsLessThanItsSwampedCopies) {
+  const std::vector<int> counts = spread(200us, {20ms, 80ms, 80ms}, {100, 100, 97});
+  EXPECT_LT(counts[0], 1500);
+  EXPECT_NEAR(counts[1], counts[2], 400);
+  EXPECT_EQ(spread(200us, {20ms, 80ms, 1s}, {100, 100, 0})[2], 0);
+}
+
+TEST(ReaderChoice, NobodyHedgesSoonWithASwampedHost) {
+  EXPECT_GT(ReaderChoice().hedge_after(1ms, 100), 10 * ReaderChoice().hedge_after(1ms, 80));
+}
+
 TEST(Promptness, AStatedLoadIsForgotten) {
   Promptness host;
   host.note_load(90, kNow);

@@ -72,6 +72,10 @@ Task<Result<bool>> keep_asking(const Context& context, std::vector<Request> requ
   co_return false;
 }
 
+void end_turn(const Context& context, const Session* session, bool conflicted) {
+  if (session != nullptr && session->seen != kNever) context.area_turns.end(session->seen, conflicted);
+}
+
 }  // namespace
 
 Task<Result<Timestamp>> Committer::commit(Planner planner, Instant deadline, bool crowded) {
@@ -127,6 +131,7 @@ Task<Result<Timestamp>> Committer::keep_trying(Planner planner, Standing standin
       if (is_too_long(context_.env, cost_to_free({parts.data(), parts.size()})))
         announcements_.spawn(free_in_slices(context_.env, std::move(parts)));
       leave(standing.places);
+      end_turn(context_, standing.session, /*conflicted=*/false);
       co_return outcome->window.earliest;
     } else {
       refusal = outcome->kind;
@@ -145,6 +150,7 @@ Task<Result<Timestamp>> Committer::keep_trying(Planner planner, Standing standin
     }
   }
   leave(standing.places);
+  end_turn(context_, standing.session, going.is(Errc::conflict));
   const Error& error = going.error();
   if (context_.router.outages() != outages &&
       (error.code == Errc::unavailable || error.code == Errc::outcome_unknown))

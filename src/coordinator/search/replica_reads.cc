@@ -147,7 +147,8 @@ Task<Result<SearchReply>> ReplicaReads::race(SearchRequest request, ReadFrom fro
   tries.spawn(try_at(hosts[first], race));
   Timer hedge(env_), last_resort(env_);
   if (!race.first.ready() && hosts[first] != self_ && second != first && ((quick && popular) || first > 0)) {
-    const Duration patience = choice_.hedge_after(std::min(known[first].delay, known[second].delay));
+    const Duration patience =
+        choice_.hedge_after(std::min(known[first].delay, known[second].delay), known[second].load);
     hedge.start(quick ? patience : kCostlyHedge, [&] { tries.spawn(try_at(hosts[second], race)); });
     // Another follower may have found out already that the leader is dead.
     if (const size_t third = first == 1 ? 2 : 1; quick && first > 0 && third < hosts.size())

@@ -381,12 +381,32 @@ Task<Result<Page>> first_page_in_workspace(const Context& context, Workspaces& w
   co_return Error{Errc::unavailable, "the search took too long"};
 }
 
+// A turn at a whole town would hold up every fix there.
+bool is_within_few_shards(const Context& context, const Query& query) {
+  constexpr size_t kFewShards = 4;
+  size_t shards = 0;
+  for_each_cell(context.router, Predicate::area_of(query), {},
+                [&](Key /*key*/, KeyRange /*cell*/) { return ++shards <= kFewShards; });
+  return shards <= kFewShards;
+}
+
+Task<Result<Page>> page_for_a_fix(const Context& context, Workspaces& workspaces, Session& session,
+                                  const Search& search) {
+  const auto turn = co_await context.area_turns.take(Predicate::area_of(search.query));
+  Result<Page> page = co_await find_page(context, workspaces, session, search, nullptr);
+  if (page) turn->seen = page->snapshot;
+  co_return std::move(page);
+}
+
 }  // namespace
 
 Task<Result<Page>> search_page(const Context& context, Workspaces& workspaces, Session& session,
                                const Search& search) {
   if (search.workspace != kLiveMap && search.cursor.empty())
     return first_page_in_workspace(context, workspaces, session, search);
+  if (search.from == ReadFrom::leader && context.area_turns.are_wanted() && search.query.bbox &&
+      search.cursor.empty() && !search.snapshot && is_within_few_shards(context, search.query))
+    return page_for_a_fix(context, workspaces, session, search);
   return find_page(context, workspaces, session, search, nullptr);
 }
 

@@ -1,6 +1,7 @@
 // Grants that a leader renews unasked.
 #pragma once
 
+#include "base/promptness.h"
 #include "shard/protocol/messages.h"
 
 namespace varde {
@@ -26,8 +27,10 @@ struct GrantExchange {
   std::vector<Grant> given;
   std::vector<GroupId> wanted;  // With each ping of the next seconds.
   std::vector<GroupId> needed;  // Every kGrantGap, for the next seconds.
+  StatedLoad load = 0;          // The sender's.
   static constexpr Format kBriskFormat = 6;
-  static constexpr std::tuple kAdded{Added{kBriskFormat, &GrantExchange::needed}};
+  static constexpr std::tuple kAdded{Added{kBriskFormat, &GrantExchange::needed},
+                                     Added{kBriskFormat, &GrantExchange::load}};
 };
 
 }  // namespace varde

@@ -15,6 +15,9 @@ constexpr Duration kLongRest = 1s;
 // second.
 constexpr Duration kSilence = 200ms, kGrantTime = 2s;
 constexpr Duration kCatchUpPatience = 100ms;
+// A swamped leader's grants come late, and leave out many unsettled parts. If it got the searches that they
+// do not cover, they would come later still. So those wait for the next, while grants keep coming.
+constexpr Duration kGapOfASwampedLeader = 600ms, kPatienceWithASwampedLeader = 1500ms;
 
 Error ask_the_leader() { return {Errc::moved}; }
 
@@ -67,23 +70,31 @@ Task<Result<SearchReply>> Follower::serve(const SearchRequest& request) {
   co_return reply;
 }
 
-// Waits at most for the first grant that is asked for after the search came.
+// Waits at most for the first grant that is asked for after the search came, unless the leader is swamped.
 Task<Result<Timestamp>> Follower::await_time(const SearchRequest& request, const GridBox& area) {
   const uint64_t own_ask = asks_ + 1;
   const bool fresh = request.time.mode == ReadTime::Mode::fresh && enforced("fresh-grant");
   clock_.observe(request.time.at);
+  const Timestamp oldest = oldest_answer();
+  const Instant give_up = env_.now() + kPatienceWithASwampedLeader;
   while (true) {
     CO_TRY(has(request.key));
     const bool answered = asked_.serial >= own_ask;
     const Timestamp floor = !fresh ? kNever : answered ? asked_.until : kForever;
     if (const std::optional<Timestamp> at =
-            held_ ? time_beneath(*held_, request, area, floor, oldest_answer()) : std::nullopt) {
+            held_ ? time_beneath(*held_, request, area, floor, oldest) : std::nullopt) {
       // A search of several shards has chosen a time that is covered, so few of those need no newer grant.
       const bool was_sent_here = request.time.mode != ReadTime::Mode::exact || answered ||
                                  router_.popularity().has(source_.id(), env_.now());
       if (was_sent_here && !fresh) expect_more_searches(request.key);
       ++stats_.searches;
       co_return *at;
+    }
+    if (const Instant until = std::min(give_up, leader_swamped_until_);
+        env_.now() < until && (answered || !fresh) && request.time.at <= clock_.now()) {
+      source_.need_grants(request.key);
+      co_await changed_.wait_until(until);
+      continue;
     }
     if (answered || leader_is_silent()) {
       ++stats_.passed_on;
@@ -143,6 +154,10 @@ void Follower::receive(Grant grant) {
   if (coming_ && asks_ != asked_.serial) return;
   coming_ = std::move(grant);
   caught_up();
+}
+
+void Follower::note_load_of_leader(StatedLoad load) {
+  leader_swamped_until_ = load < kSwampedLoad ? Instant() : env_.now() + kGapOfASwampedLeader;
 }
 
 void Follower::caught_up() {

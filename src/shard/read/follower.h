@@ -44,7 +44,8 @@ class Follower {
   [[nodiscard]] const std::optional<Grant>& held() const { return held_; }
   void count_guest();  // A search that a guest has answered beneath that.
   void receive(Grant grant);
-  void caught_up();  // With more of the log.
+  void note_load_of_leader(StatedLoad load);  // That came with a standing grant.
+  void caught_up();                           // With more of the log.
   void report_damage(const Damaged& damage);
 
  private:
@@ -79,6 +80,7 @@ class Follower {
   Popularity::Tally tally_;
   Instant searched_since_, searched_at_;  // Without a long rest.
   std::optional<Instant> unanswered_since_;
+  Instant leader_swamped_until_;
   Signal changed_{env_};
   std::optional<Scope> scope_{std::in_place};  // Empty once closed.
 };

@@ -103,6 +103,7 @@ void StandingGrants::beside_a_ping(HostId to) {
 void StandingGrants::add_grant(GroupId group, HostId to, GrantExchange& exchange) {
   const Shard* shard = find_(group);
   if (shard == nullptr || !shard->may_grant()) return;
+  exchange.load = to_state(router_.local_load());
   if (std::optional<Grant> grant = shard->leader()->grant_to(to)) exchange.given.push_back(*std::move(grant));
 }
 
@@ -112,7 +113,10 @@ void StandingGrants::receive(HostId from, GrantExchange exchange) {
     peers_[from].brisk.owed_until[group] = env_.now() + kBriskLifetime;
   if (!exchange.needed.empty()) schedule_round();
   for (Grant& grant : exchange.given) {
-    if (Shard* shard = find_(grant.group)) shard->follower()->receive(std::move(grant));
+    Shard* shard = find_(grant.group);
+    if (shard == nullptr) continue;
+    shard->follower()->note_load_of_leader(exchange.load);
+    shard->follower()->receive(std::move(grant));
   }
 }
 

@@ -92,6 +92,7 @@ std::optional<Grant> ReaderCopy::take(ReaderFeed feed) {
   // A deletion is acknowledged once every voter has heard of it, or will find it in its log.
   const bool is_informed = context_.fence.definitions().revision >= feed.revision;
   if (!is_informed || lineage_ != lineage_of(context_.catalog.view())) return std::nullopt;
+  if (feed.grant) follower_->note_load_of_leader(feed.load);
   if (feed.grant && !enforced("reader-grant")) feed.grant->until = feed.grant->until + 2 * kGrantGap;
   return std::move(feed.grant);
 }

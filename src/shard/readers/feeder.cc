@@ -65,7 +65,8 @@ ReaderFeed Feeder::next_feed(const Shard& shard, Subscription& subscription) {
   ReaderFeed feed{.group = shard.id(),
                   .lineage = lineage_of(context_.catalog.view()),
                   .revision = context_.fence.definitions().revision,
-                  .popular = context_.router.popularity().has(shard.id(), env_.now())};
+                  .popular = context_.router.popularity().has(shard.id(), env_.now()),
+                  .load = to_state(context_.router.local_load())};
   const std::optional<uint64_t> bytes = shard.group().applied_bytes_after(subscription.sent);
   if (!bytes || *bytes > kLongestReaderBacklog) {
     subscription.credit = 0;

@@ -2,6 +2,7 @@
 // travels in one message, and none is acknowledged.
 #pragma once
 
+#include "base/promptness.h"
 #include "catalog/cache/view.h"
 #include "replication/group.h"
 #include "shard/protocol/messages.h"
@@ -28,6 +29,7 @@ struct ReaderFeed {
   std::optional<Grant> grant;  // It calls for no more of the log than that.
   uint64_t revision = 0;       // Of the leader's fence.
   bool popular = false;
+  StatedLoad load = 0;  // The leader's.
 };
 
 struct ReaderFeeds {

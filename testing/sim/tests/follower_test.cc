@@ -82,6 +82,33 @@ TEST_F(Followers, ShareOneGrantAmongManySearches) {
   EXPECT_EQ(grant_messages_, 1);
 }
 
+// All three are saturated, so no leader moves.
+struct SwampedLeader : Followers {
+  SwampedLeader() : Followers({.nodes = 3}) {
+    stage_.for_each_env([](SimEnv& env) { env.looks_busy = true; });
+    for (int i = 0; i < 100; ++i, stage_.world.run_for(20ms)) search(follower_, token_, "here");
+  }
+};
+
+TEST_F(SwampedLeader, GetsNoSearchesFromAFollowerThoughItsGrantsComeLate) {
+  stage_.cluster.node(shard_.leader).for_each_env([](SimEnv& env) { env.send_delay = 450ms; });
+  searches_at_leader_ = 0;
+  for (size_t houses = 1; houses <= 3; ++houses) {
+    ASSERT_EQ(build(token_), 200);
+    EXPECT_EQ(search(follower_, token_, "here").houses, houses);
+    EXPECT_EQ(search(follower_, token_, "here").houses, houses);
+  }
+  EXPECT_EQ(searches_at_leader_, 0);
+}
+
+TEST_F(SwampedLeader, IsNotWaitedForOnceItHasDied) {
+  stage_.cluster.node(shard_.leader).crash(Crash::power);
+  stage_.world.run_for(300ms);
+  const Found found = search(follower_, token_, "here");
+  EXPECT_EQ(found.status, 200);
+  EXPECT_LT(found.took, 4s);  // A saturated host is given three.
+}
+
 // A search that begins at a leader names that shard, which may have split by the time that it is answered.
 struct FormerShard : Followers {
   explicit FormerShard(uint64_t seed) : Followers({.nodes = 5}, seed) {}
