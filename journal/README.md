@@ -78,6 +78,7 @@ One file for each key decision: the problem, the options with their figures, and
 - [Spreading a busy town over the whole cluster](spreading.md)
 - [The day on 120 machines](the-day-on-120.md)
 - [Standing readers](readers.md)
+- [A village as the busiest town](villages.md)
 - [Many hosts share a fault](heirs.md)
 - [Zones that are far apart](far-zones.md)
 - [Copies in the time that is spare](copies.md)
