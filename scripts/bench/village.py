@@ -44,7 +44,9 @@ def main() -> None:
 
     periods = [range(at, at + given.period) for at in range(start, start + seconds, given.period)]
     bad = [len(bad_seconds(report, period)) for report in (village, rest) for period in periods]
-    print(f"bad seconds of each change, in the village and then elsewhere: {bad} (at most {MOST_BAD_SECONDS})")
+    print(
+        f"bad seconds of each change, in the village and then elsewhere: {bad} (at most {MOST_BAD_SECONDS})"
+    )
     sys.exit(max(bad) > MOST_BAD_SECONDS)
 
 

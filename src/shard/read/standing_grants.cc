@@ -103,7 +103,7 @@ void StandingGrants::beside_a_ping(HostId to) {
 void StandingGrants::add_grant(GroupId group, HostId to, GrantExchange& exchange) {
   const Shard* shard = find_(group);
   if (shard == nullptr || !shard->may_grant()) return;
-  exchange.load = to_state(router_.local_load());
+  if (rpc_.cluster_format() >= GrantExchange::kBriskFormat) exchange.load = to_state(router_.local_load());
   if (std::optional<Grant> grant = shard->leader()->grant_to(to)) exchange.given.push_back(*std::move(grant));
 }
 
