@@ -4,8 +4,6 @@
 #include <numeric>
 #include <unordered_map>
 
-
-
 namespace varde::grain {
 namespace {
 
@@ -77,7 +75,6 @@ class Chart {
         each_(features / static_cast<double>(std::max<size_t>(sample.size(), 1))),
         finest_(static_cast<double>(finest(static_cast<uint64_t>(features), hosts)) / each_),
         breadth_(static_cast<double>(breadth(hosts))),
-        for_a_village_(keeps_teams_apart(hosts) ? finest_ / 2 : finest_),
         places_(breadth_ > 1 ? places_of(sample) : std::vector<Place>()) {}
 
   [[nodiscard]] bool has_more_of_a_place(std::span<const Key> piece, double shares) const {
@@ -85,7 +82,7 @@ class Chart {
     std::unordered_map<uint32_t, double> held;
     return std::ranges::any_of(
         std::span(places_).subspan(piece.data() - sample_.data(), piece.size()),
-        [&](Place place) { return ++held[place.id] > shares * keys_to_a_shard(place); });
+        [&](Place place) { return ++held[place.id] > shares * std::max(finest_, place.keys / breadth_); });
   }
 
   // Appends the cuts in order.
@@ -103,15 +100,8 @@ class Chart {
   }
 
  private:
-  // Only leaders take fixes, so a village needs half as many as a town, even if its searches then cross more.
-  [[nodiscard]] double keys_to_a_shard(Place place) const {
-    const double even = place.keys / breadth_;
-    return std::max(even, std::clamp(2 * even, for_a_village_, finest_));
-  }
-
   std::span<const Key> sample_;
   double each_, finest_, breadth_;  // Features to a key, keys to the finest shard, and shards to a place.
-  double for_a_village_;            // Keys to its finest shard.
   std::vector<Place> places_;
 };
 

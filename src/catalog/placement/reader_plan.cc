@@ -3,7 +3,6 @@
 #include <numeric>
 #include <unordered_map>
 
-
 #include "catalog/placement/borders.h"
 #include "catalog/placement/grain.h"
 
@@ -59,7 +58,7 @@ class Planner {
     if (!has_hosts_for_readers(cluster_.hosts.size())) return 0;
     const auto& [info, bytes, share] = cluster_.shards[index];
     if (!share) return info.readers.size();
-    const double copies = *share * 0.4 * static_cast<double>(cluster_.hosts.size());
+    const double copies = *share * kHostsOfAPlace * static_cast<double>(cluster_.hosts.size());
     const auto beyond_the_voters = [&](double all) {
       return static_cast<size_t>(std::max(all - static_cast<double>(info.replicas.size()), 0.0));
     };
