@@ -10,7 +10,7 @@ namespace varde::replica {
 namespace {
 
 constexpr uint64_t kChunkBytes = 256 << 10;
-constexpr uint64_t kChunksPerSync = 16;  // A long sync would hold up the log's.
+constexpr uint64_t kChunksPerSync = 4;  // A long sync would hold up the log's.
 constexpr size_t kMostIncoming = 4, kMostStandIns = 2;
 constexpr Duration kCallTimeout = 3s;
 constexpr Duration kPoll = 20ms;

@@ -26,6 +26,7 @@ class PosixFile final : public File, public ReadsDirectly {
   PosixFile(Fd fd, std::string path, uint64_t size)
       : fd_(std::move(fd)), path_(std::move(path)), size_(size) {
     ++open_files;
+    posix_fadvise(fd_.get(), 0, 0, POSIX_FADV_RANDOM);
   }
   ~PosixFile() override { --open_files; }
 
@@ -35,8 +36,7 @@ class PosixFile final : public File, public ReadsDirectly {
   [[nodiscard]] uint64_t size() const override { return size_; }
 
   Status read(uint64_t offset, char* into, size_t size) const override {
-    if (last_read_end_.exchange(offset + size, std::memory_order_relaxed) == offset)
-      advise(POSIX_FADV_NORMAL);
+    if (last_read_end_.exchange(offset + size, std::memory_order_relaxed) == offset) read_ahead(offset, size);
     for (size_t done = 0; done < size;) {
       const ssize_t got =
           TEMP_FAILURE_RETRY(pread(fd_.get(), into + done, size - done, off_t(offset + done)));
@@ -48,7 +48,6 @@ class PosixFile final : public File, public ReadsDirectly {
   }
 
   bool read_if_cached(uint64_t offset, char* into, size_t size) const override {
-    advise(POSIX_FADV_RANDOM);
     const iovec buffer{into, size};
     const ssize_t got = preadv2(fd_.get(), &buffer, 1, off_t(offset), RWF_NOWAIT);
     // Not every file system can tell.
@@ -109,9 +108,13 @@ class PosixFile final : public File, public ReadsDirectly {
   }
 
  private:
-  // The kernel's reading ahead serves merges, but would double what a search reads.
-  void advise(int advice) const {
-    if (advice_.exchange(advice, std::memory_order_relaxed) != advice) posix_fadvise(fd_.get(), 0, 0, advice);
+  // The kernel's own would double what a search reads. And for a merge or a copy it may ask for 8 MB at once,
+  // behind which searches and the log wait.
+  void read_ahead(uint64_t offset, size_t size) const {
+    constexpr uint64_t kStep = 256 << 10;
+    const uint64_t until = ((offset + size) / kStep + 2) * kStep;
+    if (asked_until_.exchange(until, std::memory_order_relaxed) != until)
+      posix_fadvise(fd_.get(), off_t(offset), off_t(until - offset), POSIX_FADV_WILLNEED);
   }
 
   void grow_to(uint64_t end) {
@@ -121,8 +124,7 @@ class PosixFile final : public File, public ReadsDirectly {
 
   Fd fd_;
   const uint64_t number_ = ++files_ever;
-  mutable std::atomic<int> advice_ = POSIX_FADV_NORMAL;
-  mutable std::atomic<uint64_t> last_read_end_ = 0;
+  mutable std::atomic<uint64_t> last_read_end_ = 0, asked_until_ = 0;
   std::string path_;
   std::atomic<uint64_t> size_;
   std::unique_ptr<DirectWriter> direct_;
