@@ -36,3 +36,21 @@ And stalls of about 130 ms also came before any copying, and on a single node, a
 
 The run of the old program on that machine was cut off, so there is no like comparison, and no figure for each change by itself. Stand-ins and the pace on a busy host have only been simulated,
 in `src/replication/tests/copies_test.cc`. They have not met one-core machines.
+
+## Shorter bursts on the disk
+
+The kernel read up to 8 MB ahead of a sender or a merge, and a receiver synced 4 MB at a time. A disk that serves in order makes searches and the log wait behind either. They are now 512 KB and 1 MB.
+
+Nodes of two threads under 850 operations a second, with direct reads, on quiet cores and a shared disk. Each row is one run, and a phase lasts only 4 to 6 s, so **this is weak evidence.** Cells have the median second's p99 in ms, of searches and of fixes.
+
+| | A node, GB | Calm | Rebuilding: MB/s | p99 | Filling: MB/s | p99 |
+| --- | --: | --- | --: | --- | --: | --- |
+| Long bursts | 1.3 | 8.7; 14.1 | 321 | 12.0; 16.1 | 49 | 332; 406 |
+| Again | 1.3 | 7.6; 8.3 | 206 | 14.0; 23.8 | 276 | 8.6; 9.0 |
+| Short bursts | 1.8 | 6.7; 8.3 | 281 | 7.6; 22.0 | 323 | 9.2; 22.3 |
+| ... and a pace that heeds the log's mean wait | 1.8 | 6.0; 5.3 | 371 | 6.7; 11.0 | 308 | 7.5; 8.9 |
+
+In the first row's filling, a node of another cluster stalled for the same 17 s, so the whole disk did. We do not know whether the filling caused that. In the second row's two worst seconds, other programs wrote about 1 GB a second.
+Deleting files is not the cause: removing 128 MB did not delay fio's reads.
+
+The last row is [a patch](copies-disk-wait.patch) that has not been merged or simulated. The pace goes by the quickest write to the log in each tick, so it does not see a disk that queues only part of the time. It deserves runs on larger nodes with a disk of their own.

@@ -23,7 +23,14 @@ These are the bounds that `src/store/tests/retry_runs_test.cc` holds a simulated
 - The shard has at most 20 files, and at most a quarter more records than its window.
 - After a restart and one look-up, fewer than 40 of 200 new keys read anything. Each of about ten filters passes one key in a hundred.
 
-**No node with 120 million records has been run.** Making them by real commits takes hours, and we have no tool that writes them directly.
+## A node with a week's records
+
+Real commits would take an hour or more to make them. So a throwaway build ([the patch](retry-records-planting.patch), against d93f236f) put eight days' worth into the shards of `cold.py lean`, a period to a checkpoint, and backdated the catalogue's marks.
+That took two minutes, and gave over 135 million records in 9 GB and 12,000 files. The map is cut at 75,000 features a shard, since a finer cut would have passed that machine's limit of 20,000 descriptors.
+
+A build with the first version of [direct reads](direct-reads.md) then ran with `--retry-windows 191h 190h ... 168h`. [sizing.md](../docs/operating/sizing.md#eight-times-the-memory) has the figures. An operation cost 375 µs of the loop, against 426 to 524 in earlier runs on half the map without such records.
+The 30 minutes missed the gates. Between minutes 15 and 16 requests took over 500 ms for 17 s, as did those of another cluster on other cores and in another control group, so that was the disk.
+We did not keep the log of the last three minutes or each second's figures, so we cannot show that the disk caused every stall, nor how many records went. The files had shrunk by only 250 MB after 27 minutes.
 
 ## Costs
 
