@@ -1,7 +1,7 @@
 # Any thread searches any replica
 
 [Cells](../docs/internals/storage.md#cells) and [guests](../src/shard/README.md#reads-by-guests-guestguestscc) are built, and are the default on nodes of several threads.
-**Threads are now even. No gain in rate has been shown,** since every figure here is from five cores of a machine at a load of 50 to 130 on 32. An operation cost 300 to 500 µs there, and about 120 on a quiet one.
+**Threads are even under load, and [on quiet cores](#on-quiet-cores) one node gained 4 to 22% in rate at no cost in CPU.** Every figure before that section is from five cores of a machine at a load of 50 to 130 on 32. An operation cost 300 to 500 µs there, and about 120 on a quiet one.
 
 ## The problem
 
@@ -68,9 +68,38 @@ These runs have a tenth of the searches for each cell that the day has, so they 
 
 The client first spread searches that had no token too. Guests must pass all of those on, and a closed loop of new sessions cost 5 to 18% more. It now keeps them to the owner.
 
+## On quiet cores
+
+No checked answer was wrong. The plain build, without long edits.
+
+**Cells for the owner alone stay off.** Three nodes of one thread and a million features, in three closed loops whose generators took turns every 0.1 s:
+
+| | µs an operation | Peak MB |
+| --- | --- | --: |
+| Without | 66, 79, 99 | 370 |
+| Without, another cluster | 64, 82, 93 | 368 |
+| With | 69, 81, 106 | 520 |
+
+A cell's rows take as many cache lines as a leaf's, and those lines are what a search waits for.
+
+**Guests stay as they are.** Only the client differs here. One that keeps to the owner still causes some cells, through searches that cross shards, so no column is free of their cost.
+"Once busy" spreads a shard's searches only as its thread goes from 50 to 60% busy, or is slow to answer.
+
+| | Owner only | Any thread | Once busy |
+| --- | --- | --- | --- |
+| One node of four threads, closed loop: thousands a second | 40.5, 43.9, 38.4 | 49.3, 45.6, 43.1 | 56.4, 48.8, 39.8 |
+| ... µs an operation | 77, 72, 88 | 74, 78, 83 | 63, 75, 91 |
+| ... at 6,000 a second, all three at once | 172, 169, 173 | 177, 167, 169 | 178, 163, 167 |
+| Three nodes of four, once, at 20,000 a second: µs; search p99 in ms; busiest thread | 203; 1.8; 2.3 | 194; 1.3; 1.8 | 206; 1.8; 1.9 |
+| ... at 60,000 | 164; 2,523; 1.3 | 177; 1,262; 1.1 | 186; 1,671; 1.1 |
+| ... closed loop: thousands a second; µs | 79.7; 136 | 79.0; 148 | 76.6; 149 |
+
+I had expected guests to cost more at light load, as they did on the crowded machine, and "once busy" to cure that. There was nothing to cure, so it was taken out again.
+Three nodes gain no rate from guests, since followers already spread their searches, and they paid 8% more CPU under heavy load. Those runs filled all 32 processors, and an operation cost half as much again as on three.
+
 ## What is left
 
-- The gated rate and the cost at saturation, on a quiet machine, with one thread and with four. If guests lose there, the client could spread only once a node has stated a load.
+- The gated rate of nodes with four threads.
 - Keeping the cells that lie wholly on one side of a split.
 - Searches without a token, which is what real clients send. A guest would ask the owner for a view newer than the search, and those wishes would batch.
 - Views of standing readers, and the cutter's fine cuts for threads, which may now be needless.

@@ -1,6 +1,6 @@
 # Beside PostGIS, by version
 
-[The manual](../docs/reference/performance.md) has the figures of 0.4.0.
+[The manual](../docs/reference/performance.md) has the figures of 0.6.0. 0.4.0 passed the gates at 23,800 a second in one trial, where PostGIS passed at 3,500, and did 6.4 times as much of the mix per CPU-second.
 
 ## Running the rows side by side lost the gated table, twice
 

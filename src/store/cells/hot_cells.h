@@ -20,9 +20,8 @@ class HotCells {
   storage::CellSearch search(const Store& store, CollectionId collection, const GridBox& area, Timestamp at,
                              Key end);
   SharedCells share();
-  // Whether it makes cells while none are being shared. Profiles of a warm map showed a gain of up to 6%, but
-  // timed runs showed none, and a loss at first (journal/any-thread-searches.md). Turn it on if runs near the
-  // gated rate on a quiet machine show one.
+  // Whether it makes cells while none are being shared. That gains nothing: the mix cost 3 to 7% more, in 40%
+  // more memory (journal/any-thread-searches.md). Tests turn it on to reach cells without a second thread.
   bool builds_for_the_owner_alone = false;
 
   // The store tells it of every change, except that clean-up need not reach it.

@@ -1,0 +1,62 @@
+# What stands between the mix and ten times PostGIS
+
+The gated rate is 6.5 times PostGIS's, so an operation would have to cost 35% less. **Nothing that was tried here gained anything, and none of it was kept.**
+All figures are from 32-vCPU AMD EPYC virtual machines. No checked answer was wrong.
+
+## Where the time goes
+
+The plain build, three nodes of one thread and 3 million features, at 20,000 a second with long edits. One profile of 20 s, at 122 µs an operation. The limit is 16 to 27 µs, by an independent study (by a model).
+
+| | % |
+| --- | --: |
+| Sending replies, which on loopback includes receiving them and waking the generator | 19 |
+| Finding and writing rows | 20 |
+| The log's thread | 5 |
+| Flushes and merges | 5 |
+| Applying commits | 5 |
+| Polling and sleeping | 3 |
+| Finding the neighbours of redrawn roads | 1.5 |
+| The rest, in which no step has over 3% | 41 |
+
+None of our functions has over 2.1%. In a saturated tuned build, the kernel has 45%. A dependent cache miss takes 324 ns here, and 232 on huge pages.
+Under overload the three loops were within ten points of each other in nearly every second, so balancing has little to give.
+
+## What was tried
+
+"Paired" clusters share cores, and their generators take turns every 0.1 s. Equal clusters then differ by up to 6% in a run, and by 1.5% over three.
+
+| µs an operation | Without | With | |
+| --- | --- | --- | --- |
+| The tuned build, against the plain one | 97, 84, 86 | 81, 72, 73 | Paired. This is the 15% that releases have already |
+| BOLT after it, by an instrumented profile | 81, 72, 73 | 80, 72, 79 | Paired. It took 19% off the taken branches |
+| ... with its code on huge pages | The same | 80, 71, 73 | |
+| Prefetching rows past the caches, so that they evict no code | 73, 76, 77, 90 | 75, 76, 76, 94 | Paired |
+| Prefetching a file's dictionary while its rows are read | 3.8% in the writer | 4.0% | One profile each |
+| Turns at least 0.3 ms apart, at 15,000 a second | 109, 124, 119, 126 | 112, 123, 119, 114 | In turn |
+| ... at least 0.8 ms | The same | 115, 118, 117, 104 | It lengthened the search p99 in every run |
+| Freed memory kept for 20 s instead of 2, for real clients | 411, 309, 263 | 443, 312, 253 | Paired |
+| [Cells for the owner](any-thread-searches.md#on-quiet-cores) | 66, 79, 99 | 69, 81, 106 | Paired |
+
+**Do not time several clusters side by side,** even on separate cores of an idle machine. Three at once cost 87 to 115 µs with no long edits, where one alone cost 87 to 97 with them, and none of them held 26,000 a second.
+
+## 0.6.0 costs more than 0.5.0
+
+Plain builds of `f164fdd2` and `7d4420a7` ran `scripts/bench/ops_per_cpu.py` in turn on an idle machine. No operation failed.
+
+| | Operations per CPU-second | Search p99, ms | Fix p99, ms |
+| --- | --- | --- | --- |
+| 0.5.0 | 12,364; 12,296; 11,964 | 5.6; 5.6; 5.8 | 22; 21; 21 |
+| 0.6.0 | 11,514; 10,301; 10,953 | 6.1; 7.5; 7.3 | 23; 22; 25 |
+
+The median fell by 11%, and the ranges do not overlap. **The cause has not been found.** There are three leads:
+
+- Each version has its own generator, and the later one redraws roads beside their neighbours. Running one generator against both would tell.
+- Joints add about 2% by the profile.
+- In one paired run on a crowded machine, followers answered 41% of the reads against 24%, and their caches are colder. That 0.5.0 was built with little optimisation, so its profile could not be compared.
+
+## What is left
+
+- Rows that are stored as they are sent, so that a search copies runs of them. I estimate 7 µs of 85, less the cost of keeping such a copy.
+- A node syncs its log 240 to 290 times a second, where rounds 7 ms apart need 143. [Sharing more of them](rounds.md#what-lost) costs fixes time.
+- A handshake costs 4 ms where the system's OpenSSL prefers P-384. A client that connects for each box pays that every time.
+- Each page that is read in a workspace widens its dependency by a commit in every shard of its box. That took 11 ms a page of 100, against 1.2 on the live map.
