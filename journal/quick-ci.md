@@ -96,7 +96,7 @@ The CPU-seconds below are from a machine that is about twice as fast as that one
 | --- | --: | --- |
 | This program and its tests | 3,640 | None |
 | The sanitized build | ≈4,300, by eight files | None |
-| 0.5.0 | ≈2,300, a guess | `-O1` with little inlining, which saved 23% in an earlier sample |
+| 0.5.0 | ≈2,500, by an earlier sample | 1,950 in a whole build at `-O1` with little inlining. Its nine tests pass |
 | clang-tidy | ≈3,800, by 18 files | 1,680 in a whole run with bundles. A third of that went to reading nine bundles' files again, and now only those are that a complaint names |
 | The mutations' play | ≈1,500, by its time on five jobs | Moved to part 2 |
 | Seeds | ≈2,200, at 0.85 each | In 130 parts in place of four |
