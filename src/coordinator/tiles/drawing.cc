@@ -141,14 +141,21 @@ class Pen {
     }
   }
 
-  // In one step, which spends: see allowance.h.
-  void paint(BytesView rows, Canvas& canvas) {
+  // In one step, which spends: see allowance.h. It ends after a figure that costs more than `most`, and gives
+  // the bytes that it has taken.
+  size_t paint(BytesView rows, Canvas& canvas, Duration most) {
     std::vector<Figure> figures;
-    for_each_row(rows, [&](Feature feature, Timestamp /*version*/) {
+    BytesView rest = rows;
+    for (bool was_costly = false; !rest.empty() && !was_costly;) {
+      const Feature feature = take_row(rest).first;
       spend(tracing_.cost(feature));
       trace(feature, figures);
-      for (Figure& figure : figures) canvas.add(feature.id(), std::move(figure), shown(feature));
-    });
+      for (Figure& figure : figures) {
+        was_costly |= canvas.cost_to_add(figure) > most;
+        canvas.add(feature.id(), std::move(figure), shown(feature));
+      }
+    }
+    return rows.size() - rest.size();
   }
 
  private:
@@ -213,13 +220,20 @@ Task<> paint(Pen& pen, const std::vector<Bytes>& pages, Canvas& canvas) {
   });
 }
 
-// Spares the loop, which has the next pages to search for. The canvas is lost if this is cancelled.
+// Spares the loop, which has the next pages to search for. Other requests' jobs get their turn after each
+// costly figure. The canvas is lost if this is cancelled.
 Task<> paint_elsewhere(const Pen& pen, std::vector<Bytes> pages, Canvas& canvas) {
-  auto job = [pen = Pen(pen), pages = std::move(pages), canvas = std::move(canvas)]() mutable {
-    for (const Bytes& rows : pages) pen.paint(rows, canvas);
-    return std::move(canvas);
-  };
-  canvas = co_await run_whole(pen.env(), Duration::max(), std::move(job));
+  for (Bytes& page : pages) {
+    const auto rows = std::make_shared<const Bytes>(std::move(page));
+    for (size_t done = 0; done < rows->size();) {
+      auto job = [pen = Pen(pen), rows, done, most = 2 * pen.env().slice(),
+                  canvas = std::move(canvas)]() mutable {
+        const size_t taken = pen.paint(BytesView(*rows).substr(done), canvas, most);
+        return std::pair(std::move(canvas), done + taken);
+      };
+      std::tie(canvas, done) = co_await run_whole(pen.env(), Duration::max(), std::move(job));
+    }
+  }
 }
 
 Task<Bytes> sketch_of(Env& env, std::shared_ptr<const Canvas> canvas) {
