@@ -187,7 +187,7 @@ def draw_nation() -> None:
         QgsProject.instance().clear()  # Closing the last one takes QGIS 0.3 s.
         timed(f"open and draw 1:{scale:,}, {count:,} features", lambda box=box: open_and_draw(box))  # type: ignore[misc]
         if scale < 10_000:
-            inner = QgsRectangle(x - 0.002, y - 0.001, x + 0.002, y + 0.001)
+            inner = QgsRectangle.fromCenterAndSize(QgsPointXY(x, y), scale * 2e-6, scale * 1e-6)
             exact = QgsFeatureRequest(inner).setFlags(Qgis.FeatureRequestFlag.ExactIntersect)
             vectors = (layer for layer in shown if isinstance(layer, QgsVectorLayer))
             assert sum(1 for one in vectors for _ in one.getFeatures(exact)) == client.count(
