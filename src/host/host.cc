@@ -6,6 +6,7 @@
 #include "base/env/planned_stop.h"
 #include "coordinator/database.h"
 #include "coordinator/tokens.h"
+#include "host/forwarder.h"
 #include "host/readiness.h"
 #include "host/shares.h"
 #include "shard/guest/view_board.h"
@@ -117,10 +118,15 @@ struct Host::Parts {
   Readiness readiness;
   std::optional<Database> database;
   std::optional<Api> api;
+  std::optional<Forwarder> forwarder;
   size_t requests = 0;
 };
 
-Host::Host(std::unique_ptr<Parts> parts) : parts_(std::move(parts)) {}
+Host::Host(std::unique_ptr<Parts> parts) : parts_(std::move(parts)) {
+  parts_->forwarder.emplace(
+      parts_->rpc, parts_->member.router(), parts_->member.catalog(),
+      [this](const HttpRequest& request, Instant began) { return serve(request, began); });
+}
 
 Host::~Host() = default;
 
@@ -131,8 +137,17 @@ Result<std::unique_ptr<Host>> Host::open(Env& env, HostConfig config) {
 }
 
 Task<HttpResponse> Host::handle(const HttpRequest& request) {
+  const HostId better = parts_->forwarder->destination(request);
+  return better == kNoHost ? serve(request, parts_->env.now()) : forward(better, request);
+}
+
+Task<HttpResponse> Host::forward(HostId to, const HttpRequest& request) {
   const Counted in_progress(parts_->requests);
-  const Instant began = parts_->env.now();
+  co_return co_await parts_->forwarder->forward(to, request);
+}
+
+Task<HttpResponse> Host::serve(const HttpRequest& request, Instant began) {
+  const Counted in_progress(parts_->requests);
   if (const std::string& divergence = parts_->member.replicas().divergence(); !divergence.empty())
     co_return with_blank_session(api::problem(Error{Errc::unavailable, divergence}));
   auto& catalog = parts_->member.catalog();

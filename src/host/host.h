@@ -69,6 +69,9 @@ class Host {
  private:
   struct Parts;
   explicit Host(std::unique_ptr<Parts> parts);
+  Task<HttpResponse> serve(const HttpRequest& request, Instant began);
+  Task<HttpResponse> forward(HostId to, const HttpRequest& request);
+
   std::unique_ptr<Parts> parts_;
 };
 

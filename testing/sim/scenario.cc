@@ -160,6 +160,9 @@ Scenario Scenario::draw(uint64_t seed) {
   if (Random readers(hash64("readers", seed));
       scenario.cluster.release.format >= kReadersFormat && readers.chance(0.5))
     scenario.cluster.settings.fewest_readers = one_of(readers, {1U, 3U});
+  if (scenario.cluster.release.format == kFormat && scenario.cluster.zones > 1 &&
+      Random(hash64("leader zone", seed)).chance(0.3))
+    scenario.cluster.settings.leader_zone = "zone1";
   scenario.zoning = random.chance(0.12);
   scenario.succession = random.chance(0.08);
   scenario.workload.accounts = scenario.cluster.accounts = random.chance(0.25);

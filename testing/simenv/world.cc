@@ -63,7 +63,8 @@ SimEnv* World::reachable(HostId from, HostId to) const {
 Duration World::delay_in_order(HostId from, HostId to, Duration held) {
   const Duration delay = node_of(from) == node_of(to)
                              ? random_.between(1us, 20us)
-                             : random_.between(network.latency, network.latency + network.jitter);
+                             : random_.between(network.latency, network.latency + network.jitter) +
+                                   (distance ? distance(node_of(from), node_of(to)) : 0ns);
   Duration& last = last_arrival_[{from, to}];
   last = std::max(last, now() + held + delay);
   return last - now();

@@ -54,6 +54,7 @@ class World {
   }
 
   NetworkFaults network;
+  std::function<Duration(NodeId, NodeId)> distance;  // If set: what a packet takes beyond that latency.
   std::shared_ptr<SimObjects> objects = std::make_shared<SimObjects>();
   std::optional<Duration> slice;  // Instead of the real one, so that small requests take several too.
   // A host whose turn takes more effort than this (base/effort.h) stops the world: some path lacks a Meter.

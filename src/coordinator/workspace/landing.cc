@@ -257,7 +257,8 @@ Task<Result<Outcome>> Lander::try_to_land() {
   // The listing may be newer than the session.
   const ReadTime time = shown_ ? ReadTime{ReadTime::Mode::fresh} : present_for(session_);
   const Draft found = CO_TRY(co_await Draft::read({context_, deadline_}, session_, id_, time));
-  if (shown_) advance(session_, found.at());
+  // Later reads of the record then need no majority's word. The vote checks it in any case.
+  if (shown_ || !session_.token) advance(session_, found.at());
   const WorkspaceRecord& record = found.record;
   CO_TRY(check_may_edit(record.about, session_));
   allow_time_for(record);

@@ -22,8 +22,10 @@ Change Lander::refusal_record(BytesView result, bool by_key_alone) const {
 Task<Result<std::optional<Row>>> Lander::find_refusal() {
   if (request_.retry_key.empty()) co_return std::nullopt;
   std::vector<FetchRequest::Wanted> wanted{{refusal_record({}, true).row}, {refusal_record({}, false).row}};
-  FetchRequest::Reply reply = CO_TRY(
-      harmless(co_await Reader(context_, deadline_).fetch(std::move(wanted), {ReadTime::Mode::fresh})));
+  // A refusal rewrites the workspace's record, so this need be no fresher than the read of that, before it.
+  const ReadTime time{ReadTime::Mode::current, context_.clock.now()};
+  FetchRequest::Reply reply =
+      CO_TRY(harmless(co_await Reader(context_, deadline_).fetch(std::move(wanted), time)));
   co_return std::move(reply.found[reply.found[0].row ? 0 : 1].row);
 }
 

@@ -261,10 +261,18 @@ Task<Status> Workspaces::discard(Session& session, WorkspaceId id) {
 
 Task<> Workspaces::release_pins(WorkspaceId id) {
   const Instant deadline = context_.env.now() + 1s;
-  std::ignore = co_await context_.catalog.release_pins(Pin::Kind::workspace, id, kForever, deadline);
-  if (context_.catalog.pin_of(Pin::Kind::review, id)) {
-    std::ignore = co_await context_.catalog.release_pins(Pin::Kind::review, id, kForever, deadline);
-  }
+  const auto release = [&](Pin::Kind kind) {
+    return context_.catalog.release_pins(kind, id, kForever, deadline);
+  };
+  const auto has_review = [&] { return context_.catalog.pin_of(Pin::Kind::review, id).has_value(); };
+  // Side by side, since each takes a round. This host may have yet to hear of a review's pin, and
+  // between far zones a needless release costs less than another round.
+  const bool both = has_review() || !context_.catalog.view().settings.leader_zone.empty();
+  std::vector<Task<Status>> releases;
+  releases.push_back(release(Pin::Kind::workspace));
+  if (both) releases.push_back(release(Pin::Kind::review));
+  std::ignore = co_await all(context_.env, std::move(releases));
+  if (!both && has_review()) std::ignore = co_await release(Pin::Kind::review);
 }
 
 // A coordinator may die between a workspace's pin and its record, or between closing it and the release.
