@@ -42,6 +42,7 @@ Peers::Peers(Rpc& rpc, Lives& lives, Ceilings& ceilings, Vitals& vitals, Links& 
       peer->second.condition = std::move(condition);
   });
   rpc.on_closed([this](HostId host) { closed(host); });
+  vitals.slump().on_suspicion = [this] { ping_all(); };
 }
 
 void Peers::watch(const std::map<HostId, Shared>& peers) {

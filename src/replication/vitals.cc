@@ -30,6 +30,7 @@ Duration Vitals::round_trip() const {
 
 double Vitals::load() const {
   constexpr double kMostOverhead = 2.5;
+  if (slump_.is_suspected()) return 1;
   return std::clamp(machine_, busy_, kMostOverhead * busy_);
 }
 
@@ -51,6 +52,7 @@ void Vitals::tick() {
       std::clamp((busy_time - std::exchange(busy_time_, busy_time)) * 1.0 / passed, 0.0, 1.0);
   busy_ += (share - busy_) * 2 / 3;
   measure_machine(passed);
+  slump_.watch(busy_ > kIdleHost);
 
   if (const auto took = std::exchange(log_write_, std::nullopt))
     log_writes_.add(busy_ > kSaturatedHost ? 0ns : *took, now);

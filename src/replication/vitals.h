@@ -6,6 +6,7 @@
 #include <map>
 
 #include "base/env/async.h"
+#include "replication/slump.h"
 
 namespace varde {
 
@@ -20,6 +21,7 @@ class Vitals {
   void note_round_trip(HostId peer, Duration took);
   void note_log_write(Duration took) { log_write_ = std::min(log_write_.value_or(took), took); }
   void note_shedding();  // It has given leaderships away for want of time.
+  Slump& slump() { return slump_; }
   Future<Done> next_tick() { return next_tick_; }
 
   [[nodiscard]] double busy() const { return busy_; }  // The loop's share of the last half second.
@@ -61,6 +63,7 @@ class Vitals {
   Instant sated_until_;
   Duration sated_for_{};
   Future<Done> next_tick_{env_};
+  Slump slump_{env_};
 };
 
 }  // namespace varde

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "base/effort.h"
+#include "base/env/own_effort.h"
 #include "simenv/world.h"
 
 namespace varde::sim {
@@ -207,6 +207,7 @@ void SimEnv::run_turn() {
   turn_wanted_ = false;
   charge(&CpuCosts::turn);
   const Duration effort_before = effort.total;
+  effort_of_other_hosts = effort_before - effort_;
   for (const Agenda::EventId event : inbox_) {
     if (const Callback callback = world_.agenda_.take(event)) callback();
   }
@@ -219,6 +220,7 @@ void SimEnv::run_turn() {
     callback();
   }
   VARDE_CHECK(effort.total - effort_before <= events * world_.most_effort);
+  effort_ = own_effort();
   for (auto& [to, packet] : outbox_) {
     const bool remote = node_of(to) != node_of(id_);
     if (remote) charge(&CpuCosts::packet);

@@ -112,7 +112,7 @@ class SimEnv final : public Env, Network {
   Instant clock_base_;
   Duration clock_based_at_{};
   double clock_rate_ = 1;
-  Duration busy_time_{}, busy_asked_at_{};
+  Duration busy_time_{}, busy_asked_at_{}, effort_{};
   uint64_t lives_ = 0;
 
   std::optional<Crash> crashed_;

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/finally.h"
+
 namespace varde::catalog {
 namespace {
 
@@ -19,7 +21,29 @@ Relief::Relief(Rpc& rpc, Replicas& replicas, CatalogClient& catalog, const LedSh
   scope_.spawn(watch());
 }
 
+// Its shards' loads are by its own slow processor, so they tell nothing of what an heir has room for.
+void Relief::flee() {
+  std::vector<std::pair<GroupId, HostId>> heirs;
+  replicas_.for_each([&](const Group& group, Machine* /*machine*/) {
+    if (group.leader() != rpc_.self()) return;
+    std::pair best(kStrained, kNoHost);
+    for (const HostId voter : group.members().voters) {
+      const std::optional<double> load = replicas_.load_of_heir(group.id(), voter);
+      if (load && *load < best.first) best = {*load, voter};
+    }
+    if (best.second != kNoHost) heirs.emplace_back(group.id(), best.second);
+  });
+  if (heirs.empty()) return;
+  spdlog::warn("lane {} has become far slower than it was, and gives up {} shards", lane_of(rpc_.self()),
+               heirs.size());
+  for (const auto& [id, heir] : heirs) replicas_.find(id)->hand_over(heir);
+  replicas_.vitals().note_shedding();
+}
+
 Task<> Relief::watch() {
+  Slump& slump = replicas_.vitals().slump();
+  slump.on_certainty = [this] { flee(); };
+  const Finally forget([&] { slump.on_certainty = [] {}; });
   for (int strained = 0, round = 0;;) {
     co_await replicas_.vitals().next_tick();
     for (auto& [host, load] : given_) load *= kFading;

@@ -15,6 +15,7 @@ class Relief {
 
  private:
   Task<> watch();
+  void flee();              // Gives up all that it can, since its processor has slumped.
   bool shed(double share);  // Of the load of what it leads. False if no follower has room.
   [[nodiscard]] double share_to_shed(int round) const;
   [[nodiscard]] HostId heir_of(const Group& group, double load) const;

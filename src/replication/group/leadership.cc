@@ -157,7 +157,11 @@ void Replica::steer_handover(Leading& leading) {
   const auto behind = [&] {
     return fail(Errc::unavailable, "node {} did not catch up on shard {}", node_of(handover->to), id_);
   };
-  if (handover->stage == Handover::Stage::catching_up) {
+  // Each stage takes a turn or two, and those would soon be seconds. So it goes as if it had died, but at
+  // once.
+  const auto can_elect = [&](HostId voter) { return voter != hub_.self && core_.lag(voter).has_value(); };
+  const bool flees = hub_.vitals.slump().is_certain() && core_.log().members().is_majority(can_elect);
+  if (handover->stage == Handover::Stage::catching_up && !flees) {
     // From the next stage on, clients wait. A host that has just restarted may need seconds to apply its log.
     if (lag && *lag <= kCaughtUpBytes && core_.has_nearly_applied(handover->to, handover->commit_at_start)) {
       handover->stage = Handover::Stage::preparing;
@@ -171,7 +175,7 @@ void Replica::steer_handover(Leading& leading) {
     return;
   }
   const bool drained = handover->stage == Handover::Stage::draining && applied_ == core_.log().last().index;
-  if (!late && !(drained && lag == 0)) return;
+  if (!late && !flees && !(drained && lag == 0)) return;
   handover->done.set(lag == 0 ? Status(Done{}) : behind());
   core_.resign(lag == 0 ? handover->to : kNoHost);
   stop_leading();
