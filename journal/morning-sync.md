@@ -34,3 +34,8 @@ A sync or a poll of up to 64 shards now guesses its time, as searches do, and so
 | Syncs a second at the peak, beside the day | 20 | | 555 |
 
 Half of what remains is the kernel, waking a dozen idle nodes. So the cost now follows the number of shards.
+
+Three more runs gave 13 to 16 ms for a first sync, 2.2 to 2.9 for a later one, and 2.1 to 2.8 for a poll beside 2.6 to 3.4 for the search.
+
+**Overload is not solved.** When three times the peak asked, 65, 86 and 70% of it was done, with 3, 3 and 9 bad seconds of the day. The old code did 101% of a peak that was 16 to 28 times lower.
+With two syncs at a time on a thread in place of four it was 32%, and no bad second. The peak itself moved between 240 and 690 a second within one run. We suspect that saturated hosts move their leaders, which then lack the sums.

@@ -84,3 +84,9 @@ One seed blamed hedged searches: p99 was 12 s with them and 0.54 s without. Thre
 | None | 12.1 | 1.0 | 21.2 |
 
 The command is `varde-scale day --nodes 12 --features 4000000 --shard-features 50000 --rate 9000 --seconds 25 --shift-seconds 999`.
+
+## A narrower window for reads gains nothing
+
+Under the crowd a node has 256 searches in progress, and at its peak 80. The two profiles are alike, so we suspected the processor's caches. On eight quiet cores, 15,000 clients completed 17,600 and 18,100 searches a second
+with a window of 256, 18,300 and 17,600 with 64, and 18,200 with 32. A few clients got 14,300 to 16,100 just before and 17,300 to 20,300 just after, on the same cluster.
+The cores share their last cache with the rest of the machine, and a peak moved by more than the tenth that the target allows.

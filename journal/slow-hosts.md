@@ -53,3 +53,28 @@ Three nodes share one core with 40 busy loops, and 9,000 connections write to tw
 
 We had expected the first change to do. A poll reports 1,024 sockets, so a peer could go unread for several turns, and a test shows that. But at a fortieth of a core, 35 ms of work is a turn of 1.5 s, whatever is in it.
 The second change costs a frozen leader's shards 4 s in place of one, where it and its followers were all saturated. A process that dies is still replaced at once.
+
+## A slump
+
+On quiet cores a node at a third of its speed cost at most two bad seconds, and one at a tenth three or four. Its log showed why: it never began its relief. Its turns took 170, 340 and 770 ms from the very first,
+so its ticks were seconds apart, and leaders left only by the planner's orders or for its silence.
+
+We had meant followers to depose it. But they would judge by a shorter silence, which is how a flood costs leaders. The host knows more: it looks every 40 ms at how much [effort](../src/base/effort.h) it has got done for its busy time.
+An overload does not lower that much, and a stall is one look. After one bad look of 80 ms it states a full load and pings all peers. After another of 100 ms it resigns all that it leads, with no stages, to followers under 90%.
+So hosts that slump together hear of each other first, and nothing moves.
+
+`slow_node.py --seconds 8 --times 10 3 10 10`, with 21 nodes on eight quiet cores. No checked answer was wrong.
+
+| | Bad seconds at a tenth | Worst search p99, s | At a third |
+| --- | --- | --- | --- |
+| Before | 3, 3, 3; in earlier runs 4, 3, 3, 3 | 1.8 to 3.0 | 1; 2, 0 |
+| Three bad looks before it acts | 2, 2, 4 | 1.6 to 3.1 | 1 |
+| **Two,** in two runs | 1, 2, 2; 2, 1, 1 | 0.1 to 1.5 | 1; 1 |
+
+The resignations were logged only 1.2 to 2.1 s after the onset, so the early word of its load may be the larger part of the gain. The two were not timed apart.
+Effort is a rough measure: it fell 10 to 60 times, since clients' searches, which carry most of it, were starved too.
+
+**Such a node is still taken for dead,** 45 to 83 times a run by all its peers together, against 76 before. Its work as a follower alone gives it turns of seconds. So the script still fails on that count.
+
+In the simulated day on six nodes a slump costs about what a freeze does, and not always less. The slowest operation of three seeds took 1.3, 0.9 and 0.7 s at a tenth of the speed, 1.2, 1.2 and 3.4 s at a twentieth, and 1.0, 1.0 and 1.9 s
+when frozen. So only the detector has a test.

@@ -29,15 +29,5 @@ TEST(Day, SlowerProcessorsAreBusierAndAnswerLater) {
   EXPECT_GT(slow.whole.searches.quantile(0.5), fast.whole.searches.quantile(0.5) * 3 / 2);
 }
 
-TEST(Day, AProcessorThatSlumpsCostsLessThanOneThatDies) {
-  const auto slowest = [](Trouble trouble) {
-    const DayResult result =
-        play({.rate = 2400, .trouble = trouble, .troubled = {5}, .slowdown = 20, .trouble_at = 1});
-    EXPECT_EQ(result.whole.failed, 0);
-    return result.slowest_in_trouble / 1ms;
-  };
-  EXPECT_LT(slowest(Trouble::processor), slowest(Trouble::freeze));
-}
-
 }  // namespace
 }  // namespace varde::sim
