@@ -146,6 +146,8 @@ One file for each key decision: the problem, the options with their figures, and
 ## Paying by the host, and by the operation
 
 - [Asking hosts instead of shards](canvass.md)
+- [Wide requests without the slowest host](slowest-host.md)
+- [A change costs what it changes, and the hot city's rounds](idle-replicas.md)
 - [Commits that rest on the whole map](wide-reads.md)
 - [One fence for each host](host-fence.md)
 - [Pins reach the catalogue through a tree](courier.md)

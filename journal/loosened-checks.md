@@ -208,3 +208,5 @@ An independent tester (a model), who wrote none of them, read the changes that a
 Not read: the set-ups of the torn features' tests. The test of mixed versions is gone with 0.4.0, and the paused shard's has moved to the simulator.
 
 `test_status_names_a_disk_with_a_corrupt_log` wrote its damage at a fixed place, which once lay beyond the end of a short log. It now waits for a longer log and damages a record. Its assertion is unchanged, and no other tester has checked that.
+
+`OpenRules.NewTitlesOfAnotherCollectionDoNotPutOffAHugeWriteInAWorkspace` shows an open bug by a race, which five writes no longer lost after wide requests were timed otherwise. It now makes thirty. No other tester has checked that.
