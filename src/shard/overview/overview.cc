@@ -20,7 +20,8 @@ Timestamp time_of_the_map(const Question& question) {
 Task<TeamsRequest::Reply> tell_teams(const Quorums& quorums, HostId self) {
   TeamsRequest::Reply reply;
   std::vector<HostId> team;
-  quorums.for_each_vote(&is_a_split, [&](const std::vector<HostId>& voters, Key begin, Key end) {
+  const auto may_fork = [](BytesView command) { return is_a_split(command); };
+  quorums.for_each_vote(may_fork, [&](const std::vector<HostId>& voters, Key begin, Key end) {
     team = voters;
     std::ranges::sort(team);
     reply.teams[team][self].add({begin, end});
