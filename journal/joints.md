@@ -43,6 +43,11 @@ A split needs no ties: the shortened road's new end leads back to the junction t
 A workspace moved one end off a junction, a colleague deleted that road, and `"mine"` brought it back as an addition, which parts nothing. The simulator found it.
 To keep the old ends in the workspace's edit would have done nothing for a sync. So a deletion notes the ends at the line's home, and an addition under an id that the client gave reads that note. If the junction has moved on since, the note at the place tells.
 
+## What a sync gives up
+
+A checkout split a road and attached another at the cut. After `"theirs"` it sent only the attachment, at a place that the server had never heard of. A rebase leaves a note for that, but a checkout answers by itself.
+So the checkout remembers such places and names them in a header. Refusing in the client would have needed the rule, the network and the live map there.
+
 ## Edits from before the rule
 
 No place has a note for what left it earlier. The catalogue keeps the time from which notes are complete, and an older edit's new places are searched in the map that it was drawn on.
@@ -59,6 +64,10 @@ Without history nothing can tell, so a lone new end is refused with a token. To 
 Eight clients raced moves, attachments, deletions, splits, joins and fixes on 10,509 Finnish roads for ten minutes, by transactions, workspaces and syncs, through 48 kills and pauses of nodes.
 Of 8,735 edits, 6,468 landed, 1,949 clashed and the rule refused 318. None left a junction torn, a road loose or doubled, or a fix halved. Without the rule, 13 junctions were torn within 40 seconds.
 Before that, 1,005 such edits that raced nobody all landed first time.
+
+`scripts/bench/road_race.py` adds imports, reverts, signs and the answer `"mine"` to moves, and audits every commit in the feed. Alone, 520 edits all landed first time. In ten minutes through 91 faults, 6,721 of 7,861 landed, 875 clashed, 221 were refused and 44 went unanswered.
+No junction was torn, road doubled or sign orphaned. **One fix missed one stretch of 29 m.** The audit did not yet print a stretch's commits, so the cause is open.
+One guess: after `"mine"`, a piece is tied only to those of theirs that it touches, and a stretch whose end has moved by over 5 cm touches nothing.
 
 ## Costs
 

@@ -85,6 +85,18 @@ def small_edits(cluster: Varde, grids: list[Grid], what: str, draw: Callable[[Gr
         )
 
 
+def reshape_all(api: Api, grid: Grid) -> str:
+    """Moves every junction in a workspace, and gives its path."""
+    root: str = "/workspaces/" + api.call("POST", "/workspaces", {"name": "survey"})["id"]
+    writes = sorted(grid.move(list(grid.places)), key=lambda one: str(one["id"]))
+    parts = [{"writes": writes[first : first + 5000]} for first in range(0, len(writes), 5000)]
+    show(
+        f"{grid.name}: writing",
+        [seconds(lambda: [api.call("POST", f"{root}/transactions", one) for one in parts])],
+    )
+    return root
+
+
 def landing(url: str, grid: Grid) -> None:
     """A workspace moves every junction, and lands while others fix the same roads."""
     api, done = Api(url), threading.Event()
@@ -95,18 +107,12 @@ def landing(url: str, grid: Grid) -> None:
             times.append(seconds(partial(own.call, "POST", "/transactions", {"writes": grid.fix_a_field()})))
         return times
 
-    root = "/workspaces/" + api.call("POST", "/workspaces", {"name": "survey"})["id"]
-    writes = sorted(grid.move(list(grid.places)), key=lambda one: str(one["id"]))
-    parts = [{"writes": writes[first : first + 5000]} for first in range(0, len(writes), 5000)]
-    show(
-        f"{grid.name}: writing",
-        [seconds(lambda: [api.call("POST", f"{root}/transactions", one) for one in parts])],
-    )
+    root = reshape_all(api, grid)
     with ThreadPoolExecutor(FIXERS) as pool:
         fixers = [pool.submit(keep_fixing) for _ in range(FIXERS)]
         try:
             show(
-                f"{grid.name}: the commit of {len(writes):,}",
+                f"{grid.name}: the commit of {len(grid.ids):,}",
                 [seconds(partial(api.call, "POST", f"{root}/commit"))],
             )
         finally:

@@ -60,6 +60,7 @@ class Audit:
         self.uuids: Counter[str] = Counter()
         self.transitions: dict[str, set[Transition]] = {}  # By commit.
         self.speeds: set[int] = set()
+        self.stories: dict[Stretch, list[str]] = defaultdict(list)
         for road in roads:
             self.put(road.id, road)
         self.doubled = {stretch for stretch, roads in self.cover.items() if len(roads) > 1}
@@ -86,6 +87,9 @@ class Audit:
         new = [road for road in roads.values() if road]
         for id, road in roads.items():
             self.put(id, road)
+        for road in new:
+            for stretch in road.stretches:
+                self.stories[stretch].append(f"{commit} {message}: {road.id} {road.speed} {road.ends}")
         before, after = ({one: road.speed for road in side for one in road.stretches} for side in (old, new))
         faults = [
             *self.junction_faults(
@@ -128,7 +132,7 @@ class Audit:
         fixed = {(stretch, speed) for speed in fixes for stretch in self.intents.fixes[speed]}
         for stretch, speed in fixed:
             if stretch not in self.doubled and any(road.speed != speed for road in self.cover[stretch]):
-                yield f"the fix {speed} misses {set(stretch)}"
+                yield "\n  ".join([f"the fix {speed} misses {set(stretch)}", *self.stories[stretch][-10:]])
         undone = self.transitions.get(message.removeprefix(UNDOES), set())
         made = self.transitions[commit] = set()
         for stretch in before.keys() & after.keys() - self.doubled:

@@ -41,6 +41,7 @@ struct Session {
   bool is_barred = false;  // A keyed request has been forbidden, and its key does not record that.
   Duration headway{};      // Of `more_time`, what long steps have earned. See coordinator/search/headway.h.
   Timestamp seen{};        // Of the map that the client has drawn on, if it says so.
+  std::set<std::pair<double, double>> dropped_ends;  // Of its own lines that it has since given up.
   struct Parting {
     bool all_seen = false;         // It parts whatever ends it has seen meet,
     std::set<uint64_t> junctions;  // and those that refusals have shown it.

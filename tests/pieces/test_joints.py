@@ -378,7 +378,12 @@ def test_bad_input_is_refused(town):
     live.call("PATCH", path, 404, json={"joints": ["missing"]})
     live.call("PATCH", path, 422, json={"joints": [live.collection(storageCrs="EPSG:3067")]})
     live.call("PATCH", path, 400, json={"joints": True})
-    for headers in ({"Varde-Parts": "yes"}, {"Varde-Seen": "yesterday"}, {"Varde-Seen": "7" + 15 * "f"}):
+    for headers in (
+        {"Varde-Parts": "yes"},
+        {"Varde-Dropped": "1 nan"},
+        {"Varde-Seen": "yesterday"},
+        {"Varde-Seen": "7" + 15 * "f"},
+    ):
         town.commit(ATTACH, headers=headers, status=400)
     town.commit(ATTACH, live.workspace(), headers=ALL, status=400)
 
@@ -475,3 +480,16 @@ def test_without_history_a_dead_end_from_before_the_rule_must_be_confirmed(make_
     outlast_window(cluster, town.name, by_seconds=2)
     assert "before the rule was set" in me.land()
     assert not me.land("all")
+
+
+@pytest.mark.parametrize("their_cut", [CUT, (9.507, 47.1)], ids=["the same", "another"])
+def test_a_sync_does_not_land_loose_what_was_attached_to_a_split_that_it_gives_up(
+    town, cluster, tmp_path, their_cut
+):
+    me = Checkout(town, cluster, tmp_path)
+    me.edit({"e": (MIDDLE, CUT), "e2": (CUT, EAST), "s": (CUT, SOUTH)})
+    town.commit({"e": (MIDDLE, (9.502, 47.1001), their_cut), "e3": (their_cut, EAST)})
+    if refusal := me.land(None, "--keep", "theirs"):
+        assert me.land() == refusal and len(town.state()) == 4
+        assert not me.land(token_in(refusal))
+    assert bool(refusal) == (their_cut != CUT) and len(town.state()) == 5

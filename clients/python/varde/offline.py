@@ -23,7 +23,7 @@ from .columns import Kind
 from .errors import Conflict, HistoryGone, Unavailable, VardeError
 from .exchange import Edit, Holding, body_of, in_parts, read_reply, still_wanted
 from .geopackage import common_shape, create_table
-from .joints import Parting, joint_headers
+from .joints import Parting, dropped_header, joint_headers, snapped_to
 from .ledger import Ledger
 from .pages import MEDIA_TYPE
 from .projected import in_system
@@ -359,6 +359,7 @@ class _Sync:
     def _send(
         self, body: str, path: str, query: Json, tries: Tries, settles: Callable[[Reply], bool]
     ) -> Reply:
+        batch, snapped = self._state["batch"], self._state.get("snapped", {})
         return self._transport.send(
             "POST",
             path,
@@ -367,6 +368,7 @@ class _Sync:
             headers=self._download.headers(query)
             | self._ledger.copies.headers()
             | joint_headers(path == "/sync" and self._part_ends, self._seen())
+            | dropped_header(snapped, _edits_of(batch) if batch and snapped else ())
             | {"Content-Encoding": "gzip"},
             tries=tries,
             settles=settles,
@@ -377,7 +379,7 @@ class _Sync:
         edits = _edits_of(batch)
         with self._ledger.transaction():
             self._ledger.note_landed(edits, commit)
-            self._state |= {"batch": None, "listed": {}}
+            self._state |= {"batch": None, "listed": {}, "snapped": {}}
         self._download.snapshot = None
         self._result.sent += len(edits)
         self._result.commit = commit
@@ -422,6 +424,7 @@ class _Sync:
         edits |= (unedited := self._unedited_pieces(problem["conflicts"], edits))
         clashes = [self._merged_in_full(one, edits) for one in problem["conflicts"]]
         left, listed, dropped = [], {}, set()
+        given_up: list[Edit] = []
         meant, causes = self._ledger.copies.answers(), set()
         for one in clashes:
             key = one["collection"], str(one["id"])
@@ -455,6 +458,7 @@ class _Sync:
             else:
                 for name, each in sides.items():
                     own = edits.pop(name)
+                    given_up += [own] * (keep == "theirs")
                     is_known = own.base or own.mine or "merged" in members[name]
                     if is_known and (keep == "mine" or name not in unedited):
                         chosen = each["theirs" if keep == "theirs" else "merged"]
@@ -471,7 +475,7 @@ class _Sync:
                 raise VardeError("invalid", f"nothing was written: no clash of {label} has been listed")
             for id in (edit.name, *(id for id, _ in self._state["listed"][label][2:])):
                 if (edit.collection, id) in edits:
-                    own = edits.pop((edit.collection, id))
+                    given_up.append(own := edits.pop((edit.collection, id)))
                     answered.append((own, {"theirs": own.base}, own.base, False))
             dropped.add(label)
         with self._ledger.transaction():
@@ -489,6 +493,7 @@ class _Sync:
             doubted = list(edits.values()) if problem.get("inDoubt") else []
             self._state |= {
                 "batch": self._new_batch(doubted, after),
+                "snapped": self._state.get("snapped", {}) | snapped_to(given_up, edits.values()),
                 "listed": listed
                 or {label: one for label, one in self._state["listed"].items() if label not in dropped},
             }

@@ -43,7 +43,7 @@ JsonText operation(const Route& route, std::string_view path) {
   if (route.handler == search_items) names.emplace_back("Varde-Read");
   if (route.handler == get_tile) names.emplace_back("If-None-Match");
   if (route.records_keys()) names.emplace_back("Idempotency-Key");
-  if (takes_parting(route)) names.insert(names.end(), {"Varde-Seen", "Varde-Parts"});
+  if (takes_parting(route)) names.insert(names.end(), {"Varde-Seen", "Varde-Dropped", "Varde-Parts"});
   if (route.writes_features()) {
     names.emplace_back("Varde-Withdraw");
     if (route.method != "DELETE") names.emplace_back("Content-Crs");

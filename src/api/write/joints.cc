@@ -1,8 +1,10 @@
 #include "api/write/joints.h"
 
 #include <boost/algorithm/string/trim.hpp>
+#include <cmath>
 
 #include "api/read/resume_token.h"
+#include "base/numbers.h"
 
 namespace varde::api {
 namespace {
@@ -11,6 +13,19 @@ constexpr size_t kTokenDigits = 16;
 
 bool is_about_a_landing(const Route& route) {
   return route.handler == commit_workspace || route.handler == list_violations;
+}
+
+Status read_dropped_ends(std::string_view list, Session& session) {
+  while (!list.empty()) {
+    const std::string place = boost::trim_copy(std::string(take_until(list, ',')));
+    std::string_view north = place;
+    const std::optional<double> x = parse_number<double>(take_until(north, ' ')),
+                                y = parse_number<double>(north);
+    if (!x || !y || !std::isfinite(*x) || !std::isfinite(*y))
+      return Error{Errc::invalid, R"(Varde-Dropped lists places as "x y", separated by commas)"};
+    session.dropped_ends.emplace(*x, *y);
+  }
+  return Done{};
 }
 
 }  // namespace
@@ -27,6 +42,7 @@ Status read_joint_headers(Call& call, const Route& route) {
     if (!at || *at == kNever) return Error{Errc::invalid, "Varde-Seen must be a snapshot, or a resume token"};
     call.session.seen = *at;
   }
+  if (takes_parting(route)) TRY(read_dropped_ends(call.header("varde-dropped").value_or(""), call.session));
   if (!parts) return Done{};
   if (!takes_parting(route) || (call.workspace != kLiveMap && !is_about_a_landing(route)))
     return Error{Errc::invalid, "Varde-Parts is for writes to the live map, and for a workspace's commit"};

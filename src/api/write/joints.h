@@ -1,4 +1,4 @@
-// What a writer tells the rule of joints, in the headers Varde-Seen and Varde-Parts.
+// What a writer tells the rule of joints, in the headers Varde-Seen, Varde-Dropped and Varde-Parts.
 #pragma once
 
 #include "api/routes.h"

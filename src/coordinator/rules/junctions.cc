@@ -425,8 +425,13 @@ Task<Result<Violations>> Junctions::judge(Timestamp at, Leeway leeway) {
     if (!session_.parts.all_seen && is_torn(entry) && enforced("whole-junctions")) {
       report(entry, Fault::torn);
     } else if (junction.leavers.empty()) {
-      if (junction.standing.empty() && junction.keepers.empty() && enforced("snapped-ends"))
+      if (!junction.standing.empty() || !junction.keepers.empty() || !enforced("snapped-ends")) continue;
+      const auto [x, y] = entry.first.second;
+      if (!junction.arrivals.empty() && session_.dropped_ends.contains({x, y})) {
+        report(entry, Fault::gone);
+      } else {
         empty.push_back(&entry);
+      }
     } else if (!junction.standing.empty() && !junction.keeps_a_written_one() && enforced("unseen-ends")) {
       left.push_back(&entry);
     }
