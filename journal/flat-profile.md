@@ -48,11 +48,22 @@ Plain builds of `f164fdd2` and `7d4420a7` ran `scripts/bench/ops_per_cpu.py` in 
 | 0.5.0 | 12,364; 12,296; 11,964 | 5.6; 5.6; 5.8 | 22; 21; 21 |
 | 0.6.0 | 11,514; 10,301; 10,953 | 6.1; 7.5; 7.3 | 23; 22; 25 |
 
-The median fell by 11%, and the ranges do not overlap. **The cause has not been found.** There are three leads:
+The median fell by 11%, and the ranges do not overlap. **The cause has not been found.**
+It is not the generator: in three paired runs against one server, that of 0.5.0 gave 77, 99 and 124 µs, and the later one 77, 95 and 123. Joints add about 2% by the profile.
+A profile of 0.5.0 with the same optimisation has not been compared.
 
-- Each version has its own generator, and the later one redraws roads beside their neighbours. Running one generator against both would tell.
-- Joints add about 2% by the profile.
-- In one paired run on a crowded machine, followers answered 41% of the reads against 24%, and their caches are colder. That 0.5.0 was built with little optimisation, so its profile could not be compared.
+## Busy voters swapped their searches
+
+The [relief of a swamped leader](villages.md) came after the figures above. It gives most searches to copies however busy they are, from a load of 88%. Near the gated rate all three nodes have that, so each passed its searches to the others.
+Where a shard has no standing readers, it now also needs a leader whose replies take over 10 ms. In turn, in a closed loop on a million features:
+
+| | Reads at followers | Search p99, ms | µs an operation |
+| --- | --: | --- | --- |
+| Before that relief | 6% | 4.0, 6.7, 7.2 | 55, 75, 78 |
+| With it | 41% | 17, 22, 16 | 76, 86, 77 |
+| With this condition | 7% | 6.9, 7.1, 6.7 | 77, 81, 77 |
+
+Three nodes that are overloaded for long still swap searches. That, and the gated rate with this condition, were not measured.
 
 ## What is left
 

@@ -27,6 +27,7 @@ constexpr double kPointsForAHelper = 2;
 // they wait for its grants.
 constexpr double kLeastRoom = 1.2;
 constexpr int kTimesAsSlow = 8;
+constexpr size_t kUsualVoters = 3;
 
 }  // namespace
 
@@ -79,7 +80,10 @@ size_t ReaderChoice::choose_by_load(std::span<const Replica> replicas, bool popu
   const Replica& leader = replicas.front();
   if (has_room(leader.load)) return 0;
   const int most_excess = leader.load - kHarmlessLoad;
-  const bool swamped = popular && leader.load >= kSwampedLoad;
+  // Without standing readers, the copies may be leaders that are just as busy. While this one keeps up, they
+  // would only swap searches with it, and answer them from colder caches.
+  const bool needs_relief = replicas.size() > kUsualVoters || leader.delay > kHiccup;
+  const bool swamped = popular && leader.load >= kSwampedLoad && needs_relief;
   const Duration late = kHiccup + (swamped ? kTimesAsSlow : 1) * std::max(leader.delay, prompt());
   const double least = swamped ? kLeastRoom / std::max(static_cast<double>(replicas.size() - 1), 2.0) : 0;
   const auto room_of = [&](const Replica& other) {  // Up to one.

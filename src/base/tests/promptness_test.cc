@@ -83,6 +83,11 @@ TEST(ReaderChoice, ASwampedLeaderOfAPopularShardGetsLessThanItsSwampedCopies) {
   EXPECT_EQ(spread(200us, {20ms, 80ms, 1s}, {100, 100, 0})[2], 0);
 }
 
+TEST(ReaderChoice, EquallyBusyVotersThatKeepUpDoNotSwapSearches) {
+  const std::vector<int> counts = spread(200us, {2ms, 2ms, 2ms}, {97, 97, 97});
+  EXPECT_EQ(counts[1] + counts[2], 0);
+}
+
 TEST(ReaderChoice, NobodyHedgesSoonWithASwampedHost) {
   EXPECT_GT(ReaderChoice().hedge_after(1ms, 100), 10 * ReaderChoice().hedge_after(1ms, 80));
 }
