@@ -96,6 +96,7 @@ One file for each key decision: the problem, the options with their figures, and
 - [The runtime: event loop, HTTP, overload and TLS](runtime.md)
 - [Real clients](real-clients.md)
 - [Any thread searches any replica: the design](any-thread-searches.md)
+- [What stands between the mix and ten times PostGIS](flat-profile.md)
 
 ## The tail and overload
 
