@@ -67,7 +67,8 @@ Before that, 1,005 such edits that raced nobody all landed first time.
 
 `scripts/bench/road_race.py` adds imports, reverts, signs and the answer `"mine"` to moves, and audits every commit in the feed. Alone, 520 edits all landed first time. In ten minutes through 91 faults, 6,721 of 7,861 landed, 875 clashed, 221 were refused and 44 went unanswered.
 No junction was torn, road doubled or sign orphaned. **One fix missed one stretch of 29 m.** The audit did not yet print a stretch's commits, so the cause is open.
-One guess: after `"mine"`, a piece is tied only to those of theirs that it touches, and a stretch whose end has moved by over 5 cm touches nothing.
+`tests/pieces/test_open_pieces.py` shows one way to it: after `"mine"`, a piece is tied only to those of theirs that it touches, and a stretch that has swung aside touches nothing.
+The likely remedy is for `counterparts()` to leave a relative out only if the piece lies wholly on the others. That contests more fixes, and has not been tried.
 
 ## Costs
 
