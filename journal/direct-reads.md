@@ -74,3 +74,15 @@ At 6 KB as stored, the search p99 is 2.6 to 2.8 times that of a server that only
 it passes the 4 MB that a shard sends at once, so it is searched again and copied once more. That is the next thing to try.
 
 One round would need the lowest branches in memory, which are 4.7% of the data, or over a third of an eighth.
+
+## Beside PostGIS
+
+`scripts/bench/cold_postgis.py --features 450k --limit-mb 400 --node-threads 2 --seconds 6`, both on a loop device over the shared disk. **It is one run of 6 s for each cell, and Varde's map is only three times the memory.** PostGIS's answers were not checked.
+
+| Search p99, ms, at a rate of | 100 | 200 | 400 | 800 |
+| --- | --: | --: | --: | --: |
+| Varde | 11 | 14 | 38 | 12 |
+| PostGIS, 64 KB read ahead | 51 | 49 | 137 | 991 |
+| PostGIS, 512 KB | 44 | 82 | 63 | 4,653 |
+
+Within 50 ms that is at least four times the rate, and Varde was not offered more. In a group of 256 MB, with `--memory 128MB`, the kernel killed the node at 800 a second for want of memory. We have not found what held it.
