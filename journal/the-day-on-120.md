@@ -50,3 +50,8 @@ The share of the machine that was used hardly moved in any of them. None was kep
 A description waits for every host, and a schema or a new workspace twice. In the floor, one request in 1,000 took over 274 ms, so up to one round of 120 hosts in nine does too; part of that was the generators' own.
 **No request that must hear from every host can have a p99 of 250 ms on these machines,** and passing follow-ups through the tree would not change that.
 The present could be found without the slowest few, if each host said which teams it shares with them. A lock on a whole collection needs every leader.
+
+## The next question
+
+**Now that wide requests do not wait for the slowest hosts, and swamped leaders are spared, does the office meet its 250 ms? What gives way first under the three failures, and when a zone is lost?**
+Those two have not been run since 0.5.0, and one machine cannot make 25,000 commits a second beside the day on 120 nodes.
