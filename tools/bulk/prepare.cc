@@ -30,19 +30,18 @@ std::vector<Key> missing_cuts(const ClusterMap& map, std::vector<Key> cuts) {
   return cuts;
 }
 
-// How many shards lack a leader, or have one that leads more than its share. Leaders move as easily during
-// the load, so that matters only as a sign that replicas have yet to move.
-size_t misplaced_shards(const ClusterMap& map) {
-  const size_t hosts = map.hosts();
-  if (std::ranges::all_of(map.shards, [&](const auto& shard) { return shard.replicas.size() >= hosts; }))
-    return 0;
-  std::map<HostId, size_t> led;
-  for (const ClusterMap::Shard& shard : map.shards) ++led[host_id(shard.leader, shard.thread.value_or(0))];
-  const size_t share = map.shards.size() * 5 / (4 * hosts) + 1;
-  size_t misplaced = 0;
-  for (const auto& [host, count] : led)
-    misplaced += node_of(host) == 0 ? count : count - std::min(count, share);
-  return misplaced;
+// The pieces of a cut begin on one team. Beyond the few that may stay so, as they do in a small cluster.
+size_t huddled_shards(const ClusterMap& map) {
+  constexpr size_t kShardsToOneThatStays = 100;
+  if (!grain::keeps_teams_apart(map.nodes.size())) return 0;
+  size_t huddled = 0;
+  for (size_t index = 1; index < map.shards.size(); ++index) {
+    const auto has_the_last = [&](NodeId node) {
+      return std::ranges::count(map.shards[index - 1].replicas, node) > 0;
+    };
+    huddled += std::ranges::count_if(map.shards[index].replicas, has_the_last) > 1 ? 1 : 0;
+  }
+  return huddled - std::min(huddled, map.shards.size() / kShardsToOneThatStays);
 }
 
 // A request cuts one shard and goes to its leader, so no node has to reach the others for it.
@@ -70,13 +69,15 @@ Async<Status> ask_for_cuts(Client& client, std::span<const Key> cuts, size_t at_
   co_return lower ? upper : lower;
 }
 
-// Balance only makes the load faster, so the wait ends when it stops improving.
+// Full shards spread too, though far more slowly. So the wait ends when things stop improving.
 Async<Status> await_spread(Client& client, std::vector<Key> cuts) {
   constexpr Duration kPatience = 6s, kPatienceForCuts = 15s;
   std::pair fewest(SIZE_MAX, SIZE_MAX);
-  for (Instant improved = now(); fewest != std::pair<size_t, size_t>() &&
-                                 now() - improved < (fewest.first > 0 ? kPatienceForCuts : kPatience);) {
-    co_await sleep_for(100ms + 100us * std::ssize(client.map().shards));
+  const auto pause = [&] { return 100ms + 100us * std::ssize(client.map().shards); };
+  for (Instant improved = now();
+       fewest != std::pair<size_t, size_t>() &&
+       now() - improved < 2 * pause() + (fewest.first > 0 ? kPatienceForCuts : kPatience);) {
+    co_await sleep_for(pause());
     if (Status known = co_await client.refresh(); !known) co_return known;
     const std::pair left(missing_cuts(client.map(), cuts).size(), misplaced_shards(client.map()));
     if (left < fewest) improved = now();
@@ -86,6 +87,20 @@ Async<Status> await_spread(Client& client, std::vector<Key> cuts) {
 }
 
 }  // namespace
+
+// Leaders move as easily during the load, so theirs matter only as a sign that replicas have yet to move.
+size_t misplaced_shards(const ClusterMap& map) {
+  const size_t hosts = map.hosts();
+  if (std::ranges::all_of(map.shards, [&](const auto& shard) { return shard.replicas.size() >= hosts; }))
+    return 0;
+  std::map<HostId, size_t> led;
+  for (const ClusterMap::Shard& shard : map.shards) ++led[host_id(shard.leader, shard.thread.value_or(0))];
+  const size_t share = map.shards.size() * 5 / (4 * hosts) + 1;
+  size_t misplaced = huddled_shards(map);
+  for (const auto& [host, count] : led)
+    misplaced += node_of(host) == 0 ? count : count - std::min(count, share);
+  return misplaced;
+}
 
 std::string short_crs_name(std::string_view name) {
   // A compound URN names its horizontal system first.

@@ -33,6 +33,10 @@ struct LoadEstimate {
 // spread (catalog/placement/grain.h), in key order. A small load gets no cuts.
 std::vector<Key> plan_cuts(LoadEstimate estimate, size_t hosts);
 
+// How many shards lack a leader, have one that leads more than its share, or have yet to leave their
+// siblings.
+size_t misplaced_shards(const ClusterMap& map);
+
 // Waits until shards are cut as planned and have spread over the hosts, which is cheap while they are
 // empty. Of several loaders with the same estimate, only one need `ask` for the cuts.
 Async<Status> spread_shards(Client& client, LoadEstimate estimate, bool ask);

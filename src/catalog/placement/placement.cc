@@ -33,6 +33,8 @@ constexpr Duration kLongestRebuilding = 8min, kLongestArrears = 2s;
 // A second's allowance for up to so many hosts.
 constexpr Allowance kEachSecond{.handovers = 20, .copies = 6, .bytes = 30e6};
 constexpr double kHostsToAnAllowance = 120;
+// A town on one team cannot be served once it is busy, so so many copies that spread it count as one.
+constexpr double kHuddledCopies = 4, kHuddledCopiesWhenQuiet = 16;
 // Above this mean load, only a noticeable shard moves, and only from a host well above the mean.
 constexpr double kServing = 0.2, kWellAbove = 0.15, kNoticeable = 0.02;
 constexpr double kServingMachine = 0.35;  // The same, with the hosts' overhead.
@@ -272,6 +274,10 @@ class Planner {
            (relieve_above_ < kSaturatedHost && is_huddled(shard));
   }
 
+  [[nodiscard]] double weight_of_a_copy(const Shard& shard) const {
+    return !apart_ || !is_huddled(shard) ? 1 : 1 / (serving_ ? kHuddledCopies : kHuddledCopiesWhenQuiet);
+  }
+
   [[nodiscard]] bool is_allowed(const Shard& shard, int copies, double evenness) const {
     return !can_wait(shard, copies, evenness) ||
            (allowance_.covers(copies) && (evenness < kUneven || is_worth_disturbing(shard)));
@@ -343,7 +349,7 @@ class Planner {
     move.standbys = standbys_beside(shard, chosen.team);
     const double evenness = evenness_of(shard, chosen.team);
     if (const int copies = copies_for(shard, chosen.team); can_wait(shard, copies, evenness))
-      allowance_.spend(copies, evenness < kUneven ? 0 : shard.weight.bytes);
+      allowance_.spend(copies, evenness < kUneven ? 0 : shard.weight.bytes, weight_of_a_copy(shard));
     moves_.push_back({shard.index, std::move(move), improving_ ? gain_for(shard) : fault_of(shard)});
     reassign(shard, std::move(chosen.team), chosen.leader);
   }
@@ -662,9 +668,9 @@ void Allowance::refill(Duration passed, size_t hosts) {
       std::min(rebuilding + passed * 1.0 / kLongestRebuilding, kLongestArrears * 1.0 / kLongestRebuilding);
 }
 
-void Allowance::spend(int copies_made, double shard_bytes) {
+void Allowance::spend(int copies_made, double shard_bytes, double weight) {
   handovers -= copies_made == 0 ? 1 : 0;
-  copies -= copies_made;
+  copies -= copies_made * weight;
   bytes -= copies_made * shard_bytes;
 }
 

@@ -48,7 +48,8 @@ struct Allowance {
   double rebuilding = 0;
 
   void refill(Duration passed, size_t hosts);
-  void spend(int copies_made, double shard_bytes);  // With no copies, on a handover.
+  // With no copies, on a handover. Each copy counts for `weight`.
+  void spend(int copies_made, double shard_bytes, double weight);
   [[nodiscard]] bool covers(int copies_made) const {
     return copies_made == 0 ? handovers >= 1 : copies >= 1 && bytes > 0;
   }

@@ -279,6 +279,23 @@ TEST_F(PlacementTest, OneEmptyHostLiftsTheAllowanceOnlyForCopiesToIt) {
   for (const Planned& each : moves) ASSERT_EQ(std::ranges::count(each.move.replicas, host_id(121, 0)), 1);
 }
 
+TEST_F(PlacementTest, AHuddledTownSpreadsSeveralTimesAsFastAsTheAllowance) {
+  add_nodes(120);
+  add_shards(3000);
+  settle();
+  for (size_t index = 0; index < 400; ++index) {
+    const Group& first = cluster_.groups[index / 20 * 20];
+    cluster_.groups[index].replicas = first.replicas;
+    cluster_.groups[index].leader = first.leader;
+  }
+  for (Group& group : cluster_.groups) group.bytes = 100'000;
+  cluster_.allowance = {.handovers = 0, .copies = 6};
+  EXPECT_GE(plan(cluster_).moves.size(), 24);
+  for (Host& each : cluster_.hosts) each.other_load = 0.3;
+  EXPECT_GE(plan(cluster_).moves.size(), 6);
+  EXPECT_LE(plan(cluster_).moves.size(), 24);
+}
+
 TEST_F(PlacementTest, ANewHostIsFilledBesideClients) {
   add_nodes(120);
   add_shards(6000);
