@@ -563,6 +563,10 @@ class Planner {
     std::ranges::sort(order, std::greater(), [](const Shard* shard) {
       return std::pair(shard->weight.load, Random(shard->group.id).next());
     });
+    // Or mere tidying would use up the allowance.
+    if (apart_)
+      std::ranges::stable_partition(
+          order, [&](const Shard* shard) { return shard->weight.load >= kNoticeable || is_huddled(*shard); });
     return order;
   }
 
