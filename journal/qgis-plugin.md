@@ -151,6 +151,8 @@ With eight free cores, most of those misses were gone. What was left, with each 
 | The first wide view waited 3.8 s for the pyramid | See [tiles.md](tiles.md#the-first-pyramid) | | 1.89-2.02 |
 | It was asked for only once the layer had been furnished | As the layer is added | 1.89-2.02 | 1.44-1.66 |
 
+Three later runs, on a newly loaded map and a newer server, took 2.13, 1.85 and 1.78 s for that first view. Their saves and close views were 10 to 20% slower too, and we did not find out why.
+
 A view of 22,000 features is now 0.2 s of decoding, 0.25 of making rows and shapes, and 0.5 of handing over and painting. A layer in memory paints them in 0.15 s, which is the limit.
 What stands in the way is a call into Python and three back for each feature. Writing each answer to a GeoPackage for QGIS's own provider would avoid them for plain symbols, and was not tried.
 
