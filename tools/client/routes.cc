@@ -4,6 +4,7 @@
 #include <boost/container/small_vector.hpp>
 
 #include "base/numbers.h"
+#include "base/small_cluster.h"
 
 namespace varde {
 namespace {
@@ -19,6 +20,8 @@ constexpr size_t kManyRanges = 64;
 constexpr size_t kSuspiciousLoss = 4;
 constexpr Duration kTimeForAProbe = 100ms;
 constexpr size_t kMostGuessedFollowers = 4;
+// In a larger cluster, a client soon hears of more: its seed, standing readers, or other shards' replicas.
+constexpr size_t kPeersOfASmallCluster = 3;
 constexpr double kSharePerPoint = 0.04;  // Of a thread's searches, for each point of load above another's.
 
 std::string_view take_word(std::string_view& text, char end = ' ') {
@@ -284,7 +287,10 @@ std::optional<Routes::Place> Routes::choose_follower(Key key, Instant now) {
   if (ReaderChoice::has_room(known[0].load) && (!popular || choice_.is_prompt(known[0].delay)))
     return std::nullopt;
   for (const Place& follower : range.followers) known.push_back(known_of(follower, now));
-  const size_t chosen = choice_.choose({known.data(), known.size()}, popular, random_);
+  const std::span<const ReaderChoice::Replica> replicas{known.data(), known.size()};
+  const size_t chosen = peers_.size() <= kPeersOfASmallCluster
+                            ? choose_in_small_cluster(choice_, replicas, popular, random_)
+                            : choice_.choose(replicas, popular, random_);
   return chosen == 0 ? std::nullopt : std::optional(range.followers[chosen - 1]);
 }
 

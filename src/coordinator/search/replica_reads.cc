@@ -2,6 +2,7 @@
 
 #include <boost/container/small_vector.hpp>
 
+#include "base/small_cluster.h"
 #include "coordinator/search/cells.h"
 #include "shard/protocol/standing_grants.h"
 
@@ -13,6 +14,12 @@ constexpr Duration kSuspectsDelay = 1s;
 constexpr Duration kLateReply = 400ms;  // Pings wait in the same queue, and twice this is taken for a death.
 constexpr Duration kGrantAge = kGrantGap + 10ms;  // At a follower that is given searches.
 constexpr Duration kViewAge = 2 * kViewGap;
+
+bool is_on_every_node(const ShardInfo& shard, const Catalog& catalog) {
+  return shard.readers.empty() && std::ranges::all_of(catalog.hosts(), [&](HostId host) {
+           return std::ranges::count(shard.replicas, node_of(host), node_of) > 0;
+         });
+}
 
 }  // namespace
 
@@ -127,11 +134,14 @@ Task<Result<SearchReply>> ReplicaReads::race(SearchRequest request, ReadFrom fro
   for (const HostId host : hosts) known.push_back(known_of(host));
   const auto own = static_cast<size_t>(std::ranges::find(hosts, nearest) - hosts.begin());
   const bool here = from == ReadFrom::here && own < hosts.size();
+  const auto choose = [&] {
+    const std::span<const ReaderChoice::Replica> replicas{known.data(), known.size()};
+    return popular && known[0].load >= kSwampedLoad && is_on_every_node(shard, catalog_)
+               ? choose_in_small_cluster(choice_, replicas, popular, env_.random())
+               : choice_.choose(replicas, popular, env_.random());
+  };
   // A fresh search needs a new grant, and only those of a popular shard can share one.
-  const size_t first = here ? own
-                       : popular || !request.needs_witness()
-                           ? choice_.choose({known.data(), known.size()}, popular, env_.random())
-                           : 0;
+  const size_t first = here ? own : popular || !request.needs_witness() ? choose() : 0;
   // Only a search that has cost nothing yet.
   if (request.time.mode != ReadTime::Mode::exact && arrears_[hosts[first]].are_too_long(env_.now()))
     co_return fail(Errc::overloaded, "node {} has too many searches waiting", node_of(hosts[first]));

@@ -81,6 +81,32 @@ TEST_F(OneLeader, ThatAnswers503IsAvoidedOnlyIfItIsNotReady) {
   EXPECT_EQ(routes_.choose(5, kNow).url, "http://seed");
 }
 
+// Of 1,000 searches of a popular shard on a, b and c, once each has answered after its delay with its load.
+int searches_at_copies(const std::string& seed, std::array<Duration, 3> delays, std::array<int, 3> loads) {
+  Routes routes({seed}, 1);
+  const std::array urls{"http://a", "http://b", "http://c"};
+  for (size_t i = 0; i < urls.size(); ++i) {
+    const Routes::Place place{&routes.peer_at(urls[i]), 0};
+    place.peer->reached = true;
+    place.promptness().ask(kNow - delays[i] - 10ms);
+    place.promptness().note_load(static_cast<StatedLoad>(loads[i]), kNow);
+  }
+  routes.learn("0000000000000000 0000000000000100 http://a", "0", "http://b 0 http://c 0", kNow);
+  int searches = 0;
+  for (int i = 0; i < 1000; ++i) searches += routes.plan(5, Answerer::quickest, kNow).to_follower ? 1 : 0;
+  return searches;
+}
+
+TEST(Routes, OverloadedCopiesRelieveALeaderOnlyWhereThereAreOtherNodes) {
+  EXPECT_EQ(searches_at_copies("http://a", {50ms, 50ms, 50ms}, {100, 100, 97}), 0);
+  EXPECT_GT(searches_at_copies("http://d", {50ms, 50ms, 50ms}, {100, 100, 97}), 800);
+}
+
+TEST(Routes, AmongThreeNodesCopiesStillHelpIfTheyHaveRoomOrAreQuicker) {
+  EXPECT_GT(searches_at_copies("http://a", {50ms, 50ms, 50ms}, {100, 0, 0}), 800);
+  EXPECT_GT(searches_at_copies("http://a", {200ms, 5ms, 5ms}, {100, 100, 97}), 800);
+}
+
 class ManyThreads : public testing::Test {
  protected:
   ManyThreads() {
