@@ -17,11 +17,15 @@ using Json = simdjson::dom::element;
 using Values = std::array<uint64_t, 2>;
 
 constexpr int kTracks = 4, kCells = 12;  // The odd tracks are of polygons.
+constexpr int kWindingTrack = 2;         // Its lines have a vertex between all cells, and its junctions move.
 
 struct Stretch {
   int track = 0, from = 0, to = 0;
   Values values{};
+  uint32_t aside = 0;  // A bit for each place along the track at which a vertex has been moved off it.
   bool operator==(const Stretch&) const = default;
+
+  [[nodiscard]] bool is_aside(int place) const { return (aside >> place & 1U) != 0; }
 };
 using Stretches = std::map<std::string, Stretch>;
 using Row = std::array<Values, kCells>;
@@ -121,6 +125,11 @@ class Network final : public SideShow {
     const auto at = [&](int cell, int up) {
       return fmt::format("[{},{}]", longitude(cell * scale()), latitude(3 * one.track * scale() + up));
     };
+    if (one.track == kWindingTrack) {
+      std::vector<std::string> vertices;
+      for (int place = one.from; place <= one.to; ++place) vertices.push_back(at(place, one.is_aside(place)));
+      return fmt::format(R"({{"type":"LineString","coordinates":[{}]}})", fmt::join(vertices, ","));
+    }
     if (one.track % 2 == 0)
       return fmt::format(R"({{"type":"LineString","coordinates":[{},{}]}})", at(one.from, 0), at(one.to, 0));
     return fmt::format(R"({{"type":"Polygon","coordinates":[[{0},{1},{2},{3},{0}]]}})", at(one.from, 0),
@@ -137,10 +146,16 @@ class Network final : public SideShow {
     const Json coordinates = feature["geometry"]["coordinates"];
     const Json path = coordinates.at(0).at(0).is_array() ? Json(coordinates.at(0)) : coordinates;
     const auto steps = [&](double distance) { return static_cast<int>(distance / kLatticeStep) / scale(); };
-    return {steps(double(path.at(0).at(1)) - latitude(0)) / 3,
-            steps(double(path.at(0).at(0)) - longitude(0)),
-            steps(double(path.at(1).at(0)) - longitude(0)),
-            {uint64_t(feature["properties"]["a"]), uint64_t(feature["properties"]["b"])}};
+    Stretch one{steps(double(path.at(0).at(1)) - latitude(0)) / 3,
+                steps(double(path.at(0).at(0)) - longitude(0)),
+                steps(double(path.at(1).at(0)) - longitude(0)),
+                {uint64_t(feature["properties"]["a"]), uint64_t(feature["properties"]["b"])}};
+    if (one.track != kWindingTrack) return one;
+    for (const Json vertex : path) {
+      one.to = steps(double(vertex.at(0)) - longitude(0));
+      if (double(vertex.at(1)) != latitude(3 * one.track * scale())) one.aside |= 1U << one.to;
+    }
+    return one;
   }
 
   std::string new_id(Random& random) const {
@@ -234,17 +249,27 @@ class Network final : public SideShow {
     const Stretch whole = *chosen->second.before;
     const auto fix = [&](Intent::Change& one) { one.after->values[random.below(2)] = new_value(random); };
     const uint64_t kind = random.below(10);
-    if (kind < 2 && std::next(chosen) != row.end()) {
+    // Rival moves can part two ends.
+    const bool meets_next = std::next(chosen) != row.end() &&
+                            whole.is_aside(whole.to) == std::next(chosen)->second.before->is_aside(whole.to);
+    const auto take_next = [&] {
       changes.push_back(std::next(chosen)->second);
+      changes[0].after->aside = changes[1].after->aside |= whole.aside;
+    };
+    if (intent.track == kWindingTrack && meets_next && random.chance(0.3)) {
+      take_next();
+      for (Intent::Change& one : changes) one.after->aside ^= 1U << whole.to;
+    } else if (kind < 2 && meets_next) {
+      take_next();
       const int end = changes[1].before->to;
       if (random.chance(0.5)) std::swap(changes[0], changes[1]);
       std::tie(changes[0].after->from, changes[0].after->to) = std::pair(whole.from, end);
       changes[0].source = changes[1].id;
       intent.absorbed = {changes[1].before->from, changes[1].before->to};
       changes[1].after.reset();
-    } else if (kind == 9 && std::next(chosen) != row.end()) {
+    } else if (kind == 9 && meets_next) {
       // A piece is cut from one, and joined to the other.
-      changes.push_back(std::next(chosen)->second);
+      take_next();
       const int cut = whole.from + 1 + static_cast<int>(random.below(changes[1].before->to - whole.from - 1));
       changes[0].after->to = changes[1].after->from = cut;
       intent.absorbed = {std::min(cut, whole.to), std::max(cut, whole.to)};

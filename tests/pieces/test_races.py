@@ -436,3 +436,14 @@ def test_a_neighbour_that_mine_would_put_back_is_contested(live, my_first, their
     live.commit(redraw(first, (0, 0), (6, 0)), redraw(second, *their_second))
     assert overrule(edit) == {second: ["/geometry"]}
     assert courses() == [line(*my_first)["geometry"], line((8, 0), (16, 0))["geometry"]]
+
+
+def test_after_a_merge_a_fix_can_be_given_up_on_one_piece(track, them):
+    me = InWorkspace(track)
+    me.fix(speed=30)
+    them.split(3)
+    me.place.post("/rebase", {"upTo": me.place.get("/conflicts")["upTo"], "others": "merge"})
+    them.fix(3, speed=70)
+    assert me.land() == ["/properties/speed"]
+    assert not me.land("theirs")
+    assert track.state() == [(0, 3, 30), (3, 8, 70)]

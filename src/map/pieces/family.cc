@@ -70,7 +70,8 @@ class Merger {
     result_.keeps_my_shapes = mine_.reshapes() && !pairs;
     if (both && !pairs && enforced("rival-splits")) contest_shapes();
     const bool are_twins = pairs.has_value();
-    if (!pairs) pairs = counterparts();
+    Pairs suspects(count_);
+    if (!pairs) std::tie(pairs, suspects) = counterparts();
     for (size_t i = 0; i < count_; ++i) {
       Merged& merged = result_.members[i];
       if (family_[i].is_in_doubt) merged.contested.emplace_back("/geometry");
@@ -80,10 +81,12 @@ class Merger {
         continue;
       }
       merged.feature = shaper().features[i];
-      for (const size_t under : (*pairs)[i]) {
-        if (under == i || enforced("fields-reach-pieces")) lay(under, (*pairs)[i], i);
-        if (are_twins) contest_rival_joins(under, i);
-        if (result_.keeps_my_shapes && under != i) result_.sources[i].insert(family_[under].id);
+      for (const std::set<size_t>* some : {&suspects[i], &(*pairs)[i]}) {
+        for (const size_t under : *some) {
+          if (under == i || enforced("fields-reach-pieces")) lay(under, (*pairs)[i], suspects[i], i);
+          if (are_twins) contest_rival_joins(under, i);
+          if (result_.keeps_my_shapes && under != i) result_.sources[i].insert(family_[under].id);
+        }
       }
       keep_own_changes(i, (*pairs)[i]);
       std::ranges::sort(merged.contested);
@@ -170,9 +173,10 @@ class Merger {
   }
 
   // Those with an origin in common. Where a piece has several, their places choose, but leave none out.
-  [[nodiscard]] Pairs counterparts() const {
-    Pairs related(count_), touching(count_);
-    std::vector<bool> is_touched(count_);
+  // Places say nothing of a stretch that has been moved. So if a piece has ground that the other side lacks,
+  // and a relative has ground that no piece has, that relative is among its suspects, which come second.
+  [[nodiscard]] std::pair<Pairs, Pairs> counterparts() const {
+    Pairs related(count_), touching(count_), touched_by(count_), suspects(count_);
     for (size_t i = 0; i < count_; ++i) {
       for (const size_t origin : shaper().origins[i])
         related[i].insert(other().heirs[origin].begin(), other().heirs[origin].end());
@@ -182,15 +186,32 @@ class Merger {
             !share_ground(Feature(*shaper().features[i]), Feature(*other().features[under])))
           continue;
         touching[i].insert(under);
-        is_touched[under] = true;
+        touched_by[under].insert(i);
       }
     }
+    std::vector<std::optional<bool>> has_gained(count_), has_lost(count_);
     for (size_t i = 0; i < count_; ++i) {
       if (touching[i].empty()) continue;
-      std::erase_if(related[i],
-                    [&](size_t under) { return is_touched[under] && !touching[i].contains(under); });
+      std::erase_if(related[i], [&](size_t under) {
+        if (touched_by[under].empty() || touching[i].contains(under)) return false;
+        if (strays(has_gained[i], *shaper().features[i], other(), touching[i]) &&
+            strays(has_lost[under], *other().features[under], shaper(), touched_by[under]) &&
+            enforced("moved-pieces"))
+          suspects[i].insert(under);
+        return true;
+      });
     }
-    return related;
+    return {std::move(related), std::move(suspects)};
+  }
+
+  // Whether a feature lies partly off those members of a side. `known` keeps the answer.
+  static bool strays(std::optional<bool>& known, const Bytes& feature, const Side& side,
+                     const std::set<size_t>& members) {
+    if (known) return *known;
+    std::vector<Feature> others;
+    others.reserve(members.size());
+    for (const size_t member : members) others.emplace_back(*side.features[member]);
+    return known.emplace(lies_partly_off(Feature(feature), others));
   }
 
   // What the fields of a feature on the other side started from. A join has begun with its own.
@@ -198,8 +219,9 @@ class Merger {
     return *family_[family_[under].base ? under : *other().origins[under].begin()].base;
   }
 
-  // Gives a piece the changes to the fields of `under`, which is one of `all` that lie under it.
-  void lay(size_t under, const std::set<size_t>& all, size_t piece) {
+  // Gives a piece the changes to the fields of `under`, which is one of `all` that lie under it, or of
+  // the `suspects` that may. Those can make a value contested, but not keep it from the piece.
+  void lay(size_t under, const std::set<size_t>& all, const std::set<size_t>& suspects, size_t piece) {
     Merged& merged = result_.members[piece];
     const Bytes own = *merged.feature;
     const Bytes& changed = *other().features[under];
@@ -225,11 +247,13 @@ class Merger {
         spend(1us);
         return !same_field(Feature(*other().features[one]), Feature(changed), name);
       };
-      if (all.size() == 1 || same_field(Feature(own), Feature(*fields.feature), name) ||
-          std::ranges::none_of(all, lacks_it) || !enforced("joins-keep-fixes"))
+      if (all.size() + suspects.size() == 1 || same_field(Feature(own), Feature(*fields.feature), name) ||
+          !enforced("joins-keep-fixes"))
         continue;
-      merged.contested.push_back(pointer_to_property(name));
-      if (result_.keeps_my_shapes) partial.properties.insert(name);
+      const bool is_partial = std::ranges::any_of(all, lacks_it);
+      if (is_partial || std::ranges::any_of(suspects, lacks_it))
+        merged.contested.push_back(pointer_to_property(name));
+      if (is_partial && result_.keeps_my_shapes) partial.properties.insert(name);
     }
     merged.feature = lay_over(Feature(*fields.feature), Feature(own), partial);
   }

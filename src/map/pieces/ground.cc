@@ -295,6 +295,15 @@ bool is_tied(const std::optional<Bytes>& part, Feature other, Ground& under, Gro
   return (is_enough || ground.fills_gap(under, except)) && share_a_value(Feature(*part), other);
 }
 
+double size_on_any(Ground& ground, std::span<const Feature> others) {
+  double shared = 0;
+  for (const Feature other : others) {
+    Ground under(Bytes(other.bytes()));
+    shared += ground.size_on(under, {});
+  }
+  return shared;
+}
+
 }  // namespace
 
 Reshaping::Kind Reshaping::kind_of(std::optional<Feature> before, std::optional<Feature> after) {
@@ -342,12 +351,14 @@ bool share_ground(Feature a, Feature b) {
 
 bool lies_mostly_off(Feature one, std::span<const Feature> others) {
   Ground ground(Bytes(one.bytes()));
-  double shared = 0;
-  for (const Feature other : others) {
-    Ground under(Bytes(other.bytes()));
-    shared += ground.size_on(under, {});
-  }
-  return shared < ground.size() / 2;
+  return size_on_any(ground, others) < ground.size() / 2;
+}
+
+bool lies_partly_off(Feature one, std::span<const Feature> others) {
+  Ground ground(Bytes(one.bytes()));
+  const double size = ground.size();
+  return size - size_on_any(ground, others) >
+         std::max(ground.least_size(), ground.is_area() ? kSliver * size : 0);
 }
 
 Duration cost_to_find_neighbours(const Reshaping& one) {

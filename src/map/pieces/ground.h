@@ -41,6 +41,8 @@ bool moves_ground(std::optional<Feature> before, std::optional<Feature> after); 
 bool share_ground(Feature a, Feature b);
 // Whether more than half of it lies on none of the others. It calls spend().
 bool lies_mostly_off(Feature one, std::span<const Feature> others);
+// Likewise, whether more of it does than rounding would explain.
+bool lies_partly_off(Feature one, std::span<const Feature> others);
 
 // The features that may lie on what one other feature has lost or gained.
 struct Suspicion {
