@@ -46,6 +46,8 @@ class Intents:
     """What editors have drawn, whether or not it has landed."""
 
     fixes: dict[int, list[Stretch]] = field(default_factory=dict)  # By their speeds, which are all new.
+    # The pieces on which an editor has answered "theirs", after an earlier merge had spread their fix there.
+    given_up: set[tuple[Stretch, int]] = field(default_factory=set)
     absorbed: set[tuple[Stretch, int, int]] = field(default_factory=set)  # By joins, with their speeds.
     deleted: dict[Stretch, set[Stretch]] = field(default_factory=dict)  # With all that the editor saw.
     snapped: dict[Stretch, Node] = field(default_factory=dict)  # New roads, and where they begin.
@@ -60,6 +62,7 @@ class Audit:
         self.uuids: Counter[str] = Counter()
         self.transitions: dict[str, set[Transition]] = {}  # By commit.
         self.speeds: set[int] = set()
+        self.given_up = 0  # The fixes that have landed without such pieces.
         self.stories: dict[Stretch, list[str]] = defaultdict(list)
         for road in roads:
             self.put(road.id, road)
@@ -104,7 +107,8 @@ class Audit:
     def junction_faults(
         self, roads: list[Road], lost: set[Stretch], gained: set[Stretch], message: str
     ) -> Iterator[str]:
-        for node in {node_of(end) for road in roads for end in road.ends}:
+        junctions = {node_of(end) for road in roads for end in road.ends}
+        for node in junctions:
             if len({northing for _, northing in self.ends[node]}) > 1:
                 yield f"the junction {node} is torn"
         if message.startswith(UNDOES):
@@ -113,7 +117,7 @@ class Audit:
             if len(self.ends[self.intents.snapped[stretch]]) < 2:
                 yield f"a new road is loose at {self.intents.snapped[stretch]}"
         for stretch in lost & self.intents.deleted.keys():
-            for node in stretch:
+            for node in stretch & junctions:  # A road may also end on another's inner vertex.
                 left = {one for road, _ in self.ends[node] for one in road.stretches}
                 if left and not left & self.intents.deleted[stretch]:
                     yield f"a road that the editor had not seen is detached at {node}"
@@ -130,7 +134,8 @@ class Audit:
         fixes = (set(after.values()) - self.speeds) & self.intents.fixes.keys()
         self.speeds |= fixes
         fixed = {(stretch, speed) for speed in fixes for stretch in self.intents.fixes[speed]}
-        for stretch, speed in fixed:
+        self.given_up += len({speed for _, speed in fixed & self.intents.given_up})
+        for stretch, speed in fixed - self.intents.given_up:
             if stretch not in self.doubled and any(road.speed != speed for road in self.cover[stretch]):
                 yield "\n  ".join([f"the fix {speed} misses {set(stretch)}", *self.stories[stretch][-10:]])
         undone = self.transitions.get(message.removeprefix(UNDOES), set())

@@ -143,10 +143,18 @@ class Editor:
                     review = workspace.conflicts()
                 contested = any(clash.contested for clash in review.clashes)
                 workspace.rebase(review, answer if contested else "merge")
+                if contested and answer == "theirs":
+                    self.note_given_up(review.clashes)
                 message = OVERRULES if contested and answer == "mine" else message
             return "clashed"
         finally:
             workspace.discard()
+
+    def note_given_up(self, clashes: list[client.Clash]) -> None:
+        for one in (member for clash in clashes for member in (clash, *clash.pieces)):
+            if one.collection == ROADS and one.mine:
+                road = road_of(one.mine)
+                self.intents.given_up.update((stretch, road.speed) for stretch in road.stretches)
 
     def workspace(self, kind: str, box: Box) -> str | None:
         workspace = self.db.open_workspace("race")

@@ -178,7 +178,8 @@ def main() -> int:
             races = [pool.submit(race, editor(0.3), roads, seed, until) for _ in range(CLIENTS)]
             count = make_faults(cluster, until)
             show(f"Racing, through {count} faults", sum((one.result() for one in races), Counter()))
-        faults = replay(editor(0).db, Audit(roads, signs, intents), found.snapshot)
+        faults = replay(editor(0).db, audit := Audit(roads, signs, intents), found.snapshot)
+    print(f"{audit.given_up} fixes landed without a piece on which their editors had given them up")
     faults += [f"alone, {way} was {outcome}" for way, outcome in alone if outcome != "landed"]
     print(*faults[:30], f"{len(faults)} faults", sep="\n")
     return 1 if faults else 0
