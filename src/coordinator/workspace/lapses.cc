@@ -1,6 +1,7 @@
 #include "coordinator/workspace/lapses.h"
 
 #include "base/rules.h"
+#include "coordinator/rules/references.h"
 #include "coordinator/workspace/merging.h"
 #include "map/feature/json.h"
 
@@ -15,14 +16,16 @@ struct Referrer {
   bool is_restored = false;
 };
 
-// The later effects on that field rested on the first one that lapses.
+// Only a field's first effect lapses, and with it the later ones, which rested on it. The cause of a later
+// one returns without the ground that had been joined to it.
 void undo(Referrer& referrer, const FeatureKey& cause) {
   auto& [image, provenance] = referrer.now;
   std::map<std::string, Effect> lapsed;
   std::vector<Effect> kept;
+  std::set<std::string> fields;
   for (Effect& effect : provenance.effects) {
     if (lapsed.contains(effect.field)) continue;
-    if (FeatureKey{effect.collection, effect.cause} == cause) {
+    if (fields.insert(effect.field).second && FeatureKey{effect.collection, effect.cause} == cause) {
       lapsed.emplace(effect.field, effect);
     } else {
       kept.push_back(std::move(effect));
@@ -80,6 +83,72 @@ Task<Result<std::map<FeatureKey, Referrer>>> referrers_in(const Context& context
   co_return referrers;
 }
 
+// Of a reference by key: the target's collection, the key's field, and its value.
+using KeyedName = std::tuple<CollectionId, std::string, Bytes>;
+
+std::optional<KeyedName> name_before(const Effect& effect, const Referrer& referrer, CollectionId from,
+                                     const Ruling& ruling) {
+  const auto referral = std::ranges::find_if(ruling.referrals, [&](const Referral& one) {
+    return one.from == from && one.field == effect.field && one.to == effect.collection && !one.key.empty();
+  });
+  if (referral == ruling.referrals.end() || !(effect.was || referrer.base)) return std::nullopt;
+  json::ObjectWriter value;
+  if (effect.was) value.add({json::quote(effect.field), *effect.was});
+  const Referable names =
+      effect.was ? Referable{{}, value.finish()} : Referable::of(Feature(*referrer.base), from, ruling);
+  std::optional<Bytes> name = names.named(*referral);
+  if (!name || name->empty()) return std::nullopt;
+  return KeyedName{referral->to, referral->key, *std::move(name)};
+}
+
+// A key may have changed hands before its holder was deleted, which has no effects. Those that came later are
+// then due to the feature that returns with that key.
+Task<Status> blame_first_holders(const std::set<FeatureKey>& lapsed,
+                                 std::map<FeatureKey, Referrer>& referrers, const Context& context,
+                                 const Draft& draft, Leeway leeway) {
+  const auto ruling_of = [&](CollectionId id) { return context.rule_book.of(context.catalog.view(), id); };
+  std::map<KeyedName, std::vector<Effect*>> by_name;
+  std::set<CollectionId> targets;
+  Meter meter(context.env);
+  for (auto& [key, referrer] : referrers) {
+    const std::shared_ptr<const Ruling> ruling = ruling_of(key.collection);
+    for (Effect& effect : referrer.now.provenance.effects) {
+      if (meter.spent()) co_await meter.refill();
+      charge(500ns);
+      if (!ruling || lapsed.contains({effect.collection, effect.cause})) continue;
+      if (std::optional<KeyedName> name = name_before(effect, referrer, key.collection, *ruling)) {
+        by_name[*std::move(name)].push_back(&effect);
+        targets.insert(effect.collection);
+      }
+    }
+  }
+  std::vector<FeatureKey> keys;
+  for (const FeatureKey& key : lapsed) {
+    if (meter.spent()) co_await meter.refill();
+    charge(50ns);
+    if (targets.contains(key.collection)) keys.push_back(key);
+  }
+  Reader reader(context, leeway);
+  const auto look = [&](size_t first, size_t count) -> Task<Result<bool>> {
+    const Reader::Lookups lookups =
+        CO_TRY(co_await reader.look_up(std::span(keys).subspan(first, count), draft.view()));
+    for (const Lookup& found : lookups.found) {
+      const FeatureKey key = keys[first++];
+      const std::shared_ptr<const Ruling> ruling = ruling_of(key.collection);
+      if (!found.base || !ruling) continue;
+      const Referable names = Referable::of(found.base->feature(), key.collection, *ruling);
+      for (const Referral& referral : ruling->referrals) {
+        if (referral.to != key.collection || referral.key.empty()) continue;
+        const auto named = by_name.extract({referral.to, referral.key, names.own_name(referral)});
+        if (!named) continue;
+        for (Effect* effect : named.mapped()) effect->cause = key.id;
+      }
+    }
+    co_return true;
+  };
+  co_return co_await reader.in_batches(keys.size(), look);
+}
+
 }  // namespace
 
 Task<Result<std::map<FeatureKey, Restored>>> without_effects_of(std::set<FeatureKey> lapsed,
@@ -88,6 +157,7 @@ Task<Result<std::map<FeatureKey, Restored>>> without_effects_of(std::set<Feature
   std::map<FeatureKey, Restored> restored;
   if (lapsed.empty() || draft.record.referring.empty() || !enforced("consequences-lapse")) co_return restored;
   auto referrers = CO_TRY(co_await referrers_in(context, draft, session, leeway));
+  CO_TRY(co_await blame_first_holders(lapsed, referrers, context, draft, leeway));
   Meter meter(context.env);
   std::map<FeatureKey, std::set<FeatureKey>> affected;  // By cause.
   for (const auto& [key, referrer] : referrers) {
