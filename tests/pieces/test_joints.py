@@ -2,6 +2,7 @@
 
 import json
 import uuid
+from contextlib import nullcontext
 
 import pytest
 from backup.test_backup import outlast_window
@@ -493,3 +494,29 @@ def test_a_sync_does_not_land_loose_what_was_attached_to_a_split_that_it_gives_u
         assert me.land() == refusal and len(town.state()) == 4
         assert not me.land(token_in(refusal))
     assert bool(refusal) == (their_cut != CUT) and len(town.state()) == 5
+
+
+@pytest.mark.parametrize("their_cut", [CUT, (9.507, 47.1)], ids=["the same", "another"])
+def test_nor_does_a_sync_that_waits_for_approval_whoever_commits_it(make_cluster, tmp_path, their_cut):
+    staff = Staff(make_cluster(nodes=1, tls=True))
+    town, kari = Town(staff.root), staff.kari
+    me = File()
+    me.path, me.first = tmp_path / "town.gpkg", town.state()
+    db = client.Client(kari.url, token=kari.secret, ca_file=kari.authority)
+    db.checkout(me.path, town.name)
+    me.edit({"e": (MIDDLE, CUT), "e2": (CUT, EAST), "s": (CUT, SOUTH)})
+    town.commit({"e": (MIDDLE, (9.502, 47.1001), their_cut), "e3": (their_cut, EAST)})
+    staff.root.call("PATCH", f"/collections/{town.name}", 200, json={"requireApproval": True})
+    is_loose = their_cut != CUT
+    with pytest.raises(client.RuleBroken) if is_loose else nullcontext():
+        db.sync(me.path, keep="theirs")
+    [root] = [f"/workspaces/{one['id']}" for one in staff.ola.get("/workspaces")["workspaces"]]
+    assert [at for _, _, at in rules_broken(staff.ola.get(f"{root}/violations"))] == [CUT] * is_loose
+    staff.ola.post(f"{root}/approval", {"shown": staff.ola.get(f"{root}/changes")["shown"]})
+    if is_loose:
+        refusal = staff.root.post(f"{root}/commit", status=422)["detail"]
+        assert len(town.state()) == 4
+        assert db.sync(me.path, part_ends=token_in(refusal)).sent == 1
+    else:
+        staff.root.post(f"{root}/commit")
+    assert len(town.state()) == 5

@@ -149,3 +149,36 @@ def test_a_sign_follows_a_road_that_is_merged_away(cluster):
     layer.changeGeometry(numbers["a"], shape(*A, B[1]))
     save(layer)
     assert signs.stored("road")[0][1] == roads.ids["a"]
+
+
+def give_up_an_end_that_a_road_was_snapped_to(cluster, end, is_in_workspace):
+    roads = network(cluster)
+    layer = roads.layer()
+    if is_in_workspace:
+        press("New…", "A side road")
+    numbers = edit(layer)
+    if end == 600:
+        split(layer, end)
+    else:
+        layer.changeGeometry(numbers["c"], shape(C[0], (end, 0)))
+    draw(layer, shape((end, 0), (end, 200)), name="d")
+    patch = {"geometry": road(C[0], (550, 80), C[1])["geometry"]}
+    roads.commit({"op": "update", "id": roads.ids["c"], "patch": patch}, workspace=workspace())
+    refused(layer)
+    answer(panel().refused, "Keep theirs")
+    press("Save again")
+    if is_in_workspace:
+        press("Land…")
+    assert "d" not in dict(roads.stored())
+    answer(panel().refused, "Part the ends")
+    press("Land again…" if is_in_workspace else "Save again")
+    assert "d" in dict(roads.stored())
+
+
+def test_what_was_snapped_to_an_edit_that_is_given_up_does_not_land_loose(cluster):
+    for end in (600, 800):
+        give_up_an_end_that_a_road_was_snapped_to(cluster, end, is_in_workspace=False)
+
+
+def test_nor_does_it_from_a_workspace(cluster):
+    give_up_an_end_that_a_road_was_snapped_to(cluster, 600, is_in_workspace=True)

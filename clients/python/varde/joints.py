@@ -24,10 +24,19 @@ def _ends_of(feature: Json | None) -> set[str]:
     return {f"{float(end[0])!r} {float(end[1])!r}" for line in lines for end in (*line[:1], *line[-1:])}
 
 
+def new_ends(before: Json | None, after: Json | None) -> set[str]:
+    return _ends_of(after) - _ends_of(before)
+
+
+def header_for_dropped(places: Iterable[str]) -> dict[str, str]:
+    listed = sorted(places)[:_MOST_DROPPED]
+    return {"Varde-Dropped": ",".join(listed)} if listed else {}
+
+
 def _by_new_end(edits: Iterable[Edit]) -> dict[str, list[str]]:
     names: dict[str, list[str]] = {}
     for edit in edits:
-        for end in sorted(_ends_of(edit.mine) - _ends_of(edit.base)):
+        for end in sorted(new_ends(edit.base, edit.mine)):
             names.setdefault(end, []).append("/".join(edit[:2]))
     return names
 
@@ -42,4 +51,4 @@ def dropped_header(snapped: dict[str, list[str]], edits: Iterable[Edit]) -> dict
     """Those places, unless the ends have been taken away, or something new has been drawn to meet them."""
     ends = _by_new_end(edits) if snapped else {}
     places = [end for end, names in snapped.items() if end in ends and set(ends[end]) <= set(names)]
-    return {"Varde-Dropped": ",".join(places[:_MOST_DROPPED])} if places else {}
+    return header_for_dropped(places)

@@ -20,10 +20,10 @@ from qgis.core import Qgis, QgsRectangle
 from . import neighbours
 from .clashes import merge
 from .client import Commit, Conflict, Feature, OutcomeUnknown, RuleBroken, Stale, VardeError
-from .client.joints import joint_headers
+from .client.joints import header_for_dropped, joint_headers, new_ends
 from .client.transport import encoded
 from .edits import Buffer, Edit, edits_of
-from .findings import Answers, Finding, Refusal
+from .findings import KEEP_THEIRS, Answers, Finding, Refusal
 from .garbage import collector_paused
 from .pieces import relate
 from .rows import box_of, shape_of
@@ -197,7 +197,7 @@ def _commit(site: Site, edits: list[Edit], buffers: dict[Provider, Buffer], answ
         written, is_stale = [edit for edit, _ in writes], False
         body = encoded({"reads": receipts, "writes": [write for _, write in writes]})
         try:
-            commit = _transact(site, body, written, buffers, answers)
+            commit = _transact(site, body, written, buffers, answers, _dropped_ends(edits, answers))
         except Stale as error:
             if not (is_stale := bool(error.writes)):
                 raise _refusal(site, error, written) from None
@@ -212,11 +212,16 @@ def _commit(site: Site, edits: list[Edit], buffers: dict[Provider, Buffer], answ
 
 
 def _transact(
-    site: Site, body: str, written: list[Edit], buffers: dict[Provider, Buffer], answers: Answers
+    site: Site,
+    body: str,
+    written: list[Edit],
+    buffers: dict[Provider, Buffer],
+    answers: Answers,
+    dropped_ends: set[str],
 ) -> Commit:
     systems = {edit.view.table.crs for edit in written}
     crs = "stored" if len(systems) > 1 else f"{systems.pop() or 'OGC:CRS84'}:xy"
-    headers = {"Content-Crs": crs}
+    headers = {"Content-Crs": crs} | header_for_dropped(dropped_ends)
     if not site.workspace:  # A workspace's joints are checked as it lands.
         headers |= joint_headers(parted(answers), _seen_at(written))
     send = partial(site.link.write, site.workspace, body, headers, uuid.uuid4().hex)
@@ -226,6 +231,14 @@ def _transact(
     except (OutcomeUnknown, Cancelled):
         site.doubt = doubt
         raise
+
+
+def _dropped_ends(edits: list[Edit], answers: Answers) -> set[str]:
+    """The places at which an answer has given up a new end, and other edits still have one."""
+    if KEEP_THEIRS not in answers.values():
+        return set()
+    dropped = {end for one in edits for end in new_ends(one.first, one.drawn) & new_ends(one.mine, one.drawn)}
+    return dropped & {end for one in edits for end in new_ends(one.base, one.mine)}
 
 
 def _seen_at(edits: list[Edit]) -> str | None:

@@ -10,6 +10,7 @@
 #include "coordinator/search/receipts.h"
 #include "coordinator/search/searches.h"
 #include "coordinator/workspace/authorship.h"
+#include "coordinator/workspace/given_up_ends.h"
 #include "shard/protocol/outline.h"
 #include "shard/protocol/overlay.h"
 
@@ -514,6 +515,10 @@ class ShortTransaction {
     CO_TRY(co_await rewriter_.run(draft.view(), write, /*follows_cuts=*/!reshapings.empty(), find_heirs));
     if (rewriter_.cuts().is_watching()) {
       CO_TRY(co_await tie_writes(reader_, draft, rewriter_.cuts(), reshapings));
+      CO_TRY(co_await draft.unload(context_, committer_, deadline_));
+    }
+    if (!session_.dropped_ends.empty()) {
+      CO_TRY(co_await note_dropped_ends(reader_, draft, session_, rewriter_.collections()));
       CO_TRY(co_await draft.unload(context_, committer_, deadline_));
     }
     if (draft.staging()) staged_draft_ = std::make_unique<Draft>(draft);

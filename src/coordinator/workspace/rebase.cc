@@ -3,8 +3,8 @@
 
 #include "base/hash.h"
 #include "base/rules.h"
-#include "coordinator/pieces/fetch_each.h"
 #include "coordinator/rights.h"
+#include "coordinator/workspace/given_up_ends.h"
 #include "coordinator/workspace/landing.h"
 #include "coordinator/workspace/lapses.h"
 #include "coordinator/workspace/merging.h"
@@ -107,7 +107,6 @@ Task<Result<Findings>> Lander::needing_work(const Draft& draft, Findings finding
   co_return std::move(needed);
 }
 
-// Other edits may have been snapped to them. See coordinator/rules/junctions.h.
 Task<Status> Lander::note_given_up_ends(Draft& draft, const std::map<FeatureKey, Bytes>& images) {
   std::set<FeatureKey> places;
   Meter meter(context_.env);
@@ -118,17 +117,8 @@ Task<Status> Lander::note_given_up_ends(Draft& draft, const std::map<FeatureKey,
       places.insert(Junctions::note_of(key.collection, end));
     }
   }
-  const std::vector keys(places.begin(), places.end());
-  std::vector<std::optional<Row>> known(keys.size());
   Reader reader(context_, leeway());
-  CO_TRY(co_await fetch_each(reader, keys, ties_layer(id_, 0), draft.view().time,
-                             [&](size_t place, Row note) { known[place] = std::move(note); }));
-  for (size_t i = 0; i < keys.size(); ++i) {
-    if (meter.spent()) co_await meter.refill();
-    // Only the note's version matters, so it must differ from an earlier one.
-    draft.tie(keys[i], std::move(known[i]), {.heirs = {{FeatureId{0, draft.record.edition}, ""}}});
-  }
-  co_return Done{};
+  co_return co_await note_places(reader, draft, places);
 }
 
 Task<Status> Lander::move_base(Draft& draft, Timestamp up_to, const Findings& findings,
@@ -142,9 +132,7 @@ Task<Status> Lander::move_base(Draft& draft, Timestamp up_to, const Findings& fi
   bool idle = !std::exchange(draft.record.older_edits, false);
   std::map<FeatureKey, Bytes> dropped;
   const auto drop = [&](const FeatureKey& key, const Lookup& own) {
-    const std::shared_ptr<const Ruling> ruling =
-        context_.rule_book.of(context_.catalog.view(), key.collection);
-    if (own.image && ruling && !ruling->network.empty()) dropped[key] = own.image->bytes;
+    if (own.image && is_in_a_network(context_, key.collection)) dropped[key] = own.image->bytes;
   };
   std::map<FeatureKey, Restored> restored;
   if (!draft.record.referring.empty()) {
