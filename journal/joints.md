@@ -46,7 +46,7 @@ To keep the old ends in the workspace's edit would have done nothing for a sync.
 ## What a sync gives up
 
 A checkout split a road and attached another at the cut. After `"theirs"` it sent only the attachment, at a place that the server had never heard of. A rebase leaves a note for that, but a checkout answers by itself.
-So the checkout remembers such places and names them in a header. Refusing in the client would have needed the rule, the network and the live map there.
+So the checkout remembers such places and names them in a header. A write to a workspace turns the header into a rebase's notes, since a reviewer or the owner may commit it without the file. The QGIS plugin sends it too. Refusing in the client would have needed the rule, the network and the live map there.
 
 ## Edits from before the rule
 
@@ -66,9 +66,13 @@ Of 8,735 edits, 6,468 landed, 1,949 clashed and the rule refused 318. None left 
 Before that, 1,005 such edits that raced nobody all landed first time.
 
 `scripts/bench/road_race.py` adds imports, reverts, signs and the answer `"mine"` to moves, and audits every commit in the feed. Alone, 520 edits all landed first time. In ten minutes through 91 faults, 6,721 of 7,861 landed, 875 clashed, 221 were refused and 44 went unanswered.
-No junction was torn, road doubled or sign orphaned. **One fix missed one stretch of 29 m.** The audit did not yet print a stretch's commits, so the cause is open.
-`tests/pieces/test_open_pieces.py` shows one way to it: after `"mine"`, a piece is tied only to those of theirs that it touches, and a stretch that has swung aside touches nothing.
-The likely remedy is for `counterparts()` to leave a relative out only if the piece lies wholly on the others. That contests more fixes, and has not been tried.
+No junction was torn, road doubled or sign orphaned, but one fix missed one stretch of 29 m. The audit did not yet print a stretch's commits, so which of two causes it had is not known.
+
+- **A moved stretch**, which was a loss. [pieces.md](pieces.md#a-stretch-that-changes-hands-and-moves) has it.
+- **An answer that the audit did not know of.** One merge lays a fix over two pieces, a colleague then fixes one of them, and the editor answers `"theirs"`. The other piece keeps the fix, as it should.
+  The one further miss in five races, three of them with twelve clients in one street, has a history that fits this. The audit now excuses just the stretches on which the fix's own editor gave it up, and counts those fixes.
+
+The audit also took a road that ends on another's inner vertex for a junction. The sheet has such places, and the rule does not cover them.
 
 ## Costs
 

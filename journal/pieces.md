@@ -110,3 +110,16 @@ With that editor and the overlapping roads, the old server gave 30 wrong answers
 
 An independent tester (a model) found two faults. A default counted as a value in common, so a house became a piece of a wood. And a sync inserts a piece after merging it, so a field that a colleague had cleared got its default.
 A flag on the write would have changed a format. Instead defaults now belong to the write that adds a feature, and the sync follows its insert with an update.
+
+## A stretch that changes hands and moves
+
+A piece with several relatives was merged only with those that it touches. If a short stretch passed from one road to the next, and their junction was then moved, it touched nothing. A fix of the first road missed it, and one of the second spread over it, both in silence.
+
+| Option | Why not |
+| --- | --- |
+| Keep all relatives unless the piece lies wholly on those that it touches | Any moved vertex would contest the fixes of roads that have lost nothing |
+| Treat such a relative like one that it touches | `"mine"` would withhold a fix from a whole piece for the sake of a guess |
+| **Suspect a relative only if it has also lost ground that no piece has, and let that only contest and tie** | Chosen |
+
+The checker's lines were straight, so it could not see this. One track now has junctions that move. With moves at random, 200 seeds missed the fault. With a move right after a cell has changed hands, 3 of 65 catch it.
+Those seeds also showed that the checker judged a revert of a spread fix by a cell's value at the undone commit, where the value before the join is right too.

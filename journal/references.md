@@ -42,6 +42,9 @@ Being ordinary writes, consequences outlived their cause: after `"theirs"` to a 
 An entry keeps the field's earlier value only if that was not the base's, so a later rebase cannot make it stale. A client's write of the field ends the entry.
 The same happens without `"theirs"`: of two equal joins that kept different ids, the later one's deletion lapses.
 
+An independent tester (a model) found two faults in that. A road's key had passed to a new piece, which has no effects, and the piece's deletion was then the cause: the road returned without its sign. So a rebase first blames each effect on the returning feature that had that key.
+And a sign that a join had passed on came back with a road that no longer had its ground. So only a field's first effect can lapse. The checker has neither case; `tests/fields/test_given_up.py` does.
+
 The edit also lists the defaults that nobody wrote, and those give way to a colleague's value. To let every value that equals the default yield would drop typed ones in silence, so a piece on the live map is still contested.
 
 ## Measured

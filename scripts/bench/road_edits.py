@@ -152,8 +152,9 @@ class Editor:
 
     def note_given_up(self, clashes: list[client.Clash]) -> None:
         for one in (member for clash in clashes for member in (clash, *clash.pieces)):
-            if one.collection == ROADS and one.mine:
-                road = road_of(one.mine)
+            if one.collection != ROADS or not (one.base and one.mine):
+                continue
+            if (road := road_of(one.mine)).speed != road_of(one.base).speed:
                 self.intents.given_up.update((stretch, road.speed) for stretch in road.stretches)
 
     def workspace(self, kind: str, box: Box) -> str | None:

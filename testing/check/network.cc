@@ -61,6 +61,7 @@ struct Intent {
   bool undoes_a_fix = false;  // It may undo it too where a join has spread it.
   Stretches base;             // Of a workspace.
   int rebases = 0;
+  std::optional<int> junction;  // Of the winding track, if a cell has changed hands beside it.
 };
 
 struct Landed {
@@ -127,7 +128,8 @@ class Network final : public SideShow {
     };
     if (one.track == kWindingTrack) {
       std::vector<std::string> vertices;
-      for (int place = one.from; place <= one.to; ++place) vertices.push_back(at(place, one.is_aside(place)));
+      for (int place = one.from; place <= one.to; ++place)
+        vertices.push_back(at(place, one.is_aside(place) ? scale() : 0));
       return fmt::format(R"({{"type":"LineString","coordinates":[{}]}})", fmt::join(vertices, ","));
     }
     if (one.track % 2 == 0)
@@ -235,20 +237,25 @@ class Network final : public SideShow {
     if (opened_) co_await read(user);
   }
 
-  Intent draw(User& user, const Snapshot& seen, std::string way) const {
+  // It moves `junction`, if that is given and is still one.
+  Intent draw(User& user, const Snapshot& seen, std::string way, std::optional<int> junction = {}) const {
     Random& random = user.random();
-    Intent intent{static_cast<int>(random.below(kTracks))};
+    Intent intent{junction || random.chance(0.2) ? kWindingTrack : static_cast<int>(random.below(kTracks))};
     intent.way = std::move(way);
     std::map<int, Intent::Change> row;
     for (const auto& [id, one] : seen.stretches) {
       if (one.track == intent.track) row[one.from] = {id, one, one, seen.etags.at(id)};
     }
     if (row.empty()) return intent;
-    const auto chosen = std::next(row.begin(), static_cast<ptrdiff_t>(random.below(row.size())));
+    const bool moves_it = junction && row.contains(*junction) && row.begin()->first != *junction;
+    const auto chosen = moves_it ? std::prev(row.find(*junction))
+                                 : std::next(row.begin(), static_cast<ptrdiff_t>(random.below(row.size())));
     std::vector<Intent::Change>& changes = intent.changes = {chosen->second};
     const Stretch whole = *chosen->second.before;
     const auto fix = [&](Intent::Change& one) { one.after->values[random.below(2)] = new_value(random); };
-    const uint64_t kind = random.below(10);
+    // A cell that changes hands and is then moved has left all its ground.
+    const bool hands_over_a_cell = intent.track == kWindingTrack && random.chance(0.3);
+    const uint64_t kind = hands_over_a_cell ? 9 : random.below(10);
     // Rival moves can part two ends.
     const bool meets_next = std::next(chosen) != row.end() &&
                             whole.is_aside(whole.to) == std::next(chosen)->second.before->is_aside(whole.to);
@@ -256,7 +263,7 @@ class Network final : public SideShow {
       changes.push_back(std::next(chosen)->second);
       changes[0].after->aside = changes[1].after->aside |= whole.aside;
     };
-    if (intent.track == kWindingTrack && meets_next && random.chance(0.3)) {
+    if (intent.track == kWindingTrack && meets_next && (moves_it || random.chance(0.15))) {
       take_next();
       for (Intent::Change& one : changes) one.after->aside ^= 1U << whole.to;
     } else if (kind < 2 && meets_next) {
@@ -270,7 +277,9 @@ class Network final : public SideShow {
     } else if (kind == 9 && meets_next) {
       // A piece is cut from one, and joined to the other.
       take_next();
-      const int cut = whole.from + 1 + static_cast<int>(random.below(changes[1].before->to - whole.from - 1));
+      int cut = whole.from + 1 + static_cast<int>(random.below(changes[1].before->to - whole.from - 1));
+      if (hands_over_a_cell) cut = std::clamp(cut, whole.to - 1, whole.to + 1);
+      if (hands_over_a_cell && cut != whole.to) intent.junction = cut;
       changes[0].after->to = changes[1].after->from = cut;
       intent.absorbed = {std::min(cut, whole.to), std::max(cut, whole.to)};
       if (cut < whole.to) std::swap(changes[0], changes[1]);
@@ -339,10 +348,12 @@ class Network final : public SideShow {
     entry->second.after = co_await read(user, "", "&snapshot=" + describe(at));
   }
 
-  Task<> transact(User& user) {
+  Task<> transact(User& user) { return transact_at(user, std::nullopt); }
+
+  Task<> transact_at(User& user, std::optional<int> junction) {
     const std::optional<Snapshot> seen = co_await read(user);
     if (!seen) co_return;
-    const Intent intent = draw(user, *seen, "a transaction");
+    const Intent intent = draw(user, *seen, "a transaction", junction);
     const bool states = user.random().chance(0.5);
     std::vector<std::string> writes;
     writes.reserve(intent.changes.size());
@@ -351,6 +362,7 @@ class Network final : public SideShow {
     if (reply.status != 200) co_return;
     const Timestamp at = reply.document.commit.value();
     co_await note_landing(user, intent, at);
+    if (intent.junction) co_await transact_at(user, intent.junction);
     if (intent.changes.size() < 2 || intent.changes[1].before) co_return;
     const Reply past = co_await user.ask(
         get(fmt::format("{}/items/{}/history?limit=1000", path(), reply.document.ids.at(1))), {200});
@@ -503,6 +515,17 @@ class Network final : public SideShow {
       co_await land(user, "/workspaces/" + opened.document.id, intent, /*may_overrule=*/false);
   }
 
+  [[nodiscard]] std::optional<uint64_t> value_before_the_last_change(Timestamp until, int track, int cell,
+                                                                     size_t field) const {
+    std::optional<uint64_t> value;
+    for (const auto& [at, landed] : landed_) {
+      if (at >= until || !landed.before || !landed.after) continue;
+      const uint64_t old = landed.before->row(track)[cell][field];
+      if (old != landed.after->row(track)[cell][field]) value = old;
+    }
+    return value;
+  }
+
   [[nodiscard]] std::vector<Violation> find_violations() const override {
     if (!miscovered_.empty()) {
       const auto [at, track] = *miscovered_.begin();
@@ -528,7 +551,10 @@ class Network final : public SideShow {
           // What a revert finds undone already it leaves out, and others may then change it again.
           if (intent.changes.empty() && wanted != seen && was != seen && is == was) continue;
           if (keeps_colleagues_value(landed, cell, field)) continue;
-          if (is_right || (intent.undoes_a_fix && is == wanted && spreads(intent, was, is, field))) continue;
+          if (is_right ||
+              (intent.undoes_a_fix && spreads(intent, was, is, field) &&
+               (is == wanted || is == value_before_the_last_change(at, intent.track, cell, field))))
+            continue;
           return {
               {"pieces",
                fmt::format(
