@@ -124,5 +124,4 @@ A piece with several relatives was merged only with those that it touches. If a 
 The checker's lines were straight, so it could not see this. One track now has junctions that move. With moves at random, 200 seeds missed the fault. With a move right after a cell has changed hands, 3 of 65 catch it.
 Those seeds also showed that the checker judged a revert of a spread fix by a cell's value at the undone commit, where the value before the join is right too.
 
-One seed in 400 then lost a cell. A neighbour of two cells gave one away, and the move of its junction swung both, so it counted as drawn anew and `"mine"` left it. That is open, and the checker's editor answers `"theirs"` there.
-An untried remedy is to keep the tie if the two meet end to end both before and after.
+One seed in 400 then lost a cell. A neighbour of two cells gave one away, and the move of its junction swung both, so it counted as drawn anew and `"mine"` left it. Now a line that meets its relatives end to end, both before and after, is never drawn anew.

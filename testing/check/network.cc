@@ -395,23 +395,6 @@ class Network final : public SideShow {
     return contested;
   }
 
-  // A short line whose junction they have moved may count as drawn anew. "mine" then leaves it, and with it a
-  // gap, as docs/reference/known-issues.md says.
-  [[nodiscard]] bool leaves_a_moved_neighbour(const Reply& refusal, const Intent& intent) const {
-    if (intent.track != kWindingTrack || intent.changes.size() < 2) return false;
-    simdjson::dom::parser parser;
-    for (const Json clash : parser.parse(refusal.response.body)["conflicts"]) {
-      if (!clash["pieces"].is_array()) continue;
-      for (const Json piece : clash["pieces"]) {
-        if (piece["base"].is_object() && piece["theirs"].is_object() &&
-            simdjson::dom::array(piece["contested"]).size() == 0 &&
-            geometry_of(stretch_in(piece["base"])) != geometry_of(stretch_in(piece["theirs"])))
-          return true;
-      }
-    }
-    return false;
-  }
-
   Task<> land(User& user, const std::string& root, Intent intent, bool may_overrule) {
     constexpr int kRebases = 4;
     bool has_given_up = false;
@@ -429,7 +412,7 @@ class Network final : public SideShow {
       if (is_contested(user, reply, intent)) {
         // After a rebase there may be several clashes, and an answer to some is none that the model knows.
         if (!may_overrule || round > 0 || user.random().chance(0.3)) break;
-        answer = user.random().chance(0.5) && !leaves_a_moved_neighbour(reply, intent) ? "mine" : "theirs";
+        answer = user.random().chance(0.5) ? "mine" : "theirs";
       }
       const Reply rebased =
           co_await settle(user,

@@ -81,3 +81,13 @@ def test_a_fix_merges_if_the_other_road_still_has_all_its_ground(street):
     piece = street.join_and_split(2)
     street.live.commit(street.redraw(piece, (2, 0), (3, 0), (6, 0.9)))
     assert contested(fixer) == [[]]
+
+
+def test_mine_leaves_no_gap_beside_a_short_road_that_has_followed_its_junction(street):
+    first, second, live = street.first, street.second, street.live
+    editor = live.workspace()
+    editor.commit(street.redraw(second, (2, 0), (3, 0), (4, 1), (6, 0)))
+    live.commit(street.redraw(first, (0, 0), (1, 0)), street.redraw(second, (1, 0), (2, 0), (3, 0), (6, 0)))
+    live.commit(street.redraw(first, (0, 0), (1, 1)), street.redraw(second, (1, 1), (2, 0), (3, 0), (6, 0)))
+    overrule(editor)
+    assert live.item(street.name, first)["geometry"]["coordinates"] == [[0, 0], [1, 0], [2, 0]]

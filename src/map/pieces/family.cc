@@ -8,12 +8,20 @@
 #include "map/feature/geometry_traits.h"
 #include "map/feature/patch.h"
 #include "map/pieces/ground.h"
+#include "map/rules/ends.h"
 
 namespace varde {
 namespace {
 
 bool same_shape(const std::optional<Bytes>& a, const std::optional<Bytes>& b) {
   return a && b ? packed_geometry_of(Feature(*a)) == packed_geometry_of(Feature(*b)) : !a && !b;
+}
+
+bool meet(const Bytes& a, const Bytes& b) {
+  spend(1us + per_kilobyte(10us, a.size() + b.size()));
+  const rules::Ends own = rules::ends_of(Feature(a));
+  const std::set<rules::End> ends(own.begin(), own.end());
+  return std::ranges::any_of(rules::ends_of(Feature(b)), [&](rules::End end) { return ends.contains(end); });
 }
 
 // The family as one side has it.
@@ -50,6 +58,7 @@ class Merger {
       if (!is_reshaped_only_by_them(neighbour) || !is_redrawn(neighbour)) continue;
       std::set<size_t> tied = theirs_.origins[neighbour];
       tied.insert(theirs_.heirs[neighbour].begin(), theirs_.heirs[neighbour].end());
+      if (still_meets(neighbour, tied)) continue;
       const auto overlaps = [&](size_t piece) {
         return share_ground(Feature(*mine_.features[piece]), Feature(*theirs_.features[neighbour]));
       };
@@ -132,6 +141,17 @@ class Merger {
     for (const size_t heir : theirs_.heirs[member]) after.emplace_back(*theirs_.features[heir]);
     return lies_mostly_off(Feature(*family_[member].theirs), before) &&
            lies_mostly_off(Feature(*family_[member].base), after);
+  }
+
+  // It met one of those members end to end, and still does. So it has only followed their junction.
+  [[nodiscard]] bool still_meets(size_t member, const std::set<size_t>& others) const {
+    const auto meets_one = [&](std::optional<Bytes> Relative::* side) {
+      return std::ranges::any_of(others, [&](size_t other) {
+        const std::optional<Bytes>& feature = family_[other].*side;
+        return other != member && feature && meet(*(family_[member].*side), *feature);
+      });
+    };
+    return meets_one(&Relative::base) && meets_one(&Relative::theirs);
   }
 
   // If both sides have made just the same shapes, under whatever ids.
