@@ -48,9 +48,44 @@ Plain builds of `f164fdd2` and `7d4420a7` ran `scripts/bench/ops_per_cpu.py` in 
 | 0.5.0 | 12,364; 12,296; 11,964 | 5.6; 5.6; 5.8 | 22; 21; 21 |
 | 0.6.0 | 11,514; 10,301; 10,953 | 6.1; 7.5; 7.3 | 23; 22; 25 |
 
-The median fell by 11%, and the ranges do not overlap. **The cause has not been found.**
-It is not the generator: in three paired runs against one server, that of 0.5.0 gave 77, 99 and 124 µs, and the later one 77, 95 and 123. Joints add about 2% by the profile.
-A profile of 0.5.0 with the same optimisation has not been compared.
+The median fell by 11%, and the ranges do not overlap.
+It is not the generator: in three paired runs against one server, that of 0.5.0 gave 77, 99 and 124 µs, and the later one 77, 95 and 123.
+
+A second comparison, with `5a4ae009`, was made in the same way. No operation failed. **The gap is there without long edits too.**
+
+| | Operations per CPU-second | Search p99, ms | Search p99.9, ms | The longest search, ms |
+| --- | --- | --- | --- | --- |
+| 0.5.0 | 13,338; 13,300; 11,504 | 4.2; 4.4; 5.2 | 6; 7; 7 | 16; 15; 24 |
+| 0.6.0 | 11,755; 11,798; 11,540 | 6.0; 5.5; 9.9 | 28; 23; 39 | 549; 52; 582 |
+| 0.5.0, no long edits | 14,881; 14,165; 13,123 | 3.8; 4.4; 4.5 | 6; 6; 6 | 14; 13; 19 |
+| 0.6.0, no long edits | 12,419; 12,149; 12,726 | 5.1; 7.2; 5.2 | 28; 37; 29 | 582; 75; 93 |
+
+### Side by side
+
+Both ran at once under `perf` on a busy machine, each with its own generator. Of 0.5.0, the 123 files with nearly all of its time were compiled at `-O2`, and the rest at `-O1`. One run each.
+
+| µs for each read, or at the fixed rate for each operation | 0.5.0 | 0.6.0 | Reads at followers | The machine |
+| --- | --: | --: | --- | --- |
+| 4,000 a second, long edits, a million features | 227 | 224 | 13%; 33% | Overloaded |
+| Closed loop, no long edits, a million | 135 | 139 | 21%; 23% | Overloaded |
+| Closed loop, long edits, 3 million | 197 | 224 | 22%; 31% | Overloaded. Edits were still opening on 0.6.0 |
+| The same | 104 | 110 | 12%; 12% | Busy |
+| Closed loop, no long edits, 3 million | 76 | 80 | 3%; 8% | Partly idle |
+
+**This explains about half of the gap, and no single cause has the rest.**
+
+- The compiler's flags and the allocator's settings are the same. In the last two runs, syncs and turns for each operation were within 8%, and page faults within 18%.
+- Recognising pieces takes 3.3% with long edits, of which `neighbours_among` has 2.3. Without them it takes 0.4%.
+- In the last run more searches went to followers, and the cache missed 35% more often.
+- Nothing else that is new on the path of a search or a fix has over 0.3%.
+- The long searches are probably those that [wait at a follower](villages.md) for a swamped leader's next grant: grants are 50 ms apart, and that wait ends 600 ms after the last. We did not trace one.
+
+| Tried, and not kept | Without | With |
+| --- | --- | --- |
+| A sorted list of a feature's vertices, in place of its index of edges | 1.09% in `neighbours_among` | 1.08% |
+| Among three nodes, no searches by load for a copy that is 70% busy | 72.9 µs, with 3.3% of reads at followers | 73.2, with 2.9% |
+
+Instructions and allocations were not counted.
 
 ## Busy voters swapped their searches
 
@@ -63,7 +98,9 @@ Where a shard has no standing readers, it now also needs a leader whose replies 
 | With it | 41% | 17, 22, 16 | 76, 86, 77 |
 | With this condition | 7% | 6.9, 7.1, 6.7 | 77, 81, 77 |
 
-Three nodes that are overloaded for long still swap searches. That, and the gated rate with this condition, were not measured.
+Three nodes that were overloaded for long still swapped searches. So the relief is now off where every node has every shard, and copies there take searches only if they have room or are quicker.
+A node knows that from the catalogue. A client assumes it while it has heard of at most three addresses, so one that enters through a fourth, or has five replicas on five nodes, still swaps.
+A test shows the client's choice. The gated rate with these conditions was not measured.
 
 ## What is left
 
