@@ -111,7 +111,7 @@ class Audit:
         for node in junctions:
             if len({northing for _, northing in self.ends[node]}) > 1:
                 yield f"the junction {node} is torn"
-        if message.startswith(UNDOES):
+        if UNDOES in message:
             return
         for stretch in gained & self.intents.snapped.keys() if not message else ():
             if len(self.ends[self.intents.snapped[stretch]]) < 2:
@@ -129,7 +129,7 @@ class Audit:
             if len(self.cover[stretch]) > 1:
                 yield f"{set(stretch)} is doubled"
         for stretch in before.keys() - after.keys() - self.intents.deleted.keys():
-            if not message.startswith(UNDOES):
+            if UNDOES not in message:
                 yield f"{set(stretch)} is lost"
         fixes = (set(after.values()) - self.speeds) & self.intents.fixes.keys()
         self.speeds |= fixes
@@ -138,7 +138,8 @@ class Audit:
         for stretch, speed in fixed - self.intents.given_up:
             if stretch not in self.doubled and any(road.speed != speed for road in self.cover[stretch]):
                 yield "\n  ".join([f"the fix {speed} misses {set(stretch)}", *self.stories[stretch][-10:]])
-        undone = self.transitions.get(message.removeprefix(UNDOES), set())
+        messages = message.splitlines()  # Landings can share a timestamp.
+        undone = {one for own in messages for one in self.transitions.get(own.removeprefix(UNDOES), ())}
         made = self.transitions[commit] = set()
         for stretch in before.keys() & after.keys() - self.doubled:
             was, now = before[stretch], after[stretch]
@@ -146,7 +147,7 @@ class Audit:
                 continue
             made.add((was, now))
             is_meant = (stretch, now) in fixed or (stretch, was, now) in self.intents.absorbed
-            if not (is_meant or (now, was) in undone or message == OVERRULES):
+            if not (is_meant or (now, was) in undone or OVERRULES in messages):
                 yield f"{set(stretch)} has gone from the speed {was} to {now}"
 
     def sign_faults(
@@ -157,7 +158,7 @@ class Audit:
             was = self.signs.pop(id, None)
             if uuid:
                 self.signs[id] = uuid
-            if was in (None, uuid) or message.startswith(UNDOES):
+            if was in (None, uuid) or UNDOES in message:
                 continue
             if was not in gone:
                 yield f"sign {id} has left a road that is still there"
