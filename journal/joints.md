@@ -72,7 +72,10 @@ No junction was torn, road doubled or sign orphaned, but one fix missed one stre
 - **An answer that the audit did not know of.** One merge lays a fix over two pieces, a colleague then fixes one of them, and the editor answers `"theirs"`. The other piece keeps the fix, as it should.
   The one further miss in five races, three of them with twelve clients in one street, has a history that fits this. The audit now excuses just the stretches on which the fix's own editor gave it up, and counts those fixes.
 
-The audit also took a road that ends on another's inner vertex for a junction. The sheet has such places, and the rule does not cover them.
+The audit also took a road that ends on another's inner vertex for a junction. The sheet has such places, and the rule does not cover them. And it misread two reverts that shared a timestamp.
+
+With the moved stretch mended, two more races of ten minutes had 5,916 and 5,389 edits through 90 and 91 faults. The audit found nothing, and excused no fix.
+Three with twelve clients in one street had 20,058 edits. They had no miss either, and two fixes that their editors had given up on a piece.
 
 ## Costs
 
