@@ -565,8 +565,9 @@ class Planner {
     });
     // Or mere tidying would use up the allowance.
     if (apart_)
-      std::ranges::stable_partition(
-          order, [&](const Shard* shard) { return shard->weight.load >= kNoticeable || is_huddled(*shard); });
+      std::ranges::stable_partition(order, [&](const Shard* shard) {
+        return shard->weight.load >= kNoticeable || shard->group.bytes == 0 || is_huddled(*shard);
+      });
     return order;
   }
 

@@ -22,10 +22,11 @@ GridBox with_a_margin(const GridBox& area) {
 Task<std::shared_ptr<AreaTurns::Turn>> AreaTurns::take(GridBox area) {
   area = with_a_margin(area);
   for (const Instant give_up = env_.now() + kPatienceForATurn; env_.now() < give_up;) {
-    std::erase_if(turns_, [&](const auto& turn) { return turn->has_ended || turn->lapses <= env_.now(); });
+    std::erase_if(turns_, [&](const auto& turn) { return turn->lapses <= env_.now(); });
     const auto found =
         std::ranges::find_if(turns_, [&](const auto& turn) { return turn->area.touches(area); });
     if (found == turns_.end()) break;
+    // NOLINTNEXTLINE(performance-unnecessary-copy-initialization): it is erased during the wait.
     const std::shared_ptr<Turn> before = *found;
     // Turns that work leave no conflicts to show that they are needed.
     if (co_await before->ended.wait_until(std::min(before->lapses, give_up)))
@@ -44,9 +45,9 @@ void AreaTurns::end(Timestamp seen, bool conflicted) {
   if (conflicted && conflicts_ > kManyConflicts) wanted_until_ = now + kWantedFor;
   const auto found = std::ranges::find(turns_, seen, &Turn::seen);
   if (found == turns_.end()) return;
-  const std::shared_ptr<Turn> turn = *found;
+  const std::shared_ptr<Turn> turn = std::move(*found);
+  turns_.erase(found);
   usual_ += (now - turn->began - usual_) / 8;
-  turn->has_ended = true;
   turn->ended.notify();
 }
 

@@ -18,7 +18,6 @@ class AreaTurns {
     Instant began, lapses;
     Signal ended;
     Timestamp seen = kNever;  // The search's time, which the taker notes.
-    bool has_ended = false;
   };
 
   explicit AreaTurns(Env& env) : env_(env) {}

@@ -1,6 +1,7 @@
 #include "shard/read/follower.h"
 
 #include "base/rules.h"
+#include "shard/protocol/standing_grants.h"
 #include "shard/read/granted.h"
 #include "shard/read/staleness.h"
 #include "shard/state/history.h"
@@ -18,6 +19,7 @@ constexpr Duration kCatchUpPatience = 100ms;
 // A swamped leader's grants come late, and leave out many unsettled parts. If it got the searches that they
 // do not cover, they would come later still. So those wait for the next, while grants keep coming.
 constexpr Duration kGapOfASwampedLeader = 600ms, kPatienceWithASwampedLeader = 1500ms;
+constexpr Duration kLateGrant = 2 * kGrantGap;
 
 Error ask_the_leader() { return {Errc::moved}; }
 
@@ -93,7 +95,9 @@ Task<Result<Timestamp>> Follower::await_time(const SearchRequest& request, const
     if (const Instant until = std::min(give_up, leader_swamped_until_);
         env_.now() < until && (answered || !fresh) && request.time.at <= clock_.now()) {
       source_.need_grants(request.key);
-      co_await changed_.wait_until(until);
+      // Another may lead by now, which only a request would find.
+      if (!co_await changed_.wait_until(std::min(until, env_.now() + kLateGrant)) && scope_)
+        ask_unless_asking();
       continue;
     }
     if (answered || leader_is_silent()) {
@@ -157,7 +161,9 @@ void Follower::receive(Grant grant) {
 }
 
 void Follower::note_load_of_leader(StatedLoad load) {
-  leader_swamped_until_ = load < kSwampedLoad ? Instant() : env_.now() + kGapOfASwampedLeader;
+  // In the smallest clusters this host is as busy, and a wait would only lengthen the slowest searches.
+  const bool is_spared = load >= kSwampedLoad && catalog_.breadth() > 1;
+  leader_swamped_until_ = is_spared ? env_.now() + kGapOfASwampedLeader : Instant();
 }
 
 void Follower::caught_up() {

@@ -82,9 +82,9 @@ TEST_F(Followers, ShareOneGrantAmongManySearches) {
   EXPECT_EQ(grant_messages_, 1);
 }
 
-// All three are saturated, so no leader moves.
+// All are saturated, so no leader moves.
 struct SwampedLeader : Followers {
-  SwampedLeader() : Followers({.nodes = 3}) {
+  SwampedLeader() {
     stage_.for_each_env([](SimEnv& env) { env.looks_busy = true; });
     for (int i = 0; i < 100; ++i, stage_.world.run_for(20ms)) search(follower_, token_, "here");
   }
