@@ -78,7 +78,7 @@ Both ran at once under `perf` on a busy machine, each with its own generator. Of
 - Recognising pieces takes 3.3% with long edits, of which `neighbours_among` has 2.3. Without them it takes 0.4%.
 - In the last run more searches went to followers, and the cache missed 35% more often.
 - Nothing else that is new on the path of a search or a fix has over 0.3%.
-- The long searches are probably those that [wait at a follower](villages.md) for a swamped leader's next grant: grants are 50 ms apart, and that wait ends 600 ms after the last. We did not trace one.
+- The long searches are probably those that [wait at a follower](villages.md) for a swamped leader's next grant: grants are 50 ms apart, and that wait ends 600 ms after the last. We did not trace one. Followers of clusters under five hosts no longer wait so, and others ask again after 100 ms. That has not been timed.
 
 | Tried, and not kept | Without | With |
 | --- | --- | --- |

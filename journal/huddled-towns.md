@@ -23,3 +23,6 @@ We did not lift the allowance for them, since [moves without one](the-day-on-120
 
 **With the layout really in place, swamped leaders spared and the tuned build, are three days inside the gates, under villages too? Where is the limit then?**
 Only a load of that size shows whether the shards spread before it, and 450 machines have not been run since those changes.
+
+**The shards spread, and the gates were missed** ([the table](where-the-time-goes.md#three-days-on-450-with-towns-really-spread)). Spreading took 75 s of the load. An operation then cost more than on the last visit, and the median machine ran out of room.
+So the huddles were not why 450 machines had collapsed under a village, or not the only reason. The day on 120 has not been run again.

@@ -210,3 +210,8 @@ Not read: the set-ups of the torn features' tests. The test of mixed versions is
 `test_status_names_a_disk_with_a_corrupt_log` wrote its damage at a fixed place, which once lay beyond the end of a short log. It now waits for a longer log and damages a record. Its assertion is unchanged, and no other tester has checked that.
 
 `OpenRules.NewTitlesOfAnotherCollectionDoNotPutOffAHugeWriteInAWorkspace` shows an open bug by a race, which five writes no longer lost after wide requests were timed otherwise. It now makes thirty. No other tester has checked that.
+
+An independent tester (a model) has since read those three: the corrupt log's test and that of thirty writes are as strict, and the two of `ClockOfFive` keep their final assertions. It also found that a seed now counts as hung after 300 CPU-seconds or 3,000 real ones, in place of 300 real ones.
+
+Nobody else has checked these, which were made more permissive with the moved stretch. The race's audit excuses a stretch on which the fix's own editor answered "theirs", and takes no end on another road's inner vertex for a junction.
+For a revert of a spread fix, the checker also accepts a cell's value from before its last change. The benchmark accepts surveys that were inherited within a listed family.

@@ -45,3 +45,11 @@ The README lists every open bug that users can meet. This page has what is known
 - `TornInAnUpgrade.*` and two cases of `RecoveryInAnUpgrade` mostly ask a simulated old node that runs the new override, which no release does.
 - The gate before a copy is destroyed is not in the model.
 - Ordinary seeds fail no single read of a data file. Only `BadFold.*` does.
+
+## Seen with swamped leaders spared
+
+- Seed 1326 at `e9b19a6c`: a leader with 32 KB for its logs kept them for a follower at a tenth of its speed, since short logs are never dropped. It refused a snapshot with 429 for over 12 s. Later commits shifted the seed; nothing was mended.
+- `DatesUnderFaults` with seed 35, which CI does not run, gets an error, apparently on turning a date into a timestamp.
+- A sync that inserts an existing id with agreeing fields is merged, which the manual does not say.
+- A workspace with both an orphan and a torn junction reports only the orphan at first.
+- A heavy node with `--memory` of 128 MB was killed in a control group of 256.

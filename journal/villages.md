@@ -47,6 +47,10 @@ Either half breaks the circle, and together they make a change of towns cost abo
 Turns cover a search's box and half as much again on each side. Whole features would be exact, but one river would then make a row of blocks take turns.
 In the simulator, twelve fixers of two houses went from more conflicts than commits to under a tenth as many.
 
+**On 450 machines they were not enough** ([the table](where-the-time-goes.md#three-days-on-450-with-towns-really-spread)). There the median machine had no room either.
+
+On three saturated nodes they did harm, since [the voters swapped their searches](flat-profile.md). Where every node has every shard, the choice is now as before, and below five hosts no follower waits. The table above is from before those conditions.
+
 ## Not built
 
 Further readers for a shard that has become hot. Through the catalogue they would come after about ten seconds on 450 hosts, and splitting takes less.

@@ -211,3 +211,66 @@ The map loaded in 46 s. Half of the machines were done after 44 s, and 90% after
   The records were too large to fetch, so the rest are unexamined. On three nodes, mending the merge took 93 such answers to none with one edit at a time, but only 47 to 38 with ten.
   Those look like rival shapes that were answered with "mine", which is not confirmed. They went when the generator stopped laying roads along their neighbours.
 - **Readers came about six minutes after the load,** since the cutter sampled eight shards at a time. It now samples one for each four hosts.
+
+## The day, the three failures and a lost zone on 120, with swamped leaders spared
+
+`7edfab61`, the plain build, on 120 one-core machines with 21 four-core generators, after three starved ones were dropped. 200 million lean features. One run of each, in this order.
+The floor's generators were 7.5 ms late, so **none of these passes or misses the gates.** No operation failed, and none of 137,892 checked answers was wrong. The visit cost 68 core-hours.
+
+| | Floor | The day, with the office | The three failures | A zone lost after 17 s |
+| --- | --: | --: | --: | --: |
+| Seconds | 20 | 125 | 90 | 240 |
+| Search p50; p99, ms | 2.7; 73 | 3.1; **2,327** | 7.9; 188 | 5.3; 418 |
+| Fix p50; p99, ms | 5.4; 124 | 20; 3,867 | 42; 377 | 40; 565 |
+| Requests sent again, % of operations | | 0.77 | 0.23 | 0.85 |
+| Computing, % of the median machine | | 17 | 23 | 22 |
+| Sending | | 39 | 46 | 46 |
+| Disk | | 2 | 1 | 1 |
+| Taken by its host | 4 | 6 | 14 | 12 |
+| Idle, waiting for requests | | 35 | 16 | 18 |
+| Machine time for an operation, µs | 477, **the limit** | 1,006 | 896 | |
+| Mean search at its node, ms: the median machine; 90%; the last | | 5.0; 12; 227 | 5.3; 11; 116 | 8.8; 16; 50 |
+| Mean write, likewise | | 18; 29; 521 | 30; 45; 147 | 38; 53; 321 |
+
+The map loaded in 76 s. Half of the machines were done after 73 s, and 90% after 75.
+
+- **The day is at 2.1 times the limit. Its last had more work:** one change of towns put three machines at 100% for 25 s, since [that town had stayed on one team](huddled-towns.md). Most other seconds had a search p99 of 30 to 80 ms.
+- **The three failures no longer collapse the cluster.** 0.5.0 had a p99 of 32 s, and 33,722 failures. There were two power cuts, a pause and a partition. `varde check` found every promise kept, and the locks of 13 cut-off wide commits were free within 1.9 s.
+- **The lost zone** cost about 9 s with a p99 of 0.8 to 4.5 s, and each later change of towns up to 12 s of up to 5.8. After 222 s only 27% of the shards were whole again, where the schedule of eight minutes asks for 46. The rest took 40 s once the load had ended.
+- **The office** had a p99 of 0.5 to 5.2 s, by request.
+
+## Three days on 450, with towns really spread
+
+`e9b19a6c`, the **tuned** build, on 450 one-core machines, with 200 million lean features. One run of each, in this order. Of 48 six-core generators, the first two runs used 37, and the others 31.
+The first floor's generators were on time, so its gates of 78 and 195 ms apply, and **the first run misses them.** The second floor sets none. None of 146,057 checked answers was wrong. The visit cost 267 core-hours.
+
+| | Floor | Three days | Again, a new seed | Floor | Villages |
+| --- | --: | --: | --: | --: | --: |
+| Seconds | 15 | 100 | 100 | 15 | 60 |
+| Search p50; p99, ms | 2.5; 39 | 5.1; **2,621** | 7.9; **6,947** | 3.3; 10,748 | 38; **30,409** |
+| ... p99 of the best generator | 14 | 78 | 154 | 40 | 28,836 |
+| Fix p50; p99, ms | 4.9; 71 | 31; 3,965 | 40; 7,668 | 6.6; 11,534 | 113; 49,283 |
+| Generators were late at p99 by, ms | 2 | 926 | 6,095 | 9,437 | 10,093 |
+| Operations failed | | 93,501, all never started | 111,569, all but 9 never started | | 626,609 |
+| Requests sent again, % of operations | | 0.39 | 0.65 | | 15 |
+| Fixes that met a conflict | | 9,370 | 40,610 | | 109,935 |
+| Computing, % of the median machine | | 15 | 15 | 1 | 16 |
+| Sending | | 45 | 46 | 27 | 49 |
+| Disk | | 1 | 1 | 0 | 1 |
+| Taken by its host: the median; 90% | 2 | 7; 21 | 10; 26 | 2 | 17; 30 |
+| Idle, waiting for requests | | 29 | 26 | 66 | 17 |
+| Machine time for an operation, µs | 552, **the limit** | 1,356 | 1,375 | 629 | 1,523 |
+| Mean search at its node, ms: the median machine; 90%; the last | | 3.9; 11; 100 | 7.7; 16; 466 | | 62; 830; 7,620 |
+| Mean write, likewise | | 24; 31; 135 | 34; 71; 931 | | 101; 636; 8,109 |
+| Machines saturated, in every fifth second | | 2 to 43 | 2 to 81 | | 55 to 124 |
+
+The map loaded in 103 s, of which 75 went to spreading the empty shards. Half of the machines were done after 100 s, and 90% after 101. No run of 16 shards then had more than two on one host.
+
+- **It is at 2.2 to 2.5 times the limit, which is worse than the last visit's 2.0.** Sending rose from 39% to 45, and the tuned build did not lower the share of computing. The machines were others, and we did not separate the causes.
+  Towns that are really spread should cost packets: no host then answers for two adjoining shards, and commits share fewer rounds. The readers were also being copied during the first run.
+- **The last were generators, and slower machines.** In the first run 26 generators of 37 saw a search p99 of 78 to 91 ms, and two whose hosts took over a quarter of their time saw 14 and 19 s. One such generator also decided the second floor.
+  The hosts of the slowest tenth of the servers took 22% of their time, and those had fewer requests than the median.
+- **Villages still overload 450 machines.** The remedies that [held on 120](villages.md) did not hold here. The median machine was 87 to 89% busy from the first second, and a machine that is fully used loses a quarter to its host, so no copy had room.
+  The second run began in that state too, and took 35 s to leave it.
+
+**What stands in the way** is the median machine's sending: 45% of it against the floor's 27, with about 75% to be had. Spreading cannot mend that. The next thing to try is fewer crossing searches and shared rounds, at the price of some spreading.
