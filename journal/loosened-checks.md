@@ -213,5 +213,10 @@ Not read: the set-ups of the torn features' tests. The test of mixed versions is
 
 An independent tester (a model) has since read those three: the corrupt log's test and that of thirty writes are as strict, and the two of `ClockOfFive` keep their final assertions. It also found that a seed now counts as hung after 300 CPU-seconds or 3,000 real ones, in place of 300 real ones.
 
-Nobody else has checked these, which were made more permissive with the moved stretch. The race's audit excuses a stretch on which the fix's own editor answered "theirs", and takes no end on another road's inner vertex for a junction.
+These were made more permissive with the moved stretch. The race's audit excuses a stretch on which the fix's own editor answered "theirs", and takes no end on another road's inner vertex for a junction.
 For a revert of a spread fix, the checker also accepts a cell's value from before its last change. The benchmark accepts surveys that were inherited within a listed family.
+An independent reviewer (a model) found that the old checks were wrong by the manual, and that the first three changes are sound. It also found these, which are **not mended**:
+
+- The benchmark accepts the survey of any member of a family, changed or not, so it could hide a wrong one. It also trusts the server's families when it judges a refusal.
+- If a "mine" and a revert share a timestamp, the audit gives each the other's exemptions.
+- Older gaps: the audit misses a fix that is lost whole, or given up and still written. The checker passes a revert that silently undoes a second fix on a joined road.

@@ -49,7 +49,7 @@ In the simulator, twelve fixers of two houses went from more conflicts than comm
 
 **On 450 machines they were not enough** ([the table](where-the-time-goes.md#three-days-on-450-with-towns-really-spread)). There the median machine had no room either.
 
-On three saturated nodes they did harm, since [the voters swapped their searches](flat-profile.md). Where every node has every shard, the choice is now as before, and below five hosts no follower waits. The table above is from before those conditions.
+On three saturated nodes they did harm, since [the voters swapped their searches](flat-profile.md). Where every node has every shard, the choice is now as before, and below five hosts no follower waits. Nor does a search without a token, which took twice as long in the simulator. The table above is from before those conditions.
 
 ## Not built
 

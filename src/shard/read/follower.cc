@@ -72,7 +72,8 @@ Task<Result<SearchReply>> Follower::serve(const SearchRequest& request) {
   co_return reply;
 }
 
-// Waits at most for the first grant that is asked for after the search came, unless the leader is swamped.
+// Waits at most for the first grant that is asked for after the search came. One that need not be fresh waits
+// longer beside a swamped leader.
 Task<Result<Timestamp>> Follower::await_time(const SearchRequest& request, const GridBox& area) {
   const uint64_t own_ask = asks_ + 1;
   const bool fresh = request.time.mode == ReadTime::Mode::fresh && enforced("fresh-grant");
@@ -93,7 +94,7 @@ Task<Result<Timestamp>> Follower::await_time(const SearchRequest& request, const
       co_return *at;
     }
     if (const Instant until = std::min(give_up, leader_swamped_until_);
-        env_.now() < until && (answered || !fresh) && request.time.at <= clock_.now()) {
+        env_.now() < until && !fresh && request.time.at <= clock_.now()) {
       source_.need_grants(request.key);
       // Another may lead by now, which only a request would find.
       if (!co_await changed_.wait_until(std::min(until, env_.now() + kLateGrant)) && scope_)
