@@ -57,8 +57,8 @@ const listLayers = persistent("The layers are not listed", async (signal) => {
   layers.load();
 });
 
-function followAddress() {
-  const address = new URLSearchParams(location.hash.slice(1));
+function followAddress(url) {
+  const address = new URLSearchParams(new URL(url).hash.slice(1));
   const wanted = address.get("bbox")?.split(",").map(Number);
   // The id becomes part of paths, where ".." would lead to the live map.
   if (!workspaces.enter((address.get("workspace") ?? "").replace(/\W/g, "_"))) return;
@@ -106,8 +106,9 @@ map.moveListeners.push(() => {
   remember();
   layers.load();
 });
-window.onhashchange = followAddress;
+// The event comes late, so remember() may have overwritten the new address by then.
+window.onhashchange = ({ newURL }) => followAddress(newURL);
 window.onbeforeunload = (event) => {
   if (!account.isReplaced && workspaces.hasUnsavedWork) event.preventDefault();
 };
-followAddress();
+followAddress(location.href);

@@ -167,6 +167,17 @@ def test_saves_go_to_the_workspace_that_is_named(live, proxy, page, way, failing
     assert (properties_in(workspace), properties_in(live)) == ([{"n": 1}], [])
 
 
+def test_a_new_address_is_followed_although_the_page_has_just_noted_its_view(live, page):
+    workspace = id_of(live.workspace())
+    page.visit(live.url)
+    script = """const noted = location.href;
+        location.hash = arguments[0];
+        history.replaceState(null, "", noted)"""
+    page.browser.execute_script(script, f"workspace={workspace}")
+    wait_until(lambda: page.value("#workspace") == workspace)
+    assert workspace in page.browser.current_url
+
+
 def test_work_in_a_workspace_that_has_ended_never_reaches_the_live_map(live, proxy, page):
     workspace = live.workspace()
     proxy.fault = Fault("GET", "/workspaces$", "refuse")

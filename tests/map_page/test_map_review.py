@@ -146,6 +146,35 @@ def test_a_wish_is_not_taken_for_the_repeat_of_an_old_one(office, page):
     assert drafted.get("")["reviewers"] == []
 
 
+def test_a_withdrawal_is_confirmed_although_another_listing_overtakes_its_own(office, page):
+    client, sign_in = office
+    client("root").collection(id="paths")
+    workspace = id_of(client("kari").workspace(reviewers=["*"]))
+    client("kari", workspace).add("paths", point(*HERE))
+    reviewed = client("ola", workspace)
+    reviewed.call("POST", "/approval", 200, json={"shown": reviewed.get("/changes")["shown"]})
+    sign_in("kari", workspace)
+    page.wait_for("#approved", "Approved by ola")
+    page.browser.execute_script(
+        """const send = fetch;
+        window.fetch = async (url, options) => {
+          const reply = await send(url, options);
+          if (options.method !== "DELETE") return reply;
+          window.fetch = (url, options) => {
+            if (url.endsWith("/workspaces")) {
+              window.fetch = send;
+              queueMicrotask(() => document.getElementById("show-changes").click());
+            }
+            return send(url, options);
+          };
+          return reply;
+        }"""
+    )
+    page.click("#withdraw")
+    wait_until(lambda: not page.find("#approval").is_displayed())
+    page.wait_for("#message", "withdrawn")
+
+
 def test_approving_on_a_tls_cluster(office, page):
     client, sign_in = office
     client("root").collection(id="paths", requireApproval=True)
