@@ -397,7 +397,7 @@ def test_the_parts_of_a_line_have_ends_too(town):
 
 def test_only_an_admin_ends_it_and_a_refusal_hides_what_may_not_be_read(make_cluster):
     staff = Staff(make_cluster(nodes=1, tls=True))
-    town, secret = Town(staff.root), staff.root.collection(ids="client")
+    town, secret = Town(staff.root), staff.root.collection(id="tunnels", ids="client")
     staff.root.commit(insert(secret, line(MIDDLE, SOUTH) | {"id": "hidden"}))
     staff.root.call("PATCH", f"/collections/{town.name}", 200, json={"joints": [town.name, secret]})
     staff.kari.call("PATCH", f"/collections/{town.name}", 403, json={"joints": []})
