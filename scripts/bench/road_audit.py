@@ -148,7 +148,8 @@ class Audit:
             made.add((was, now))
             is_meant = (stretch, now) in fixed or (stretch, was, now) in self.intents.absorbed
             if not (is_meant or (now, was) in undone or OVERRULES in messages):
-                yield f"{set(stretch)} has gone from the speed {was} to {now}"
+                fault = f"{set(stretch)} has gone from the speed {was} to {now}"
+                yield "\n  ".join([fault, *self.stories[stretch][-10:]])
 
     def sign_faults(
         self, message: str, old: list[Road], signs: dict[Any, str | None], ground: dict[Stretch, int]

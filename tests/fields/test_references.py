@@ -214,7 +214,7 @@ def test_a_cascade_needs_rights_and_approval(make_cluster):
     staff = Staff(make_cluster(nodes=1, tls=True))
     root, kari, ola = staff.root, staff.kari, staff.ola
     roads = root.collection()
-    signs = Signs(root, roads, "cascade")
+    signs = Signs(root, roads, "cascade", id="billboards")
     [id] = root.add(roads, point(0, 0))
     sign = signs.put_up(root.item(roads, id))
     builder = staff.hire("builder", grants=[{"role": "editor", "collections": [roads]}])
