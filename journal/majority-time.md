@@ -53,6 +53,19 @@ Nodes that start with wrong clocks and reach no majority go on, and their commit
 
 The span also covers the other shards' commits, which were dated rightly. The guess [outlasts a restart](bugs/restart-forgot-a-guessed-date.md).
 
+## A start in which the catalogue is late
+
+`DatesUnderFaults` with seed 35 got a refusal of dates, although all nine nodes ran. After a power cut, the catalogue elected its leader 1.5 s after the shards. Only that leader heard all clocks,
+and with four wrong ones no host found a majority among its own peers. So hosts guessed, and a second power cut half a second later left the guesses without proof.
+
+| Option | |
+| --- | --- |
+| Wait longer before a guess | Delays every start without the catalogue, and only narrows the gap. Not built |
+| Ask a majority of all nodes | A start of a large cluster would open a link between most pairs. Not built |
+| A host whose clock is not set tells the catalogue's replicas its reading, four times a second, and takes their word | Chosen. It needs no leader, and three or five links for a host |
+
+All of 600 seeds then passed. In `Dates.AreTrueAfterAStartInWhichTheCatalogueWasLateToElect`, dates were refused before. Hosts still guess while they reach none of those replicas, or during an upgrade.
+
 ## What cannot be told
 
 A reviewer (a model) showed what the deleted inference did better. It mended the dates of commits made under slow clocks once those were put right, and of commits after a leap that the catalogue was down for.

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/rules.h"
+#include "catalog/cache/clock_exchange.h"
 #include "catalog/cache/clock_terms.h"
 #include "catalog/cache/refetch.h"
 #include "catalog/old/mending.h"
@@ -82,6 +83,7 @@ CatalogClient::CatalogClient(Rpc& rpc, Router& router, Replicas& replicas, const
     rest_until_ = {};
     link_.hear_from_leader(from);
   });
+  serve_clocks(rpc_, state());
   rpc_.serve<Relay>([this](HostId from, Relay request) { return relay(from, request.edition); });
   rpc_.serve<WhatWaits>([this](HostId /*from*/, WhatWaits request) { return answer(request); });
   rpc_.serve<Announce>([this](HostId /*from*/, Announce request) { return answer(request); });
@@ -133,6 +135,7 @@ void CatalogClient::start(LedShards shards, Reporter::Regrouping regrouping) {
   if (view().format < kDigestFormat && has_lost_terms(state()))
     act_on(editions_.go_astray("was stored incompletely by an earlier version"));
   scope_.spawn(keep_beating());
+  scope_.spawn(ask_for_clocks(rpc_, state()));
 }
 
 void CatalogClient::retire() {

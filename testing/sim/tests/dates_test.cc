@@ -108,8 +108,9 @@ INSTANTIATE_TEST_SUITE_P(Seeds, DatesUnderFaults, testing::Range<uint64_t>(1, 13
 
 // One wall clock leaps by an hour while some of nine nodes are down. A house is built after that.
 struct MissedLeap {
-  explicit MissedLeap(const Release& release = ClusterOptions().release, uint64_t seed = 1)
-      : stage({.nodes = 9, .settings = {.repair_after = 1h}, .release = release}, seed) {
+  explicit MissedLeap(const Release& release = ClusterOptions().release, uint64_t seed = 1,
+                      uint32_t nodes = 9)
+      : stage({.nodes = nodes, .settings = {.repair_after = 1h}, .release = release}, seed) {
     HttpRequest request =
         check::post("/collections/" + check::collection_name("roads"), R"({"historySeconds":9999})");
     request.method = "PATCH";
@@ -297,6 +298,45 @@ TEST(Dates, AreRefusedWhereSlowClocksWereSetBeforeARebootApart) {
   apart.stage.world.run_for(1s);
   apart.meet(Crash::power);
   apart.expect_dates(/*are_known=*/false);
+}
+
+// Every node runs, but a shard has its leader long before the catalogue. Then all lose power again.
+TEST(Dates, AreTrueAfterAStartInWhichTheCatalogueWasLateToElect) {
+  for (const Duration error : {0s, -10s, 3600s}) {
+    SCOPED_TRACE(error / 1s);
+    MissedLeap leap(ClusterOptions().release, 1, /*nodes=*/15);  // No node shares shards with a majority.
+    Stage& stage = leap.stage;
+    const int32_t place = leap.place_apart();
+    ASSERT_LT(place, kTowns);
+    const auto restart_all = [&](Crash crash) {
+      for (NodeId id = 1; id <= stage.cluster.nodes(); ++id) stage.cluster.node(id).crash(crash);
+      stage.world.run_for(20s);
+      for (NodeId id = 1; id <= stage.cluster.nodes(); ++id) stage.cluster.node(id).start();
+    };
+    for (const NodeId one : leap.survey.catalogue) {
+      for (const NodeId other : leap.survey.catalogue) {
+        if (one != other) stage.world.cut(one, other);
+      }
+    }
+    const ShardState& shard = leap.survey.shards.at(place);
+    for (const NodeId id : shard.replicas) set_wall_clock(stage.cluster.node(id), error);
+    restart_all(Crash::process);
+    stage.world.run_for(10s);
+    const std::string without_the_house = leap.today();
+    stage.world.run_for(2s);
+    ASSERT_EQ(stage.commit(shard.leader, {house_in(town(place))}).status, 200);
+    stage.world.run_for(2s);
+    const std::string with_the_house = leap.today();
+    stage.world.run_for(2s);
+    restart_all(Crash::power);
+    stage.world.heal();
+    stage.world.run_for(30s);
+    for (size_t houses = 0; const std::string& date : {without_the_house, with_the_house}) {
+      const Answered found = stage.search(1, town(place), date);
+      ASSERT_EQ(found.status, 200) << found.body;
+      EXPECT_THAT(found.document.features, SizeIs(houses++));
+    }
+  }
 }
 
 TEST(Dates, OutlastTheAbsenceOfANodeThatHadOnlyAPeersWord) {

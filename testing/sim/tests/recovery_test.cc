@@ -1140,7 +1140,11 @@ TEST_F(RecoveryOfThree, AMirrorFromBeforeAnOverrideMustLoadTheMapAgain) {
 
 class Override : public Recovery {
  protected:
-  explicit Override(uint32_t nodes = 7) : Recovery({.nodes = nodes, .settings = {.repair_after = 24h}}) {}
+  explicit Override(uint32_t nodes = 7, uint64_t seed = 1) : Recovery(options_for(nodes), seed) {}
+
+  static ClusterOptions options_for(uint32_t nodes) {
+    return {.nodes = nodes, .settings = {.repair_after = 24h}};
+  }
 
   // Only files are cleaned, so it also gets enough houses for a checkpoint.
   void give_the_first_town_something_to_clean_up() {
@@ -1465,7 +1469,9 @@ TEST_F(Override, ALossIsNotAcceptedByALeaderThatMerelyFallsSilent) {
 
 class OverrideAmongMany : public Override {
  protected:
-  OverrideAmongMany() : Override(12) {}
+  static constexpr uint32_t kNodes = 12;
+
+  explicit OverrideAmongMany(uint64_t seed = 1) : Override(kNodes, seed) {}
 
   // Returns the majority of some other shard of the map, which has then crashed.
   std::vector<NodeId> overrule_without_an_unrelated_shard(Duration wait = 10s) {
@@ -1594,7 +1600,21 @@ TEST_F(OverrideAmongMany, RevivesNoFeatureWhoseHomeHasCleanedItsDeletionAway) {
 }
 
 // The home's survivor has missed two rivers. Another shard's has missed only what became of them.
-class UnequalLags : public OverrideAmongMany, public testing::WithParamInterface<int32_t> {};
+class UnequalLags : public OverrideAmongMany, public testing::WithParamInterface<int32_t> {
+ protected:
+  UnequalLags() : OverrideAmongMany(seed_with_the_town_apart()) {}
+
+ private:
+  // Any change of the program draws the placement anew.
+  static uint64_t seed_with_the_town_apart() {
+    for (uint64_t seed = 1;; ++seed) {
+      VARDE_CHECK(seed < 100);
+      Stage stage(options_for(kNodes), seed);
+      const std::vector<NodeId> home = stage.shard_of(0).replicas, far = stage.shard_of(GetParam()).replicas;
+      if (std::ranges::find_first_of(home, far) == home.end()) return seed;
+    }
+  }
+};
 
 TEST_P(UnequalLags, LeaveWhatTheLatestCopyOfAFeatureSays) {
   using Op = check::Write::Op;
