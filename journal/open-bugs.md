@@ -37,7 +37,6 @@ The README lists every open bug that users can meet. This page has what is known
 - By reading: `Shard::tick` reads a data file's directory on the loop, so the whole thread stalls if all reads hang.
 - By reading: a check that ends just before 18 s of a planned stop may leave its commit no time.
 - By reading: once an owner has removed every editor, and no change names one, the map page takes all pieces of a split line for the owner's.
-- `DatesUnderFaults` with seed 35, alone among 120, gets an error where it turns a date into a timestamp. The cause was not sought.
 - `varde-sim --seed 700853` once failed on a restore's progress. It passes at `d93f236f`.
 
 ## Checks that are weaker than they should be
@@ -48,8 +47,6 @@ The README lists every open bug that users can meet. This page has what is known
 
 ## Seen with swamped leaders spared
 
-- Seed 1326 at `e9b19a6c`: a leader with 32 KB for its logs kept them for a follower at a tenth of its speed, since short logs are never dropped. It refused a snapshot with 429 for over 12 s. Later commits shifted the seed; nothing was mended.
-- `DatesUnderFaults` with seed 35, which CI does not run, gets an error, apparently on turning a date into a timestamp.
 - A sync that inserts an existing id with agreeing fields is merged, which the manual does not say.
 - A workspace with both an orphan and a torn junction reports only the orphan at first.
 - A heavy node with `--memory` of 128 MB was killed in a control group of 256.

@@ -16,3 +16,6 @@ a checkpoint for a peer queued behind all larger ones; and a replica that itself
 
 **Tried.** Sparing only the followers that were being sent entries left seed 105 failing, with 1,228 snapshots. A follower that has dropped entries is probed at the log's start, just like one that needs a snapshot, and was given up.
 Keeping short logs, and more patience, did not help until the two were told apart.
+
+**Later.** That cost had no bound. In seed 1326 at `e9b19a6c`, a follower at a tenth of its speed took 10 s over four snapshots. The four logs that followed them were each short, but together filled the leader's 32 KB, so every write got 429.
+Short logs now go too, once writers have waited two seconds for them. In `CatchingUp.WritersWaitOnlyBrieflyForAFollowerThatIsSlowToTakeItsSnapshots` the longest wait was 9.4 s, and is now under 3. The follower pays with another snapshot.

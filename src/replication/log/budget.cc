@@ -11,6 +11,7 @@ constexpr uint32_t kStuckTicks = 6;
 constexpr Duration kFailingFor = 3s;
 constexpr Duration kFailuresForgottenAfter = 60s;     // A disk may retry for long before it fails.
 constexpr uint64_t kCheaperThanASnapshot = 16 << 10;  // Bytes of one group's entries.
+constexpr Duration kPatienceWithFollowers = 2s;
 
 // The bytes of each group's applied entries, largest first.
 std::vector<std::pair<uint64_t, GroupId>> longest_applied_logs(const Hub& hub) {
@@ -181,9 +182,10 @@ BatchNumber Budget::first_batch_to_keep() {
 // Applied entries are kept for followers that lack them. The longest logs give way first. Entries that a
 // living follower has yet to get, or that follow a snapshot on its way, may take twice the room: dropping
 // them costs a snapshot. They keep half of that whatever is unapplied, and short logs stay. Writers then wait
-// instead.
+// instead, but not for long, since the follower may be far slower than a majority.
 void Budget::compact_logs() {
   const uint64_t limit = hub_.options.memory_bytes / 4;
+  const std::optional<Instant> waiting_since = std::exchange(writers_wait_since_, std::nullopt);
   if (log_bytes_ <= limit) return;
   for (const auto& [bytes, id] : longest_applied_logs(hub_)) {
     if (log_bytes_ > limit - limit / 8) hub_.find(id)->compact_sparingly();
@@ -192,8 +194,14 @@ void Budget::compact_logs() {
   const auto logs = longest_applied_logs(hub_);
   uint64_t kept = 0;
   for (const auto& [bytes, id] : logs) kept += bytes;
+  const Instant now = hub_.env.now();
+  const bool is_overdue = waiting_since && now >= *waiting_since + kPatienceWithFollowers;
   for (const auto& [bytes, id] : logs) {
-    if (log_bytes_ <= 2 * limit || kept <= limit || bytes < kCheaperThanASnapshot) return;
+    if (log_bytes_ <= 2 * limit || kept <= limit) return;
+    if (bytes < kCheaperThanASnapshot && !is_overdue) {
+      if (waiting_since || !has_room(/*bulky=*/false)) writers_wait_since_ = waiting_since.value_or(now);
+      return;
+    }
     hub_.find(id)->compact(hub_.find(id)->applied());
     kept -= bytes;
   }

@@ -54,8 +54,9 @@ class Budget {
   Hub& hub_;
   uint64_t unflushed_bytes_ = 0, log_bytes_ = 0;
   std::set<std::pair<BatchNumber, GroupId>> by_oldest_batch_;
-  std::set<GroupId> wishing_;           // Includes all that want a checkpoint or are writing one.
-  std::optional<uint64_t> live_bytes_;  // If they have been counted in this tick.
+  std::set<GroupId> wishing_;                  // Includes all that want a checkpoint or are writing one.
+  std::optional<uint64_t> live_bytes_;         // If they have been counted in this tick.
+  std::optional<Instant> writers_wait_since_;  // For short logs that are kept for followers.
   uint64_t free_bytes_ = UINT64_MAX;
   uint64_t reviewed_disk_bytes_ = 0;
   uint64_t durable_at_tick_ = 0;

@@ -48,5 +48,34 @@ TEST(CatchingUp, AFollowerThatWasAwayTakesOneSnapshotOfEachBusyGroup) {
   EXPECT_LE(cluster.replicas(3).stats().snapshots_installed, kChildren);
 }
 
+// No log is long, but those that follow the snapshots together fill the leader's memory.
+TEST(CatchingUp, WritersWaitOnlyBrieflyForAFollowerThatIsSlowToTakeItsSnapshots) {
+  constexpr GroupId kBusyGroups = 4;
+  ReplicaOptions options = Cluster::small_limits();
+  options.memory_bytes = 32 << 10;
+  Cluster cluster(3, 3, 1, options);
+  ASSERT_NO_FATAL_FAILURE(fork_children(cluster));
+  const auto longest_wait_in = [&](Duration span) {
+    Duration written_at = cluster.world.now(), longest{};
+    const Duration end = written_at + span;
+    for (GroupId turn = 0; cluster.world.now() < end; ++turn, cluster.world.run_for(10ms)) {
+      const Status written = cluster.write(kFirstChild + turn % kBusyGroups, 500);
+      EXPECT_TRUE(written || written.is(Errc::overloaded));
+      longest = std::max(longest, cluster.world.now() - written_at);
+      if (written) written_at = cluster.world.now();
+    }
+    return longest;
+  };
+  const NodeId slow = cluster.await_leader() % 3 + 1;
+  cluster.crash(slow);
+  longest_wait_in(5s);
+  cluster.start(slow);
+  const auto job_time = std::exchange(cluster.env(slow).job_time, 2s);
+  EXPECT_LT(longest_wait_in(40s) / 1ms, 3000);
+  cluster.env(slow).job_time = job_time;
+  for (GroupId id = kFirstChild; id < kFirstChild + kChildren; ++id)
+    EXPECT_TRUE(cluster.catches_up(slow, id));
+}
+
 }  // namespace
 }  // namespace varde::replica::test
