@@ -52,6 +52,7 @@ struct Intent {
   std::string what;
   Nodes nodes;  // Of all the roads that it writes.
   bool parts = false, tears = false, overrules = false, is_revert = false;
+  bool rejoins = false;  // It reverts a parting, so to revert it is to part again.
 
   [[nodiscard]] bool may_touch(double node) const { return overrules || nodes.contains(node); }
 };
@@ -355,6 +356,8 @@ class Joints final : public SideShow {
     Intent intent{*undone.after, undone.intent.writes, "a revert of " + undone.intent.what,
                   undone.intent.nodes};
     intent.is_revert = true;
+    intent.rejoins = undone.intent.parts;
+    intent.parts = undone.intent.rejoins;
     const Reply opened = co_await settle(
         user, post(fmt::format("/commits/{}/revert?pick={}", describe(at), pick), R"({"name":"side"})"),
         {201, 410});
