@@ -60,6 +60,7 @@ struct Intent {
   std::string way;
   bool undoes_a_fix = false;  // It may undo it too where a join has spread it.
   Stretches base;             // Of a workspace.
+  Timestamp overruled_at{};   // The base that "mine" gave it.
   int rebases = 0;
   std::optional<int> junction;  // Of the winding track, if a cell has changed hands beside it.
 };
@@ -76,9 +77,8 @@ bool spreads(const Intent& intent, uint64_t was, uint64_t is, size_t field) {
 }
 
 // The value that "mine" must leave a feature: a colleague's, in a field that the editor left alone on it.
-std::optional<uint64_t> colleagues_value(const Landed& landed, const std::string& id, size_t field) {
-  const Intent& intent = landed.intent;
-  const Stretches& before = landed.before->stretches;
+std::optional<uint64_t> colleagues_value(const Intent& intent, const Stretches& before, const std::string& id,
+                                         size_t field) {
   if (!intent.overrules || !intent.base.contains(id) || !before.contains(id)) return std::nullopt;
   const uint64_t value = before.at(id).values[field];
   const auto rivals = [&](const Intent::Change& one) {
@@ -95,7 +95,7 @@ bool keeps_colleagues_value(const Landed& landed, int cell, size_t field) {
   return std::ranges::any_of(landed.after->stretches, [&](const auto& entry) {
     const auto& [id, one] = entry;
     return one.track == landed.intent.track && one.from <= cell && cell < one.to &&
-           colleagues_value(landed, id, field) == one.values[field];
+           colleagues_value(landed.intent, landed.before->stretches, id, field) == one.values[field];
   });
 }
 
@@ -104,7 +104,8 @@ std::optional<std::string> feature_with_undone_fix(const Landed& landed) {
   if (landed.intent.rebases != 1) return std::nullopt;
   for (const auto& [id, one] : landed.after->stretches) {
     for (size_t field = 0; field < 2 && one.track == landed.intent.track; ++field) {
-      const std::optional<uint64_t> value = colleagues_value(landed, id, field);
+      const std::optional<uint64_t> value =
+          colleagues_value(landed.intent, landed.before->stretches, id, field);
       if (!value || *value == one.values[field]) continue;
       const Stretch& theirs = landed.before->stretches.at(id);
       if (theirs.from < one.to && one.from < theirs.to) return id;
@@ -423,6 +424,7 @@ class Network final : public SideShow {
       ++intent.rebases;
       intent.only_splits &= answer == "merge";
       intent.overrules |= answer == "mine";
+      if (answer == "mine") intent.overruled_at = rebased.document.base.value();
       has_given_up |= answer == "theirs";
     }
     co_await user.ask({"DELETE", root}, {204, 404});
@@ -526,6 +528,18 @@ class Network final : public SideShow {
     return value;
   }
 
+  // As keeps_colleagues_value(), for a cell that has passed to another feature since the answer.
+  [[nodiscard]] bool was_left_to_a_colleague(const Intent& intent, int cell, size_t field) const {
+    const auto later = landed_.upper_bound(intent.overruled_at);
+    if (later == landed_.begin() || !std::prev(later)->second.after) return false;
+    const Stretches& then = std::prev(later)->second.after->stretches;
+    return std::ranges::any_of(then, [&](const auto& entry) {
+      const auto& [id, one] = entry;
+      return one.track == intent.track && one.from <= cell && cell < one.to &&
+             colleagues_value(intent, then, id, field);
+    });
+  }
+
   [[nodiscard]] std::vector<Violation> find_violations() const override {
     if (!miscovered_.empty()) {
       const auto [at, track] = *miscovered_.begin();
@@ -551,6 +565,7 @@ class Network final : public SideShow {
           // What a revert finds undone already it leaves out, and others may then change it again.
           if (intent.changes.empty() && wanted != seen && was != seen && is == was) continue;
           if (keeps_colleagues_value(landed, cell, field)) continue;
+          if (is == was && was_left_to_a_colleague(intent, cell, field)) continue;
           if (is_right ||
               (intent.undoes_a_fix && spreads(intent, was, is, field) &&
                (is == wanted || is == value_before_the_last_change(at, intent.track, cell, field))))
