@@ -21,20 +21,32 @@ class BoxIndex {
   // Calls visit(place) for each box that touches the area.
   template <class Visit>
   void search(const GridBox& area, const Visit& visit) const {
-    descend(levels_.size() - 1, 0, levels_.back().size(), area, visit);
+    std::ignore = any_of(area, [&](size_t place) {
+      visit(place);
+      return false;
+    });
+  }
+
+  // Likewise, until `holds` is true of one.
+  template <class Holds>
+  [[nodiscard]] bool any_of(const GridBox& area, const Holds& holds) const {
+    size_t top = 0;
+    while (top + 1 < levels_.size() && levels_[top].size() > kFanout) ++top;
+    return descend(top, 0, levels_[top].size(), area, holds);
   }
 
  private:
   static constexpr size_t kFanout = 16;
 
-  template <class Visit>
-  void descend(size_t level, size_t first, size_t count, const GridBox& area, const Visit& visit) const {
+  template <class Holds>
+  bool descend(size_t level, size_t first, size_t count, const GridBox& area, const Holds& holds) const {
     charge(30ns);
     const std::vector<GridBox>& boxes = levels_[level];
     for (size_t place = first; place < std::min(first + count, boxes.size()); ++place) {
       if (!boxes[place].touches(area)) continue;
-      level == 0 ? visit(place) : descend(level - 1, place * kFanout, kFanout, area, visit);
+      if (level == 0 ? holds(place) : descend(level - 1, place * kFanout, kFanout, area, holds)) return true;
     }
+    return false;
   }
 
   std::array<std::vector<GridBox>, 6> levels_;  // From the leaves up.

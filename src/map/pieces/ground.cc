@@ -22,6 +22,10 @@ constexpr double kSliver = 0.01;  // Of the smaller of two areas, which neighbou
 constexpr double kLeastReaches = 20, kLeastShare = 0.05;
 constexpr uint32_t kSteps = 2;  // Of the grid. No less than the reach, in degrees or in metres.
 
+double reach_in(const Box& box) {
+  return Box{-360, -90, 360, 90}.contains(box) ? kReachInDegrees : kReachInMetres;
+}
+
 // A vertex that a feature has gained.
 struct Novelty {
   Key key;
@@ -34,10 +38,10 @@ class Ground {
  public:
   explicit Ground(const std::optional<Bytes>& feature) {
     if (!feature) return;
-    const Geometry whole = Feature(*feature).geometry();
+    Geometry whole = Feature(*feature).geometry();
     for (const GeometryType type : {GeometryType::polygon, GeometryType::line_string}) {
-      for_each_primitive(whole, [&](const Geometry& primitive) {
-        if (primitive.type == type) shape_.parts.push_back(primitive);
+      for_each_primitive(whole, [&](Geometry& primitive) {
+        if (primitive.type == type) shape_.parts.push_back({type, std::move(primitive.paths)});
       });
       if (shape_.parts.empty()) continue;
       shape_.type =
@@ -47,6 +51,7 @@ class Ground {
     for (const Geometry& part : shape_.parts) {
       for (const Path& path : part.paths) {
         spend(kEdge * path.size());
+        if (edges_.empty()) edges_.reserve(path.size());
         for (size_t i = 1; i < path.size(); ++i) edges_.emplace_back(path[i - 1], path[i]);
       }
     }
@@ -55,8 +60,7 @@ class Ground {
       lowest_ = std::min(lowest_, vertex.z);
       highest_ = std::max(highest_, vertex.z);
     });
-    if (const std::optional<Box> box = envelope(shape_); box && !Box{-360, -90, 360, 90}.contains(*box))
-      reach_ = kReachInMetres;
+    if (const std::optional<Box> box = envelope(shape_)) reach_ = reach_in(*box);
   }
 
   [[nodiscard]] GeometryType type() const { return shape_.type; }
@@ -237,11 +241,15 @@ class Ground {
   }
 
   bool has_vertex(const Vertex& point) {
+    constexpr size_t kFewEdges = 64;  // Quicker to look through than to index.
+    const auto is_it = [&](const Vertex& vertex) { return vertex.x == point.x && vertex.y == point.y; };
+    const auto has_it = [&](const Edge& own) { return is_it(own.first) || is_it(own.second); };
+    if (edges_.size() <= kFewEdges) {
+      spend(2 * kEdge);
+      return std::ranges::any_of(edges_, has_it);
+    }
     bool found = false;
-    for_each_edge_near({point, point}, [&](const Edge& own) {
-      for (const Vertex& vertex : {own.first, own.second})
-        found |= vertex.x == point.x && vertex.y == point.y;
-    });
+    for_each_edge_near({point, point}, [&](const Edge& own) { found |= has_it(own); });
     return found;
   }
 
@@ -384,6 +392,10 @@ Neighbours neighbours_among(std::span<const SharedReshaping> all) {
   Neighbours found;
   for (const SharedReshaping& whole : all) {
     if (!stays(whole) || novelties.empty()) continue;
+    const auto is_anothers = [&](size_t place) { return all[novelties[place].owner]->id != whole->id; };
+    spend(4 * kEdge);
+    const Box box = from_grid(Feature(*whole->before).box());
+    if (!index.any_of(to_grid(box.grown(reach_in(box))), is_anothers)) continue;
     const uint8_t partners = Reshaping::partners_of(whole->kind());
     for (const size_t owner : Ground(whole->before).owners_of_those_near(index, novelties)) {
       if (all[owner]->id != whole->id && (partners & all[owner]->kind()) != 0)
