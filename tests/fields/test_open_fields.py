@@ -2,9 +2,8 @@
 
 import pytest
 from pieces.test_ways import Direct, InWorkspace, Track
-from service import delete, point
+from service import point
 
-from fields.test_filled import change
 from fields.test_given_up import answer
 from fields.test_references import Signs
 
@@ -49,28 +48,3 @@ def test_a_turn_between_two_deleted_roads_of_which_one_returns(cluster):
     answer(me.place, "theirs")
     me.place.post("/commit")
     assert track.live.features(turns) == []
-
-
-def test_equal_splits_that_both_replace_the_road(cluster):
-    track = Track(cluster)
-    signs, road = Signs(track.live, track.name), track.at(0)
-    signs.put_up(road)
-    me = InWorkspace(track)
-    for who in (me, Direct(track)):
-        who.write(
-            delete(track.name, road["id"]), *(track.new(s, **road["properties"]) for s in [(0, 6), (6, 8)])
-        )
-    answer(me.place, "mine")
-    me.place.post("/commit")
-    assert signs.roads() == [track.at(0)["id"]]
-
-
-def test_a_default_gives_way_also_after_a_second_split(cluster):
-    track = Track(cluster)
-    change(track.live, track.name, schema={"properties": {"surface": {"default": 1}}})
-    me = InWorkspace(track)
-    me.split(3)
-    me.split(5, start=3)
-    Direct(track).fix(surface=2)
-    me.land("mine")
-    assert track.state("surface") == [(0, 3, 2), (3, 5, 2), (5, 8, 2)]

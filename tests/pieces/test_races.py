@@ -133,6 +133,43 @@ def test_a_fix_of_a_road_that_they_have_joined_is_contested(track, them, way, tm
     assert track.state() == [(0, 8, 30)]
 
 
+@every_way
+@pytest.mark.parametrize("joined", [(0, 8), (8, 0)], ids=str)
+def test_my_fix_does_not_spread_over_a_new_road_that_they_have_joined_to_it(track, me, them, joined):
+    me.fix(speed=30)
+    them.write(track.new((8, 12), speed=50, name="Main"))
+    them.join(*joined)
+    assert me.land() == ["/properties/speed"]
+    assert track.state() == [(0, 12, 50)]
+    assert not me.land("mine")
+    assert track.state() == [(0, 12, 30)]
+
+
+def test_my_fix_leaves_a_new_road_that_they_have_joined_and_split_off_again(track, them):
+    me = InWorkspace(track)
+    me.fix(speed=30)
+    them.write(track.new((8, 12), speed=50, name="Main"))
+    them.join(0, 8)
+    them.split(8)
+    assert not me.land()
+    assert track.state() == [(0, 8, 30), (8, 12, 50)]
+
+
+@every_way
+@pytest.mark.parametrize("joined", [(0, 8), (8, 0)], ids=str)
+def test_my_split_neither_loses_nor_doubles_a_new_road_that_they_have_joined_to_it(track, me, them, joined):
+    me.split(3)
+    them.write(track.new((8, 12), speed=50, name="Main"))
+    them.join(*joined)
+    assert "/geometry" in me.land()
+    if isinstance(me, InWorkspace):
+        assert not me.land("mine")
+        assert track.state() == [(0, 3, 50), (3, 8, 50), (8, 12, 50)]
+    else:  # A file lacks the shape to give back.
+        assert "/geometry" in me.land("mine")
+        assert track.state() == [(0, 12, 50)]
+
+
 @answering_ways
 @pytest.mark.parametrize("fixed", [[0], [3], [0, 3]])
 def test_my_join_takes_only_a_fix_that_all_of_it_has(track, them, way, tmp_path, fixed):
@@ -231,6 +268,15 @@ def test_the_revert_of_a_split_loses_no_later_fix(track, them, start):
     assert edit.land() == ["/properties/speed"]
     assert not edit.land("theirs")
     assert track.state() == before
+
+
+@pytest.mark.parametrize(("keep", "end"), [("mine", 8), ("theirs", 3)])
+def test_the_revert_of_a_split_contests_a_later_deletion_of_the_piece(track, them, keep, end):
+    commit = them.split(3)
+    them.remove(3)
+    edit = undoing(track, commit)
+    assert edit.land() == [""] and not edit.land(keep)
+    assert track.state() == [(0, end, 50)]
 
 
 def test_the_revert_of_a_join_gives_a_later_fix_to_both(track, them):

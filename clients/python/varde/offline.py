@@ -447,10 +447,14 @@ class _Sync:
                 keep = "merge"
             if keep not in ("merge", "mine", "theirs"):
                 raise ValueError(f'an answer is "merge", "mine" or "theirs", not {keep!r}')
-            is_blind = any("merged" not in members[name] and edits[name].base for name in sides)
-            if keep == "mine" and "pieces" in one and is_blind:
+            unseen = [edits[name] for name in sides if "merged" not in members[name]]
+            if keep == "mine" and "pieces" in one and unseen:
                 keep = "merge"
-                causes.add('"mine" could lose their changes to the pieces: sync again, or answer "theirs"')
+                causes.add(
+                    '"mine" could lose their changes to the pieces: sync again, or answer "theirs"'
+                    if all(each.base for each in unseen)
+                    else 'they have joined a feature that the file lacks: answer "theirs", and redraw it'
+                )
             if keep == "merge":
                 left.append(clash)
                 listed[label] = shown

@@ -254,9 +254,12 @@ class Reverter {
         bool has_passed_on = false;
         if (const auto pedigree = pedigrees.find(keys[i]); pedigree != pedigrees.end()) {
           const Ties ties = reversed(pedigree->second, batch[i]);
+          const Timestamp base = draft.record.about.base;
+          // A piece that has simply been deleted is absent as before, but its ground has gone with it.
           if (ties.is_needed())
-            has_passed_on = CO_TRY(co_await has_passed_ground_on(reader, keys[i].collection, pedigree->second,
-                                                                 draft.record.about.base));
+            has_passed_on =
+                (!batch[i].before && later_ties(pedigree->second, base).empty()) ||
+                CO_TRY(co_await has_passed_ground_on(reader, keys[i].collection, pedigree->second, base));
           draft.tie(keys[i], std::nullopt, ties);
         }
         if (session_.rights) CO_TRY(co_await check_rights(batch[i]));

@@ -32,14 +32,17 @@ Relative relative_of(FeatureId id, const Descent& descent, const Lookup& own, co
   if (own.image && !own.base) one.defaults = provenance_of(own).defaults;
   // A revert's edits were made before the base, which has this one as it has been since.
   const bool is_too_new = descent.first != kNever && descent.first <= base;
-  if (own.edit || !(is_too_new || own.unknown)) return one;
+  // They have drawn it since the base, as a piece of nothing. So its ground is not that of any other member.
+  const bool is_newcomer =
+      !own.base && descent.first != kNever && !descent.is_new && enforced("newcomers-are-relatives");
+  if (own.edit || !(is_too_new || is_newcomer || own.unknown)) return one;
   one.base = one.mine = std::nullopt;
   if (!descent.is_new) one.become_unseen();
   return one;
 }
 
-// A feature that they have tied to a revert's is part of the clash as it was before that, if that is still
-// known. Or else "mine" could not give it back its shape.
+// A feature that the base does not have as they found it is part of the clash as it was before they tied it,
+// if that is still known. Or else "mine" could not give it back its shape.
 Task<Status> recall(Reader& reader, CollectionId collection, Relative& one, Timestamp tied_at) {
   const std::array keys{FeatureKey{collection, one.id}};
   const Result<Reader::Lookups> then = co_await reader.look_up(keys, {ReadTime::exactly(tied_at - 1ns)});
@@ -50,6 +53,29 @@ Task<Status> recall(Reader& reader, CollectionId collection, Relative& one, Time
     one.is_unseen = false;
   }
   co_return Done{};
+}
+
+// A piece of my piece has copied that one's defaults, which nobody has written either.
+void pass_on_defaults(Family& family, std::span<const Kin::Rows> rows) {
+  if (std::ranges::all_of(family, [](const Relative& one) { return one.defaults.empty(); })) return;
+  std::multimap<Timestamp, std::pair<size_t, Relations>> births;
+  for (size_t i = 0; i < family.size(); ++i) {
+    if (family[i].base || !family[i].mine) continue;
+    for (Ties::Step& step : ties_in(rows[i].ties).steps) {
+      if (step.is_new) births.emplace(step.at, std::pair(i, std::move(step.sources)));
+    }
+  }
+  for (const auto& [place, sources] : std::views::values(births)) {
+    Relative& piece = family[place];
+    for (const FeatureId id : std::views::keys(sources)) {
+      const auto source = std::ranges::lower_bound(family, id, {}, &Relative::id);
+      if (source == family.end() || source->id != id || !source->mine) continue;
+      for (const std::string& name : source->defaults) {
+        charge(1us);
+        if (same_field(Feature(*source->mine), Feature(*piece.mine), name)) piece.defaults.insert(name);
+      }
+    }
+  }
 }
 
 // Any member leads to the same family, unless some rest on what is older than the base.
@@ -217,13 +243,14 @@ Task<Result<Kindred>> Lander::kindred_of(const Draft& draft, Timestamp up_to,
     for (Relative& one : all) {
       if (!one.is_unseen) continue;
       const Timestamp first = descents.at({collection, one.id}).first;
-      if (first != kNever && first <= record.about.base)
-        CO_TRY(co_await recall(reader, collection, one, first));
+      if (first != kNever) CO_TRY(co_await recall(reader, collection, one, first));
     }
     for (Family& family : co_await families_without_stalling(context_.env, std::move(all))) {
       co_await meter.pace();
-      Kin kin{collection, std::make_shared<const Family>(std::move(family))};
-      for (const Relative& one : *kin.family) kin.rows.push_back(std::move(rows.at({collection, one.id})));
+      Kin kin{collection};
+      for (const Relative& one : family) kin.rows.push_back(std::move(rows.at({collection, one.id})));
+      pass_on_defaults(family, kin.rows);
+      kin.family = std::make_shared<const Family>(std::move(family));
       charge(Duration(1us) * kin.rows.size());
       const std::optional<size_t> head = head_of(kin);
       if (!head) continue;

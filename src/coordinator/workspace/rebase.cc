@@ -69,14 +69,17 @@ Status carry_over(Draft& draft, const rules::Filler& filler, const FeatureKey& k
   return Done{};
 }
 
-// Those of them that the workspace has deleted are back after the rebase.
-std::set<FeatureKey> returning(const Kindred& kindred, const std::set<FeatureKey>& given_up) {
+// The workspace's deletion of any of these lapses: it is back after the rebase, or its heir gives way to theirs.
+std::set<FeatureKey> lapsing(const Kindred& kindred, const std::set<FeatureKey>& given_up) {
   std::set<FeatureKey> features = given_up;
   for (const auto& [head, kin] : kindred.by_head()) {
     charge(Duration(200ns) * kin.rows.size());
     for (size_t i = 0; i < kin.rows.size(); ++i) {
-      if (given_up.contains(head) || (!(*kin.family)[i].mine && kin.merge.members[i].feature))
-        features.insert(kin.key_of(i));
+      const Relative& one = (*kin.family)[i];
+      const bool stays = kin.merge.members[i].feature.has_value();
+      if (given_up.contains(head) || (!one.mine && stays)) features.insert(kin.key_of(i));
+      if (stays) continue;
+      for (const FeatureId source : one.my_sources) features.insert({kin.collection, source});
     }
   }
   return features;
@@ -136,8 +139,8 @@ Task<Status> Lander::move_base(Draft& draft, Timestamp up_to, const Findings& fi
   };
   std::map<FeatureKey, Restored> restored;
   if (!draft.record.referring.empty()) {
-    restored = CO_TRY(
-        co_await without_effects_of(returning(kindred, given_up), context_, draft, session_, leeway()));
+    restored =
+        CO_TRY(co_await without_effects_of(lapsing(kindred, given_up), context_, draft, session_, leeway()));
   }
   const auto carry = [&](const Finding& finding, const Lookup& mine, const Lookup& theirs) -> Result<bool> {
     if (kindred.members().contains(key_of(finding))) return true;
