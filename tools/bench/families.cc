@@ -1,5 +1,7 @@
 #include "bench/families.h"
 
+#include <cmath>
+
 #include "map/feature/json.h"
 
 namespace varde::bench {
@@ -8,7 +10,7 @@ namespace {
 struct Member {
   FeatureId id;
   uint64_t number = 0;
-  uint32_t base = 0, theirs = 0, merged = 0;  // Its surveys.
+  Revision base, theirs, merged;
   bool has_contested_shape = false;
 };
 
@@ -19,11 +21,50 @@ Member member_in(BytesView clash) {
   const Found merged = found_in(R"("merged")");
   return {parse_id(name_of_client_id(json::find(clash, R"("id")"))).value_or(FeatureId{}),
           merged.number,
-          found_in(R"("base")").revision.survey,
-          found_in(R"("theirs")").revision.survey,
-          merged.revision.survey,
+          found_in(R"("base")").revision,
+          found_in(R"("theirs")").revision,
+          merged.revision,
           json::find(clash, R"("contested")").find(R"("/geometry")") != BytesView::npos};
 }
+
+// The manual's 5 cm, with room for rounding, and the least that counts as a stretch.
+constexpr double kReach = 5.1e-7, kStretch = 2e-6;
+
+Vertex toward(const Vertex& from, const Vertex& to, double distance) {
+  const double length = std::hypot(to.x - from.x, to.y - from.y);
+  const double share = length == 0 ? 0 : std::clamp(distance / length, 0.0, 1.0);
+  return {from.x + share * (to.x - from.x), from.y + share * (to.y - from.y)};
+}
+
+bool lies_on(const Vertex& point, const Path& line) {
+  for (size_t i = 1; i < line.size(); ++i) {
+    const Vertex &a = line[i - 1], &b = line[i];
+    const double dot = (point.x - a.x) * (b.x - a.x) + (point.y - a.y) * (b.y - a.y);
+    const Vertex nearest = toward(a, b, dot == 0 ? 0 : dot / std::hypot(b.x - a.x, b.y - a.y));
+    if (std::hypot(point.x - nearest.x, point.y - nearest.y) <= kReach) return true;
+  }
+  return false;
+}
+
+bool sets_off_along(const Path& line, const Path& other) {
+  for (size_t i = 1; i < line.size(); ++i) {
+    for (const auto& [from, to] : {std::pair(line[i - 1], line[i]), std::pair(line[i], line[i - 1])}) {
+      const double half = std::hypot(to.x - from.x, to.y - from.y) / 2;
+      if (lies_on(from, other) && lies_on(toward(from, to, std::min(kStretch, half)), other)) return true;
+    }
+  }
+  return false;
+}
+
+// Whether what "mine" makes of one road has a stretch in common with a version of another.
+bool lands_on(const Map& map, const Member& one, const Member& other, Revision version) {
+  if (one.number == other.number) return false;
+  const Path own = map.geometry(one.number, one.merged.shape).paths.front();
+  const Path under = map.geometry(other.number, version.shape).paths.front();
+  return sets_off_along(own, under) || sets_off_along(under, own);
+}
+
+bool is_fixed(const Member& one) { return one.base.survey != one.theirs.survey; }
 
 }  // namespace
 
@@ -34,13 +75,20 @@ void Families::read(BytesView conflicts) {
     if (const BytesView pieces = json::find(clash, R"("pieces")"); !pieces.empty())
       json::for_each_element(pieces, [&](BytesView piece) { family.push_back(member_in(piece)); });
     for (const Member& one : family) {
-      if (one.merged == one.theirs) {
+      const auto gives_its_fix = [&](const Member& other) {
+        return is_fixed(other) && other.theirs.survey == one.merged.survey &&
+               lands_on(map_, one, other, other.theirs);
+      };
+      const auto exchanges_ground = [&](const Member& other) {
+        return lands_on(map_, one, other, other.base) || lands_on(map_, other, one, one.base);
+      };
+      if (one.merged.survey == one.theirs.survey) {
         inherited_.erase(one.number);
-      } else if (one.base == one.theirs && std::ranges::count(family, one.merged, &Member::theirs) > 0) {
-        inherited_[one.number] = one.merged;
+      } else if (!is_fixed(one) && std::ranges::any_of(family, gives_its_fix)) {
+        inherited_[one.number] = one.merged.survey;
       }
       if (family.size() == 1) continue;
-      has_met_a_fix_ |= one.base != one.theirs;
+      has_met_a_fix_ |= is_fixed(one) && std::ranges::any_of(family, exchanges_ground);
       if (one.has_contested_shape) contested_[one.number] = one.id;
     }
   });

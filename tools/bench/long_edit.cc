@@ -175,7 +175,7 @@ class LongEdit {
   std::string service_ = "/workspaces";
   Timestamp base_{};
   std::vector<Write> writes_;
-  Families families_;
+  Families families_{map_};
   bool landed_ = false;
 };
 

@@ -1,9 +1,12 @@
+#include <fmt/core.h>
 #include <gmock/gmock.h>
 
+#include "bench/families.h"
 #include "bench/generate.h"
 #include "bench/oracle.h"
 #include "bench/traffic.h"
 #include "map/feature/feature.h"
+#include "map/pieces/ground.h"
 
 namespace varde::bench {
 namespace {
@@ -165,6 +168,32 @@ TEST_F(OracleOfOneBlock, OnlyWhatAnEditReadClashesWithIt) {
   EXPECT_EQ(oracle.clashed({sample.box, true}, {Timestamp{4}, Timestamp{6}}), Touch::yes);
   EXPECT_EQ(oracle.clashed({sample.box, true}, {Timestamp{5}, Timestamp{6}}), Touch::no);
   EXPECT_EQ(oracle.clashed({sample.box, false}, {Timestamp{4}, Timestamp{6}}), Touch::no);
+}
+
+TEST_F(OracleOfOneBlock, ARoadInheritsOnlyAFixOfOneThatItRunsAlong) {
+  const uint64_t next = map.number(13, 3);
+  const auto first_shape = [&](bool along) {
+    const Bytes under = map.feature(next, {});
+    uint32_t shape = 1;
+    while (share_ground(Feature(map.feature(road, {shape})), Feature(under)) != along) ++shape;
+    return shape;
+  };
+  // The listing gives the redrawn road the survey that its neighbour has, or has been given.
+  const auto read = [&](uint32_t shape, uint32_t old_survey) {
+    const auto member = [&](uint64_t number, Revision base, Revision theirs, Revision merged) {
+      return fmt::format(R"("id":"a","contested":[],"base":{{"properties":{}}},"theirs":{{"properties":{}}},)"
+                         R"("merged":{{"properties":{}}})",
+                         map.properties(number, base), map.properties(number, theirs),
+                         map.properties(number, merged));
+    };
+    Families families(map);
+    families.read(fmt::format(R"({{"conflicts":[{{{},"pieces":[{{{}}}]}}]}})", member(road, {}, {}, {shape, 7}),
+                              member(next, {0, old_survey}, {0, 7}, {0, 7})));
+    return std::pair(families.inherited().contains(road), families.has_met_a_fix());
+  };
+  EXPECT_EQ(read(first_shape(true), 0), std::pair(true, true));
+  EXPECT_EQ(read(first_shape(true), 7), std::pair(false, false));
+  EXPECT_EQ(read(first_shape(false), 0), std::pair(false, false));
 }
 
 TEST(Histogram, QuantilesSurviveMerging) {
