@@ -217,6 +217,6 @@ These were made more permissive with the moved stretch. The race's audit excuses
 For a revert of a spread fix, the checker also accepts a cell's value from before its last change. The benchmark accepts surveys that were inherited within a listed family.
 An independent reviewer (a model) found that the old checks were wrong by the manual, and that the first three changes are sound. It also found these, which are **not mended**:
 
-- The benchmark accepts the survey of any member of a family, changed or not, so it could hide a wrong one. It also trusts the server's families when it judges a refusal.
+- The benchmark accepted the survey of any member of a family, and trusted the server's families when it judged a refusal. **Since mended:** the member must have been fixed, and share a stretch with the road by the generator's shapes.
 - If a "mine" and a revert share a timestamp, the audit gives each the other's exemptions.
 - Older gaps: the audit misses a fix that is lost whole, or given up and still written. The checker passes a revert that silently undoes a second fix on a joined road.

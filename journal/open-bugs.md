@@ -50,4 +50,3 @@ The README lists every open bug that users can meet. This page has what is known
 - A sync that inserts an existing id with agreeing fields is merged, which the manual does not say.
 - A workspace with both an orphan and a torn junction reports only the orphan at first.
 - A heavy node with `--memory` of 128 MB was killed in a control group of 256.
-- `test_eight_clients_keep_a_network_whole_through_faults` failed once at `eaf55423`, and then passed 72 runs. A commit without a message gave a fix's speed to two stretches that it had not been drawn on, which seem to have been joined to its road. Whether the product or the audit is wrong is unknown. The audit now prints such a stretch's history.

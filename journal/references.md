@@ -47,6 +47,21 @@ And a sign that a join had passed on came back with a road that no longer had it
 
 The edit also lists the defaults that nobody wrote, and those give way to a colleague's value. To let every value that equals the default yield would drop typed ones in silence, so a piece on the live map is still contested.
 
+A piece of a piece copies that default as if it were typed. At a merge it now inherits the mark, by the ties' steps, if it still has the same value.
+
+A turn between two deleted roads was erased by the first deletion, so the second never saw it, and `"theirs"` for the first left an orphan. What comes back is now held against the deletions that stay.
+One whose road has an heir is still left to the editor, since a cascade there would delete what a join keeps.
+
+## When "mine" brings back their deleted road
+
+Its signs stayed deleted.
+
+| Design | Against |
+| --- | --- |
+| Restore whatever referred to it in the base, and differs now | It needs no history, but revives a sign that a colleague had removed on purpose, and misses one that was put up after the base |
+| Keep a permanent note of each cascade | Up to a million features in it, for every deletion |
+| **Undo what the deletion's own commit did, from history** | Chosen. It does nothing where no history has that commit, and a sync has no rebase to do it in |
+
 ## Measured
 
 The manual has the times. The nodes' processor time for a fix of a field was 2.0-2.7 ms without rules and 2.9-3.1 with all of them, for an insert 1.7-2.9 and 3.8-7.2, and for a deletion 1.9-2.2 and 6.6-8.4.

@@ -164,7 +164,7 @@ class Audit:
             if was not in gone:
                 yield f"sign {id} has left a road that is still there"
             elif not uuid and not message and ground.keys() & set(gone[was].stretches):
-                yield f"sign {id} is deleted, though its road was joined to another"
+                yield f"sign {id} is deleted, though its road was joined: {[road.path for road in old]}"
         for id in self.signs if gone else signs.keys() & self.signs.keys():
             if self.uuids[self.signs[id]] == 0:
                 yield f"sign {id} is an orphan"

@@ -39,6 +39,13 @@ def road_of(feature: client.Feature) -> Road:
     return Road(feature.id, feature.geometry["coordinates"], feature.properties)
 
 
+def runs_along(road: Road, other: Road) -> bool:
+    """Within 5 cm two lines are the same ground, so a join of the two would be a deletion."""
+    own, theirs = (ogr.CreateGeometryFromJson(json.dumps(line(one))) for one in (road, other))
+    shared = own.Intersection(theirs.Buffer(0.05))
+    return not shared.IsEmpty() and shared.Length() > min(own.Length(), theirs.Length()) / 2
+
+
 def draw(kind: str, roads: list[Road], box: Box, intents: Intents) -> Edit | None:
     """Only a road with both ends in the box is shown with all that it meets."""
     inside = [one for one in roads if all(box[0] < x < box[2] and box[1] < y < box[3] for x, y in one.ends)]
@@ -72,6 +79,8 @@ def draw(kind: str, roads: list[Road], box: Box, intents: Intents) -> Edit | Non
     if kind == "attach":
         far = [[at + random.uniform(-30, 30) for at in start] for _ in range(2)]
         new = Road(None, [start, *far], {"speed": 30})
+        if any(runs_along(new, one) for one in roads):
+            return None
         intents.snapped[new.stretches[0]] = node_of(start)
         return Edit(added=[new])
     if kind == "delete":

@@ -49,6 +49,7 @@ struct Intent {
   std::vector<Change> changes;  // Of a join, the heir comes first.
   Timestamp seen{};
   std::string way;
+  bool overrules = false;  // It was answered "mine".
 };
 
 struct Landed {
@@ -395,13 +396,17 @@ class Signage final : public SideShow {
       if (reply.status == 200)
         co_return co_await note_landing(user, std::move(intent), reply.document.commit.value());
       if (reply.status != 409) break;
-      // A deletion that is given up must leave the signs as they are.
-      const bool gives_up = is_contested(user, intent, reply);
-      if (gives_up && intent.kind != Kind::join && intent.kind != Kind::erase) break;
+      // A deletion that is given up must leave the signs as they are. A fix is kept, and may bring its way
+      // back.
+      std::string_view keep = "merge";
+      if (is_contested(user, intent, reply)) {
+        if (intent.kind != Kind::join && intent.kind != Kind::erase && intent.kind != Kind::fix) break;
+        keep = intent.kind == Kind::fix ? "mine" : "theirs";
+        intent.overrules |= keep == "mine";
+      }
       // After a rebase it may rest on pieces that it did not write.
       if (intent.kind == Kind::fix) intent.kind = Kind::reshape;
-      const std::string answer = fmt::format(R"({{"upTo":"{}","others":"{}"}})", reply.document.up_to,
-                                             gives_up ? "theirs" : "merge");
+      const std::string answer = fmt::format(R"({{"upTo":"{}","others":"{}"}})", reply.document.up_to, keep);
       if ((co_await settle(user, post(root + "/rebase", answer), {200, 409, 410})).status != 200) break;
     }
     co_await user.ask({"DELETE", root}, {204, 404});
@@ -493,12 +498,59 @@ class Signage final : public SideShow {
            is["beside"] == (loses_sign && on_sign_ == "clear" ? "null" : was["beside"]);
   }
 
+  // The commit that deleted a way which "mine" has brought back, if it is known to be the only one.
+  [[nodiscard]] const Landed* deletion_undone_at(Timestamp at, const Intent& intent) const {
+    const std::string& way = intent.changes.front().id;
+    const Landed* deletion = nullptr;
+    for (const auto& [then, one] : landed_) {
+      if (then >= at) break;
+      if (!one.before || !one.after) return nullptr;
+      if (!one.before->ways.contains(way) || one.after->ways.contains(way)) continue;
+      if (deletion != nullptr || landed_.count(then) > 1) return nullptr;
+      deletion = &one;
+    }
+    return deletion;
+  }
+
+  // What the deletion did to the way's signs is undone, unless they have changed since. Nothing else is.
+  [[nodiscard]] std::optional<std::string> sign_amiss(const Landed& landed, const Landed& deletion) const {
+    const std::string& way = landed.intent.changes.front().id;
+    const std::string name = name_of(way, landed.after->ways.at(way));
+    const auto etag_in = [](const Snapshot& snapshot, const std::string& id) {
+      return snapshot.signs.contains(id) ? snapshot.signs.at(id).etag : "";
+    };
+    const auto changes = [&](const Landed& commit, const std::string& id) {
+      return etag_in(*commit.before, id) != etag_in(*commit.after, id);
+    };
+    for (const Things* signs : {&landed.before->signs, &landed.after->signs}) {
+      for (const std::string& id : std::views::keys(*signs)) {
+        if (changes(landed, id) && !changes(deletion, id)) return id;
+      }
+    }
+    for (const auto& [id, was] : deletion.before->signs) {
+      if (was["way"] != name || was["beside"] != "null" || !changes(deletion, id) ||
+          etag_in(*deletion.after, id) != etag_in(*landed.before, id))
+        continue;
+      const auto is = landed.after->signs.find(id);
+      if (is == landed.after->signs.end() || is->second.fields != was.fields) return id;
+    }
+    return std::nullopt;
+  }
+
   [[nodiscard]] std::vector<Violation> find_violations() const override {
     if (const auto first = orphans_.lower_bound(bound_from_.value_or(kForever)); first != orphans_.end())
       return {
           {"references", fmt::format("at {}, sign {} is an orphan", describe(first->first), first->second)}};
     for (const auto& [at, landed] : landed_) {
       if (!landed.before || !landed.after || landed_.count(at) > 1 || !is_bound(landed.intent)) continue;
+      if (const std::string& way = landed.intent.changes.front().id;
+          landed.intent.overrules && !landed.before->ways.contains(way) && landed.after->ways.contains(way)) {
+        const Landed* deletion = deletion_undone_at(at, landed.intent);
+        if (const auto sign = deletion != nullptr ? sign_amiss(landed, *deletion) : std::nullopt)
+          return {{"references", fmt::format(R"(at {}, "mine" brought back {}, and sign {} is amiss)",
+                                             describe(at), way, *sign)}};
+        continue;
+      }
       for (const auto& [id, was] : landed.before->signs) {
         if (is_explained(landed, id, was)) continue;
         const auto is = landed.after->signs.find(id);

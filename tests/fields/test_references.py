@@ -238,6 +238,20 @@ def test_a_cascade_needs_rights_and_approval(make_cluster):
     assert signs.roads() == []
 
 
+def test_to_bring_back_a_sign_needs_rights(make_cluster):
+    staff = Staff(make_cluster(nodes=1, tls=True))
+    root = staff.root
+    roads = root.collection(historySeconds=3600)
+    signs = Signs(root, roads, "cascade", id="billboards", historySeconds=3600)
+    [id] = root.add(roads, point(0, 0))
+    sign = signs.put_up(root.item(roads, id))
+    edit = staff.hire("builder", grants=[{"role": "editor", "collections": [roads]}]).workspace()
+    edit.commit(update(roads, id, speed=30))
+    root.commit(delete(roads, id))
+    refusal = edit.post("/rebase", {"upTo": edit.get("/conflicts")["upTo"], "others": "mine"}, 403)["detail"]
+    assert signs.name not in refusal and sign not in refusal
+
+
 @pytest.mark.parametrize("how", ["restore", "archive", "restore one", "undelete"])
 def test_rules_come_back(make_cluster, tmp_path, how):
     live, saved = Service(make_cluster(nodes=1).url), tmp_path / "saved"

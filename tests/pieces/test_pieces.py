@@ -295,6 +295,17 @@ def test_my_deletion_of_a_road_takes_their_pieces_only_if_i_say_so(track):
     assert not edit.land("mine") and track.state() == []
 
 
+def test_a_fix_that_meets_a_new_road_in_a_join_is_contested_without_history(make_cluster):
+    track = Track(cluster := make_cluster(nodes=1))
+    me, them = InWorkspace(track), Direct(track)
+    me.fix(speed=30)
+    them.write(track.new((8, 12), speed=50, name="Main"))
+    them.join(0, 8)
+    outlast_window(cluster, track.name, by_seconds=2)
+    assert me.land() == ["/properties/speed"] and not me.land("mine")
+    assert track.state() == [(0, 12, 30)]
+
+
 def test_mine_is_refused_where_a_revert_no_longer_knows_what_they_joined(make_cluster):
     cluster = make_cluster(nodes=1)
     track = Track(cluster)

@@ -86,6 +86,45 @@ Task<Result<std::vector<Query>>> find_referrers(Reader& reader, View view, const
   co_return std::move(search.searches);
 }
 
+Task<Result<std::vector<Query>>> find_targets(Reader& reader, View view, const Referral& referral,
+                                              const std::set<Bytes>& names,
+                                              FunctionRef<void(const Bytes&, FeatureId)> found) {
+  if (!referral.key.empty()) {
+    KeySearch search(reader, view, referral.to, {referral.key});
+    const auto visit = [&](Feature target) {
+      const auto name = names.find(whole_names(target).own_name(referral));
+      if (name != names.end()) found(*name, target.id());
+      return true;
+    };
+    CO_TRY(co_await search.run(names, visit));
+    co_return std::move(search.searches);
+  }
+  std::vector<FeatureKey> keys;
+  std::vector<Query> reads;
+  Meter meter(reader.env());
+  for (const Bytes& name : names) {
+    if (meter.spent()) co_await meter.refill();
+    charge(400ns);
+    keys.push_back({referral.to, id_named(name, referral)});
+    reads.push_back({.collection = referral.to, .id = keys.back().id, .ids_only = true});
+  }
+  auto name = names.begin();
+  const auto look = [&](size_t first, size_t count) -> Task<Result<bool>> {
+    const Reader::Lookups lookups =
+        CO_TRY(co_await reader.look_up(std::span(keys).subspan(first, count), view));
+    charge(Duration(200ns) * count);
+    for (const Lookup& lookup : lookups.found) {
+      CO_TRY(lookup.check_known());
+      if (lookup.visible()) found(*name, keys[first].id);
+      ++name;
+      ++first;
+    }
+    co_return true;
+  };
+  CO_TRY(co_await reader.in_batches(keys.size(), look));
+  co_return reads;
+}
+
 void References::replace(const FeatureKey& key, const Ruling& ruling, std::optional<Feature> before,
                          const SharedSuspect& after, std::optional<uint32_t> write) {
   const auto names_of = [&](Feature feature) {
@@ -119,44 +158,6 @@ bool References::needs_check() const {
   return std::ranges::any_of(std::views::values(changes_), [](const Changes& changes) {
     return !changes.claims.empty() || !changes.renamings.empty();
   });
-}
-
-Task<Status> References::find_targets(Reader& reader, const Referral& referral, Timestamp at,
-                                      std::set<Bytes>& names) {
-  const View view{ReadTime::exactly(at)};
-  const std::set<Bytes> wanted = names;
-  if (!referral.key.empty()) {
-    KeySearch search(reader, view, referral.to, {referral.key});
-    const auto found = [&](Feature target) {
-      names.erase(whole_names(target).own_name(referral));
-      return true;
-    };
-    CO_TRY(co_await search.run(wanted, found));
-    if (enforced("targets-are-premises")) std::ranges::move(search.searches, std::back_inserter(reads_));
-    co_return Done{};
-  }
-  std::vector<FeatureKey> keys;
-  Meter meter(context_.env);
-  for (const Bytes& name : wanted) {
-    if (meter.spent()) co_await meter.refill();
-    charge(400ns);
-    keys.push_back({referral.to, id_named(name, referral)});
-    if (enforced("targets-are-premises"))
-      reads_.push_back({.collection = referral.to, .id = keys.back().id, .ids_only = true});
-  }
-  auto name = wanted.begin();
-  const auto look = [&](size_t first, size_t count) -> Task<Result<bool>> {
-    const Reader::Lookups lookups =
-        CO_TRY(co_await reader.look_up(std::span(keys).subspan(first, count), view));
-    charge(Duration(200ns) * count);
-    for (const Lookup& lookup : lookups.found) {
-      CO_TRY(lookup.check_known());
-      if (lookup.base) names.erase(*name);
-      ++name;
-    }
-    co_return true;
-  };
-  co_return co_await reader.in_batches(keys.size(), look);
 }
 
 Task<Status> References::check(Reader& reader, const Changes& changes, Timestamp at, Violations& violations) {
@@ -196,7 +197,11 @@ Task<Status> References::check(Reader& reader, const Changes& changes, Timestamp
         renaming.holder);
   };
 
-  CO_TRY(co_await find_targets(reader, referral, at, missing));
+  const std::set<Bytes> wanted = missing;
+  const auto exists = [&](const Bytes& name, FeatureId /*id*/) { missing.erase(name); };
+  std::vector<Query> targets =
+      CO_TRY(co_await find_targets(reader, {ReadTime::exactly(at)}, referral, wanted, exists));
+  if (enforced("targets-are-premises")) std::ranges::move(targets, std::back_inserter(reads_));
   for (const auto& [name, claimant] : std::views::values(changes.claims)) {
     if (meter.spent()) co_await meter.refill();
     charge(200ns);

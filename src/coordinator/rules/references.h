@@ -27,6 +27,11 @@ struct Referable {
 Task<Result<std::vector<Query>>> find_referrers(Reader& reader, View view, const Referral& referral,
                                                 const std::set<Bytes>& names, KeySearch::Visit visit);
 
+// Calls found(name, id) for those of the names that a feature has, and gives the reads.
+Task<Result<std::vector<Query>>> find_targets(Reader& reader, View view, const Referral& referral,
+                                              const std::set<Bytes>& names,
+                                              FunctionRef<void(const Bytes&, FeatureId)> found);
+
 class References {
  public:
   explicit References(const Context& context) : context_(context) {}
@@ -56,8 +61,6 @@ class References {
   };
 
   Task<Status> check(Reader& reader, const Changes& changes, Timestamp at, Violations& violations);
-  // Takes those out that the live map has.
-  Task<Status> find_targets(Reader& reader, const Referral& referral, Timestamp at, std::set<Bytes>& names);
 
   const Context& context_;
   std::map<std::tuple<CollectionId, CollectionId, std::string, std::string>, Changes> changes_;

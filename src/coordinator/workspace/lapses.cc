@@ -1,6 +1,10 @@
 #include "coordinator/workspace/lapses.h"
 
+#include <ranges>
+
 #include "base/rules.h"
+#include "coordinator/pieces/fetch_each.h"
+#include "coordinator/rules/consequences.h"
 #include "coordinator/rules/references.h"
 #include "coordinator/workspace/merging.h"
 #include "map/feature/json.h"
@@ -149,6 +153,97 @@ Task<Status> blame_first_holders(const std::set<FeatureKey>& lapsed,
   co_return co_await reader.in_batches(keys.size(), look);
 }
 
+// A reference of a feature that has come back. Its target may have been deleted while it was away.
+struct Claim {
+  FeatureKey referrer, target;
+  Referral referral;
+};
+
+// Those whose targets the live map has, and the workspace has not.
+Task<Result<std::vector<Claim>>> claims_on_the_deleted(const std::map<FeatureKey, Referrer>& referrers,
+                                                       Reader& reader, const Draft& draft) {
+  const Context& context = reader.context();
+  std::vector<Claim> claims;
+  Meter meter(context.env);
+  for (const CollectionId collection : draft.record.referring) {
+    const std::shared_ptr<const Ruling> ruling = context.rule_book.of(context.catalog.view(), collection);
+    if (!ruling) continue;
+    for (const Referral& referral : ruling->referrals) {
+      if (referral.from != collection || !referral.stands ||
+          referral.on_delete == Reference::OnDelete::refuse)
+        continue;
+      std::map<Bytes, std::vector<FeatureKey>> by_name;
+      for (const auto& [key, one] : referrers) {
+        if (meter.spent()) co_await meter.refill();
+        charge(50ns);
+        if (key.collection != collection || !one.is_restored || !one.now.image) continue;
+        const auto name = Referable::of(Feature(*one.now.image), collection, *ruling).named(referral);
+        if (name && !name->empty()) by_name[*name].push_back(key);
+      }
+      const auto find_in = [&](View view, FunctionRef<void(const Bytes&, FeatureId)> found) -> Task<Status> {
+        const auto keys = std::views::keys(by_name);
+        CO_TRY(co_await find_targets(reader, view, referral, {keys.begin(), keys.end()}, found));
+        co_return Done{};
+      };
+      const auto is_there = [&](const Bytes& name, FeatureId /*id*/) { by_name.erase(name); };
+      const auto is_deleted = [&](const Bytes& name, FeatureId id) {
+        for (const FeatureKey& key : by_name.at(name)) claims.push_back({key, {referral.to, id}, referral});
+      };
+      CO_TRY(co_await find_in(present_of(draft.view()), is_there));
+      CO_TRY(co_await find_in({ReadTime::exactly(draft.at())}, is_deleted));
+    }
+  }
+  co_return claims;
+}
+
+// The deletions that stay now reach what has come back. One with an heir is left for the editor to settle.
+Task<Status> follow_other_deletions(std::set<FeatureKey> spared, std::map<FeatureKey, Referrer>& referrers,
+                                    const Context& context, const Draft& draft, Leeway leeway) {
+  Reader reader(context, leeway);
+  const std::vector<Claim> claims = CO_TRY(co_await claims_on_the_deleted(referrers, reader, draft));
+  std::vector<FeatureKey> targets;
+  std::multimap<FeatureKey, const Claim*> by_target;
+  Meter meter(context.env);
+  for (const Claim& claim : claims) {
+    if (meter.spent()) co_await meter.refill();
+    charge(300ns);
+    if (!by_target.contains(claim.target)) targets.push_back(claim.target);
+    by_target.emplace(claim.target, &claim);
+  }
+  const auto note_heirs = [&](size_t place, const Row& row) {
+    if (!decode_trusted<Ties>(row.feature().payload()).heirs.empty()) spared.insert(targets[place]);
+  };
+  CO_TRY(co_await fetch_each(reader, targets, ties_layer(draft.id(), 0), draft.view().time, note_heirs));
+  while (!targets.empty()) {
+    if (meter.spent()) co_await meter.refill();
+    charge(200ns);
+    const FeatureKey target = targets.back();
+    targets.pop_back();
+    const auto own = referrers.find(target);
+    if (spared.contains(target) || (own != referrers.end() && own->second.now.image)) continue;
+    while (const auto entry = by_target.extract(target)) {
+      if (meter.spent()) co_await meter.refill();
+      const Referral& referral = entry.mapped()->referral;
+      Referrer& referrer = referrers.at(entry.mapped()->referrer);
+      auto& [image, provenance] = referrer.now;
+      if (!image) continue;
+      charge(1us + per_kilobyte(2us, image->size()));
+      const bool erases = referral.on_delete == Reference::OnDelete::cascade;
+      Effect& effect = provenance.effects.emplace_back(target.collection, target.id, referral.field, erases);
+      if (!referrer.base || !same_field(Feature(*referrer.base), Feature(*image), referral.field))
+        effect.was = json::find(Feature(*image).properties(), json::quote(referral.field));
+      if (!erases) {
+        image = CO_TRY(Consequence{.values = {{referral.field, "null"}}}.with_values(Feature(*image)));
+        continue;
+      }
+      if (image != referrer.base) provenance.erased = image;
+      image.reset();
+      targets.push_back(entry.mapped()->referrer);
+    }
+  }
+  co_return Done{};
+}
+
 }  // namespace
 
 Task<Result<std::map<FeatureKey, Restored>>> without_effects_of(std::set<FeatureKey> lapsed,
@@ -166,6 +261,7 @@ Task<Result<std::map<FeatureKey, Restored>>> without_effects_of(std::set<Feature
     for (const Effect& effect : referrer.now.provenance.effects)
       affected[{effect.collection, effect.cause}].insert(key);
   }
+  std::set<FeatureKey> returned = lapsed;
   while (!lapsed.empty()) {
     const FeatureKey cause = lapsed.extract(lapsed.begin()).value();
     if (meter.spent()) co_await meter.refill();
@@ -180,6 +276,7 @@ Task<Result<std::map<FeatureKey, Restored>>> without_effects_of(std::set<Feature
       if (was_erased && referrer.now.image) lapsed.insert(key);
     }
   }
+  CO_TRY(co_await follow_other_deletions(std::move(returned), referrers, context, draft, leeway));
   for (auto& [key, referrer] : referrers) {
     if (meter.spent()) co_await meter.refill();
     charge(100ns);

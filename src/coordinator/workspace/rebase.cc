@@ -8,6 +8,7 @@
 #include "coordinator/workspace/landing.h"
 #include "coordinator/workspace/lapses.h"
 #include "coordinator/workspace/merging.h"
+#include "coordinator/workspace/returns.h"
 #include "shard/protocol/pins.h"
 
 namespace varde {
@@ -69,7 +70,8 @@ Status carry_over(Draft& draft, const rules::Filler& filler, const FeatureKey& k
   return Done{};
 }
 
-// The workspace's deletion of any of these lapses: it is back after the rebase, or its heir gives way to theirs.
+// The workspace's deletion of any of these lapses: it is back after the rebase, or its heir gives way to
+// theirs.
 std::set<FeatureKey> lapsing(const Kindred& kindred, const std::set<FeatureKey>& given_up) {
   std::set<FeatureKey> features = given_up;
   for (const auto& [head, kin] : kindred.by_head()) {
@@ -142,10 +144,16 @@ Task<Status> Lander::move_base(Draft& draft, Timestamp up_to, const Findings& fi
     restored =
         CO_TRY(co_await without_effects_of(lapsing(kindred, given_up), context_, draft, session_, leeway()));
   }
+  Returning returning{.base = up_to, .answered = given_up};
   const auto carry = [&](const Finding& finding, const Lookup& mine, const Lookup& theirs) -> Result<bool> {
     if (kindred.members().contains(key_of(finding))) return true;
     const auto own = restored.extract(key_of(finding));
-    if (given_up.contains(key_of(finding))) drop(key_of(finding), mine);
+    if (given_up.contains(key_of(finding))) {
+      drop(key_of(finding), mine);
+    } else if (mine.base && mine.image && !theirs.base) {
+      if (auto image = merge_of(*filler_of(finding.collection), mine, theirs).feature)
+        returning.images[key_of(finding)] = *std::move(image);
+    }
     TRY(carry_over(draft, *filler_of(finding.collection), key_of(finding), mine, theirs,
                    given_up.contains(key_of(finding)), own ? &own.mapped() : nullptr));
     // A write that changed nothing becomes their version, and so stays unlisted.
@@ -162,10 +170,18 @@ Task<Status> Lander::move_base(Draft& draft, Timestamp up_to, const Findings& fi
     co_await meter.pace();
     for (const Kin::Rows& one : kin.rows) draft.date_back(since_of(one.own));
     CO_TRY(carry_over(draft, kin, given_up.contains(head)));
-    for (size_t i = 0; i < kin.rows.size() && given_up.contains(head); ++i)
-      drop(kin.key_of(i), kin.rows[i].own);
+    for (size_t i = 0; i < kin.rows.size(); ++i) {
+      const Relative& one = (*kin.family)[i];
+      returning.answered.insert(kin.key_of(i));
+      if (given_up.contains(head)) {
+        drop(kin.key_of(i), kin.rows[i].own);
+      } else if (const auto& image = kin.merge.members[i].feature; one.base && image && !one.theirs) {
+        returning.images[kin.key_of(i)] = *image;
+      }
+    }
     idle = false;
   }
+  idle &= !CO_TRY(co_await return_referrers(returning, context_, draft, session_, leeway()));
   if (!dropped.empty()) CO_TRY(co_await note_given_up_ends(draft, dropped));
   draft.record.about.base = up_to;
   draft.record.stale_pieces.clear();

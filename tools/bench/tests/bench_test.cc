@@ -187,7 +187,8 @@ TEST_F(OracleOfOneBlock, ARoadInheritsOnlyAFixOfOneThatItRunsAlong) {
                          map.properties(number, merged));
     };
     Families families(map);
-    families.read(fmt::format(R"({{"conflicts":[{{{},"pieces":[{{{}}}]}}]}})", member(road, {}, {}, {shape, 7}),
+    families.read(fmt::format(R"({{"conflicts":[{{{},"pieces":[{{{}}}]}}]}})",
+                              member(road, {}, {}, {shape, 7}),
                               member(next, {0, old_survey}, {0, 7}, {0, 7})));
     return std::pair(families.inherited().contains(road), families.has_met_a_fix());
   };

@@ -1,0 +1,195 @@
+#include "coordinator/workspace/returns.h"
+
+#include "base/rules.h"
+#include "coordinator/rights.h"
+#include "coordinator/rules/completion.h"
+#include "coordinator/rules/references.h"
+#include "coordinator/workspace/authorship.h"
+#include "shard/protocol/past.h"
+
+namespace varde {
+namespace {
+
+constexpr size_t kBytesPerReferrer = 512;
+
+class Returner {
+ public:
+  Returner(const Returning& returning, const Context& context, Draft& draft, const Session& session,
+           Leeway leeway)
+      : returning_(returning),
+        context_(context),
+        draft_(draft),
+        session_(session),
+        reader_(context, leeway),
+        meter_(context.env) {}
+
+  Task<Result<bool>> run() {
+    std::map<Timestamp, Wave> by_commit;
+    for (const auto& [key, image] : returning_.images) {
+      if (meter_.spent()) co_await meter_.refill();
+      Wave own;
+      add(own, key.collection, Feature(image));
+      if (own.empty()) continue;
+      if (const std::optional<Timestamp> commit = CO_TRY(co_await deletion_of(key)))
+        add(by_commit[*commit], key.collection, Feature(image));
+    }
+    for (auto& [commit, wave] : by_commit) {
+      while (!wave.empty()) {
+        const auto next = wave.extract(wave.begin());
+        const Status followed = co_await follow(next.mapped().first, next.mapped().second, commit, wave);
+        if (!followed && !followed.is(Errc::history_gone)) co_return followed.error();
+      }
+    }
+    for (auto& [key, one] : referrers_) CO_TRY(co_await write(key, std::move(one)));
+    co_return !referrers_.empty();
+  }
+
+ private:
+  using Field = std::pair<CollectionId, std::string>;                  // That refers.
+  using Wave = std::map<Field, std::pair<Referral, std::set<Bytes>>>;  // With names that are back.
+
+  struct Referrer {
+    std::optional<Row> live;
+    Bytes image;
+  };
+
+  [[nodiscard]] std::shared_ptr<const Ruling> ruling_of(CollectionId collection) const {
+    return context_.rule_book.of(context_.catalog.view(), collection);
+  }
+
+  void add(Wave& wave, CollectionId collection, Feature target) {
+    charge(100ns);
+    const std::shared_ptr<const Ruling> ruling = ruling_of(collection);
+    if (!ruling) return;
+    for (const Referral& referral : ruling->referrals) {
+      if (referral.to != collection || !referral.stands) continue;
+      const Bytes name = Referable::of(target, collection, *ruling).own_name(referral);
+      if (name.empty()) continue;
+      const Field field{referral.from, referral.field};
+      wave.try_emplace(field, referral, std::set<Bytes>()).first->second.second.insert(name);
+      back_[field].insert(name);
+    }
+  }
+
+  Task<Result<std::optional<Timestamp>>> deletion_of(const FeatureKey& key) {
+    const Timestamp base = returning_.base;
+    const VersionsRequest request{
+        key.id.home, key.collection, key.id, {ReadTime::Mode::current, base}, base + 1ns, 1};
+    const VersionsRequest::Reply reply =
+        CO_TRY(harmless(co_await context_.router.call(request, reader_.deadline())));
+    reader_.note_progress();
+    CO_TRY(co_await reader_.pause());
+    if (reply.versions.empty() || reply.versions.front().feature) co_return std::nullopt;
+    co_return reply.versions.front().commit;
+  }
+
+  // Whether all that it refers to will be there.
+  Task<Result<bool>> has_its_targets(CollectionId collection, Feature feature) {
+    const std::shared_ptr<const Ruling> ruling = ruling_of(collection);
+    if (!ruling) co_return true;
+    for (const Referral& referral : ruling->referrals) {
+      if (referral.from != collection) continue;
+      const std::optional<Bytes> name = Referable::of(feature, collection, *ruling).named(referral);
+      if (!name) co_return false;
+      if (name->empty() || back_[{collection, referral.field}].contains(*name)) continue;
+      bool exists = false;
+      const auto found = [&](const Bytes& /*name*/, FeatureId /*id*/) { exists = true; };
+      CO_TRY(co_await find_targets(reader_, present_of(draft_.view()), referral, {*name}, found));
+      if (!exists) co_return false;
+    }
+    co_return true;
+  }
+
+  // Undoes what the commit did to a feature's reference, unless somebody has changed that since.
+  Task<Status> undo(const FeatureKey& key, const std::string& field, Feature before,
+                    const std::optional<Row>& after, const std::optional<Row>& live, Wave& wave) {
+    charge(1us + per_kilobyte(2us, before.bytes().size()));
+    if (after && live) {
+      if (same_field(before, after->feature(), field) ||
+          !same_field(after->feature(), live->feature(), field))
+        co_return Done{};
+      Bytes& image = referrers_.try_emplace(key, live, live->bytes).first->second.image;
+      image = lay_over(Feature(image), before, {.properties = {field}});
+    } else if (!after && !live && !referrers_.contains(key)) {
+      const bool is_whole = CO_TRY(co_await has_its_targets(key.collection, before));
+      if (!is_whole) co_return Done{};
+      referrers_[key].image = before.bytes();
+      add(wave, key.collection, before);
+    }
+    co_return Done{};
+  }
+
+  Task<Status> follow(const Referral& referral, const std::set<Bytes>& names, Timestamp commit, Wave& wave) {
+    const std::shared_ptr<const Ruling> ruling = ruling_of(referral.from);
+    if (!ruling) co_return Done{};
+    std::vector<FeatureKey> keys;
+    const auto found = [&](Feature feature) {
+      const FeatureKey key{referral.from, feature.id()};
+      const std::optional<Bytes> name = Referable::of(feature, referral.from, *ruling).named(referral);
+      if (name && names.contains(*name) && !returning_.answered.contains(key)) keys.push_back(key);
+      return true;
+    };
+    CO_TRY(co_await find_referrers(reader_, {ReadTime::exactly(commit - 1ns)}, referral, names, found));
+    const auto take = [&](size_t first, size_t count) -> Task<Result<bool>> {
+      const auto batch = std::span(keys).subspan(first, count);
+      std::vector<std::vector<Lookup>> at;
+      for (const View& view : {View{ReadTime::exactly(commit - 1ns)}, View{ReadTime::exactly(commit)},
+                               View{ReadTime::exactly(returning_.base)}, present_of(draft_.view())})
+        at.push_back(CO_TRY(co_await reader_.look_up(batch, view)).found);
+      for (size_t i = 0; i < count; ++i) {
+        if (meter_.spent()) co_await meter_.refill();
+        const Lookup &before = at[0][i], &after = at[1][i], &live = at[2][i], &own = at[3][i];
+        if (!before.base || after.unknown || live.unknown || own.edit) continue;
+        bytes_ += kBytesPerReferrer + 2 * before.base->bytes.size();
+        CO_TRY(co_await undo(batch[i], referral.field, before.base->feature(), after.base, live.base, wave));
+      }
+      CO_TRY(co_await session_.hold(Session::Need::kept, bytes_, reader_.deadline()));
+      co_return true;
+    };
+    co_return co_await reader_.in_batches(keys.size(), take);
+  }
+
+  // It is an edit of whoever has answered.
+  Task<Status> write(const FeatureKey& key, Referrer one) {
+    if (meter_.spent()) co_await meter_.refill();
+    const SharedFiller filler = context_.rule_book.filler(context_.catalog.view(), key.collection);
+    const Lookup was{one.live};
+    if (!filler->generated().empty()) {
+      one.image = CO_TRY(
+          co_await fill_without_stalling(context_.env, filler, was, std::move(one.image),
+                                         occasion_of(context_, session_, context_.env.random().next())));
+    }
+    charge(2us + per_kilobyte(2us, one.image.size()));
+    const auto live = one.live ? std::optional(one.live->feature()) : std::nullopt;
+    if (session_.rights)
+      CO_TRY(co_await check_write(context_.env, context_.catalog, session_, key.collection, live,
+                                  Feature(one.image)));
+    const FieldSet fields = live ? changed_fields(*live, Feature(one.image)) : FieldSet{.all = true};
+    const Authorship authorship(draft_.record, session_.user, was, one.image, filler.get());
+    if (!authorship.writers().empty()) draft_.record.about.authors.insert(session_.user);
+    if (!live) draft_.revive(key.collection, box_of(key.id.home));
+    draft_.write(key, was, one.live, std::move(one.image), fields, false, authorship.writers(),
+                 generated_in(filler.get(), fields));
+    co_return Done{};
+  }
+
+  const Returning& returning_;
+  const Context& context_;
+  Draft& draft_;
+  const Session& session_;
+  Reader reader_;
+  Meter meter_;
+  std::map<Field, std::set<Bytes>> back_;
+  std::map<FeatureKey, Referrer> referrers_;
+  size_t bytes_ = 0;
+};
+
+}  // namespace
+
+Task<Result<bool>> return_referrers(const Returning& returning, const Context& context, Draft& draft,
+                                    const Session& session, Leeway leeway) {
+  if (returning.images.empty() || !enforced("referrers-return")) co_return false;
+  co_return co_await Returner(returning, context, draft, session, leeway).run();
+}
+
+}  // namespace varde

@@ -1,0 +1,20 @@
+// A rebase may bring back a feature that a colleague has deleted, or joined to another. What their commit did
+// to the features that referred to it is then undone too, through any number of cascades. Only history tells
+// that from their other work, so nothing is undone without it.
+#pragma once
+
+#include "coordinator/workspace/draft.h"
+
+namespace varde {
+
+struct Returning {
+  std::map<FeatureKey, Bytes> images;  // The new base lacks them.
+  Timestamp base{};                    // The new one.
+  std::set<FeatureKey> answered;       // Their own clashes have decided what becomes of these.
+};
+
+// Before the draft's base moves. It leaves the features that the workspace has edited. True if it writes any.
+Task<Result<bool>> return_referrers(const Returning& returning, const Context& context, Draft& draft,
+                                    const Session& session, Leeway leeway);
+
+}  // namespace varde
