@@ -70,6 +70,14 @@ struct Landed {
   std::optional<Snapshot> before, after;
 };
 
+// As a fix does, or a split with a fix after a colleague has made the same split.
+bool changed_only_fields(const Landed& landed) {
+  const auto shape_of = [](const auto& entry) {
+    return std::tie(entry.first, entry.second.from, entry.second.to, entry.second.aside);
+  };
+  return std::ranges::equal(landed.before->stretches, landed.after->stretches, {}, shape_of, shape_of);
+}
+
 bool spreads(const Intent& intent, uint64_t was, uint64_t is, size_t field) {
   return std::ranges::any_of(std::views::iota(0, kCells), [&](int cell) {
     return intent.seen[cell][field] == was && intent.wanted[cell][field] == is;
@@ -493,7 +501,7 @@ class Network final : public SideShow {
     const int track = undone.intent.track;
     Intent intent{track, undone.after->row(track),     undone.before->row(track), {}, {}, false,
                   false, "a revert of " + describe(at)};
-    intent.undoes_a_fix = undone.intent.changes.size() == 1 || undone.intent.undoes_a_fix;
+    intent.undoes_a_fix = changed_only_fields(undone);
     // It takes one of the commit's versions to tell it from others of that time.
     const auto is_written = [&](const auto& one) {
       return one.second == fmt::format(R"("\"{}\"")", describe(at)) &&
