@@ -4,6 +4,7 @@
 #include <boost/container/small_vector.hpp>
 
 #include "base/effort.h"
+#include "map/feature/geometry_traits.h"
 #include "map/feature/json.h"
 #include "map/feature/property.h"
 #include "map/geo/exact.h"
@@ -61,6 +62,10 @@ class Subject {
       for (size_t i = 0; i < operand.operators.size(); ++i)
         result = calculate(result, operand.operators[i], value_of(operand.numbers[i + 1]));
       return result;
+    }
+    if (operand.kind == Operand::Kind::geometry_type) {
+      const GeometryType type = geometry_type_of(feature);
+      return type == GeometryType::null ? Value() : Value(std::string(name_of(type)));
     }
     const BytesView stored = find_property(feature, dictionary_, operand.key, buffer_);
     const bool is_geometry = stored.empty() && operand.key == "\"geometry\"" && feature.has_geometry();
@@ -198,6 +203,7 @@ size_t text_bytes(const cql::Value& value) {
 void Filter::weigh(const cql::Operand& operand) {
   cost_ += kStep + 2 * kStep * operand.numbers.size();
   bytes_ += sizeof operand + text_bytes(operand.literal);
+  has_geometry_type_ |= operand.kind == cql::Operand::Kind::geometry_type;
   if (operand.kind == cql::Operand::Kind::property) {
     cost_ += operand.strip_accents ? 500ns : 0ns;
     per_property_kilobyte_ += (operand.fold_case ? 5us : 200ns) + (operand.strip_accents ? 30us : 0ns);

@@ -23,7 +23,7 @@ namespace cql {
 struct Condition;
 
 struct Operand {
-  enum class Kind : uint8_t { literal, property, arithmetic, condition };
+  enum class Kind : uint8_t { literal, property, arithmetic, condition, geometry_type };
 
   Kind kind{};
   Value literal;                                  // Already folded, if it is to be.
@@ -63,12 +63,15 @@ std::string_view name_for_qgis(std::string_view property);
 
 class Filter {
  public:
+  static constexpr Format kGeometryTypeFormat = 6;  // Older nodes could not parse that function.
+
   static Result<Filter> parse(std::string_view text, const std::optional<FilterFrame>& frame);
 
   // As in SQL, a comparison with null is unknown, and so is its negation. With a dictionary, the feature is
   // coded.
   [[nodiscard]] bool accepts(Feature feature, const Dictionary* dictionary = nullptr) const;
   [[nodiscard]] bool has_places() const { return has_places_; }
+  [[nodiscard]] bool has_geometry_type() const { return has_geometry_type_; }
   // A box that every accepted feature's geometry intersects, if the filter implies one.
   [[nodiscard]] std::optional<Box> required_box() const;
   [[nodiscard]] Duration cost() const { return cost_; }  // Of accepts(), for a feature of ordinary size.
@@ -91,7 +94,7 @@ class Filter {
   size_t bytes_ = 0;
   cql::Dialect dialect_{};
   size_t slots_ = 0;
-  bool has_places_ = false;
+  bool has_places_ = false, has_geometry_type_ = false;
   std::vector<Box> covers_;
   std::set<std::string> properties_;
 };

@@ -183,6 +183,11 @@ class Parser {
     if (depth > kMaxDepth) return fail(Errc::invalid, "filter: nested more than {} deep", kMaxDepth);
     if (accept_call("S_INTERSECTS")) return truth_of(TRY(spatial()));
     if (accept_call("S_DISJOINT")) return truth_of(negation(TRY(spatial())));
+    if (accept_call("GEOMETRY_TYPE")) {
+      if (!accept_geometry_property()) return expected("the property geometry");
+      TRY(expect(")"));
+      return Operand{.kind = Operand::Kind::geometry_type, .slot = slots++};
+    }
     if (accept("(")) {
       Condition inner = TRY(junction(Kind::any, depth + 1));
       TRY(expect(")"));

@@ -11,9 +11,14 @@ namespace varde {
 
 BytesView packed_geometry_of(Feature feature) { return layout::split(feature).shape.geometry; }
 
+GeometryType geometry_type_of(Feature feature) {
+  const GeometryType type = packed::Reader(packed_geometry_of(feature)).node().type;
+  return type <= GeometryType::collection ? type : GeometryType::null;
+}
+
 bool may_contain(Feature feature, GeometryType primitive) {
   if (!feature.has_geometry()) return false;
-  const GeometryType type = packed::Reader(packed_geometry_of(feature)).node().type;
+  const GeometryType type = geometry_type_of(feature);
   return type == GeometryType::collection || primitive == (has_parts(type) ? part_type(type) : type);
 }
 

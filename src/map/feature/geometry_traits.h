@@ -8,6 +8,8 @@ namespace varde {
 // Equal exactly if the geometries are.
 BytesView packed_geometry_of(Feature feature);
 
+GeometryType geometry_type_of(Feature feature);  // Also of an empty one. Requires that it is no stub.
+
 // Whether it is of that type, has parts of it, or is a collection, which may.
 bool may_contain(Feature feature, GeometryType primitive);
 
