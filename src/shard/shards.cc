@@ -8,6 +8,7 @@
 #include "base/rules.h"
 #include "replication/restart/merges.h"
 #include "replication/restart/override_names.h"
+#include "shard/read/estimates.h"
 #include "shard/reshape/lost_parts.h"
 #include "shard/reshape/sampler.h"
 
@@ -178,10 +179,12 @@ Shards::Shards(Rpc& rpc, Router& router, Catalog& catalog, Vitals& vitals, Quoru
   });
   serve_host_fences(router.hosts(), bulletin);
   quorums.on_beat([this](HostId peer) { standing_grants_.beside_a_ping(peer); });
-  serve_the_cutter(rpc, router, [this](GroupId group) {
+  const auto state_of = [this](GroupId group) {
     const Shard* shard = replica_of(group);
     return shard != nullptr ? &shard->state() : nullptr;
-  });
+  };
+  serve_the_cutter(rpc, router, state_of);
+  serve_estimates(rpc.env(), router, state_of);
   router.set_local_load([&vitals] { return vitals.load(); });
   router.set_local_knowledge([this](Key key) { return known_of(key); });
   if (replica::OverridesKnown known = overrides_in(catalog); !known.names.empty()) {

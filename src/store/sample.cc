@@ -1,6 +1,15 @@
+#include "store/files/segment.h"
 #include "store/store_impl.h"
 
 namespace varde {
+
+uint64_t Store::estimate(Layer layer, const GridBox& area) const {
+  uint64_t rows = 0;
+  for (const storage::Part& part : impl_->live.parts) {
+    if (const storage::Segment* segment = segment_of(part)) rows += segment->estimate(layer, area, part.dead);
+  }
+  return rows;
+}
 
 // Positions count through the rows of all live runs, the dead and those of other layers included.
 std::optional<uint64_t> Store::sample_the_map(uint64_t position, uint64_t every,

@@ -191,6 +191,9 @@ class Store {
   [[nodiscard]] const std::map<Layer, LayerInfo>& layers() const;
   [[nodiscard]] StoreStats stats() const;
 
+  // About how many live rows lie in the area and are no larger than it. Only the branches of files are read,
+  // so it leaves out those that are in memory, and those that share a leaf with a larger one.
+  [[nodiscard]] uint64_t estimate(Layer layer, const GridBox& area) const;
   // Up to `count` live rows, spread evenly over the store, for choosing where to split.
   void sample(size_t count, FunctionRef<void(Feature)> visit) const;
   // The same in slices, for the boxes of one in `every` of the live map's features. Returns where to go on.

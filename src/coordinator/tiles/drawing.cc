@@ -1,9 +1,12 @@
 #include "coordinator/tiles/drawing.h"
 
+#include "coordinator/search/cells.h"
 #include "coordinator/search/reader.h"
 #include "map/feature/json.h"
+#include "map/feature/uncovered_rows.h"
 #include "map/tile/tracing.h"
 #include "shard/protocol/overlay.h"
+#include "shard/read/estimates.h"
 
 namespace varde {
 namespace {
@@ -22,7 +25,7 @@ constexpr Weight kHeaviestStreetSketch =
     8 * kLightTile;  // No client is likely to need a sheet of those zooms.
 constexpr uint32_t kPageRows = 4096;
 constexpr double kMargin = double(kBuffer) / kExtent;
-constexpr Duration kFinishing = 5ms, kKilobyteOfProperties = 5us;
+constexpr Duration kFinishing = 5ms, kKilobyteOfProperties = 5us, kKilobyteToExpand = 10us;
 
 Weight weight_of(Feature feature) { return std::max<Weight>(feature.bytes().size(), kLeastWeight); }
 
@@ -31,33 +34,10 @@ bool is_no_larger(Feature feature, const GridBox& area) {
   return box.max_x - box.min_x <= area.max_x - area.min_x && box.max_y - box.min_y <= area.max_y - area.min_y;
 }
 
-// Whether it has a page of features, which a sample shows to be mostly smaller than itself. Compact rows in
-// no order tell that for half the work of the rows that are drawn.
-Task<Result<bool>> is_crowded(Database& database, Session& session, const Look& look, const Query& query) {
-  static_assert(kPageRows * kLeastWeight > kLightTile / 2, "or the next round would undo its division");
-  constexpr uint32_t kSample = 64;
-  Search search{.query = query,
-                .limit = kPageRows,
-                .track = false,
-                .from = ReadFrom::here,
-                .compact = true,
-                .storage = look.storage};
-  if (CO_TRY(co_await database.search(session, search)).count < kPageRows) co_return false;
-  search.limit = kSample;
-  search.compact = false;
-  const Page sample = CO_TRY(co_await database.search(session, search));
-  const GridBox area = Predicate::area_of(query);
-  uint32_t small = 0;
-  for_each_row(sample.rows,
-               [&](Feature feature, Timestamp /*version*/) { small += is_no_larger(feature, area) ? 1 : 0; });
-  co_return small > kSample / 2;
-}
-
 // The pages of a search. They come in the order of the map, so the same features give the same bytes.
 class Pages {
  public:
-  Pages(Database& database, Session& session, WorkspaceId workspace, const Look& look, Query query,
-        ReadFrom from = ReadFrom::leader)
+  Pages(Database& database, Session& session, WorkspaceId workspace, const Look& look, Query query)
       : database_(database),
         session_(session),
         search_{.workspace = workspace,
@@ -65,16 +45,27 @@ class Pages {
                 .limit = kPageRows,
                 .track = false,
                 .ordered = true,
-                .from = from,
                 .storage = look.storage} {}
+
+  // The loop is the bottleneck of a first pyramid, and these rows take it half the work.
+  void take_rows_as_stored_here() {
+    search_.from = ReadFrom::here;
+    search_.compact = true;
+  }
 
   [[nodiscard]] bool ended() const { return drawing.at != kNever && search_.cursor.empty(); }
 
-  Task<Status> read() {
+  // Leaves it to the caller to weigh and hold.
+  Task<Result<Page>> next() {
     Page page = CO_TRY(co_await database_.search(session_, search_));
     search_.cursor = std::move(page.next);
     drawing.at = page.snapshot;
     drawing.features += page.count;
+    co_return page;
+  }
+
+  Task<Status> read() {
+    Page page = CO_TRY(co_await next());
     for_each_row(page.rows,
                  [&](Feature feature, Timestamp /*version*/) { drawing.weight += weight_of(feature); });
     held.push_back(std::move(page.rows));
@@ -89,6 +80,62 @@ class Pages {
   Session& session_;
   Search search_;
 };
+
+// Whether the first few shards' indexes show well over a page of small features. That spares reading a page,
+// which in all would be half of a pyramid's rows. If they are wrong, a tile is divided needlessly.
+Task<bool> looks_crowded(const Context& context, CollectionId collection, GridBox area) {
+  constexpr uint64_t kSurelyAPage = kPageRows + kPageRows / 8;
+  constexpr size_t kMostAsked = 4;
+  constexpr Duration kPatience = 500ms;
+  if (context.catalog.format() < EstimateRequest::kFirstFormat) co_return false;
+  std::vector<Key> keys;
+  for_each_cell(context.router, area, {}, [&](Key key, KeyRange /*cell*/) {
+    keys.push_back(key);
+    return keys.size() < kMostAsked;
+  });
+  const Instant deadline = context.env.now() + kPatience;
+  const HostId self = context.host_clocks.self();
+  uint64_t rows = 0;
+  for (const Key key : keys) {
+    const ShardInfo& shard = context.router.map().at(key).shard;
+    const HostId host = std::ranges::count(shard.replicas, self) > 0 ? self : shard.leader;
+    if (host == kNoHost || context.router.suspects(host)) continue;
+    const EstimateRequest request{key, shard.id, collection, area};
+    const Result<uint64_t> estimate = co_await context.router.call_at(host, request, deadline);
+    if (!estimate) break;
+    if ((rows += *estimate) >= kSurelyAPage) co_return true;
+  }
+  co_return false;
+}
+
+// Whether it is a full page of features, which a sample shows to be mostly smaller than the area.
+Result<bool> is_crowded(const Page& page, const GridBox& area) {
+  static_assert(kPageRows * kLeastWeight > kLightTile / 2, "or the next round would undo its division");
+  constexpr uint32_t kSample = 64;
+  if (page.count < kPageRows) return false;
+  const Bytes expanded = page.compact ? TRY(uncovered_rows(page.rows, kSample)) : Bytes();
+  BytesView rows = page.compact ? expanded : page.rows;
+  uint32_t small = 0;
+  for (uint32_t i = 0; i < kSample; ++i) small += is_no_larger(take_row(rows).first, area) ? 1 : 0;
+  return small > kSample / 2;
+}
+
+struct WeighedRows {
+  Bytes rows;
+  Weight all = 0, small = 0;  // The second is of those that dividing the area would part.
+};
+
+Task<Result<WeighedRows>> weigh(Env& env, Page page, GridBox area) {
+  const Duration cost = per_kilobyte(kKilobyteToExpand, page.rows.size());
+  return run_whole(env, cost, [page = std::move(page), area]() mutable -> Result<WeighedRows> {
+    WeighedRows weighed{page.compact ? TRY(uncovered_rows(page.rows)) : std::move(page.rows)};
+    for_each_row(weighed.rows, [&](Feature feature, Timestamp /*version*/) {
+      weighed.all += weight_of(feature);
+      if (is_no_larger(feature, area)) weighed.small += std::min(weight_of(feature), kMostThatDivides);
+    });
+    return weighed;
+  });
+}
 
 // Takes features through the filter and into a tile's units.
 class Pen {
@@ -152,7 +199,7 @@ class Pen {
       trace(feature, figures);
       for (Figure& figure : figures) {
         was_costly |= canvas.cost_to_add(figure) > most;
-        canvas.add(feature.id(), std::move(figure), shown(feature));
+        canvas.add(feature.id(), figure, shown(feature));
       }
     }
     return rows.size() - rest.size();
@@ -204,7 +251,7 @@ Task<> write(Pen& pen, const std::vector<Bytes>& pages, MvtWriter& writer) {
 Task<Done> add_elsewhere(Env& env, Canvas& canvas, FeatureId id, Figure figure, Bytes properties) {
   auto job = [canvas = std::move(canvas), id, figure = std::move(figure),
               properties = std::move(properties)]() mutable {
-    canvas.add(id, std::move(figure), properties);
+    canvas.add(id, figure, properties);
     return std::move(canvas);
   };
   canvas = co_await run_whole(env, Duration::max(), std::move(job));
@@ -215,7 +262,7 @@ Task<> paint(Pen& pen, const std::vector<Bytes>& pages, Canvas& canvas) {
   co_await pen.draw(pages, [&](Feature feature, Figure& figure, BytesView properties) -> Soon<Done> {
     if (is_too_long(pen.env(), canvas.cost_to_add(figure)))
       return add_elsewhere(pen.env(), canvas, feature.id(), std::move(figure), Bytes(properties));
-    canvas.add(feature.id(), std::move(figure), properties);
+    canvas.add(feature.id(), figure, properties);
     return Done{};
   });
 }
@@ -303,19 +350,21 @@ Task<Result<std::optional<Drawing>>> Draughtsman::detailed_tile(Session& session
 Task<Result<std::optional<Drawing>>> Draughtsman::sketch(const Look& look, TileId id, Timestamp at_least) {
   const Query query = CO_TRY(query_of(look, id));
   const GridBox area = Predicate::area_of(query);
+  const bool is_wide = id.zoom < kFirstDetailedZoom;
+  if (is_wide && co_await looks_crowded(context_, look.collection, area)) co_return std::nullopt;
   Session session{.token = at_least};
-  if (id.zoom < kFirstDetailedZoom) {
-    if (CO_TRY(co_await is_crowded(database_, session, look, query))) co_return std::nullopt;
-  }
-  Pages pages(database_, session, kLiveMap, look, query, ReadFrom::here);
+  Pages pages(database_, session, kLiveMap, look, query);
+  pages.take_rows_as_stored_here();
   Pen pen = CO_TRY(co_await Pen::of(context_, look, id, Canvas::kSketchExtent));
   const auto canvas = std::make_shared<Canvas>(Canvas::kSketchExtent);
-  const Weight most = id.zoom < kFirstDetailedZoom ? kLightTile : kHeaviestStreetSketch;
+  const Weight most = is_wide ? kLightTile : kHeaviestStreetSketch;
   for (Weight small = 0; !pages.ended();) {
-    CO_TRY(co_await pages.read());
-    for_each_row(pages.held.back(), [&](Feature feature, Timestamp /*version*/) {
-      if (is_no_larger(feature, area)) small += std::min(weight_of(feature), kMostThatDivides);
-    });
+    Page page = CO_TRY(co_await pages.next());
+    if (is_wide && CO_TRY(is_crowded(page, area))) co_return std::nullopt;
+    WeighedRows weighed = CO_TRY(co_await weigh(context_.env, std::move(page), area));
+    pages.drawing.weight += weighed.all;
+    small += weighed.small;
+    pages.held.push_back(std::move(weighed.rows));
     if (small > most && id.zoom < kDeepestDivision) co_return std::nullopt;
     if (pages.drawing.weight > (pages.ended() ? 0 : most))
       co_await paint_elsewhere(pen, std::exchange(pages.held, {}), *canvas);

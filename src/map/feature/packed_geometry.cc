@@ -180,6 +180,22 @@ bool unpack_node(Reader& reader, Geometry& geometry, int depth, int64_t& room) {
   return reader.ok();
 }
 
+GridBox box_around(const Subpath& subpath, Scales scales) {
+  if (subpath.box != nullptr) return load_fixed<GridBox>(subpath.box);
+  if (scales.xy == kRaw) {
+    std::optional<Box> box;
+    for_each_vertex(subpath, scales, [&](const Vertex& vertex) {
+      box = box.value_or(envelope(vertex, vertex)).merged(envelope(vertex, vertex));
+    });
+    return to_grid(*box);
+  }
+  BoxOf<int64_t> box{INT64_MAX, INT64_MAX, INT64_MIN, INT64_MIN};
+  for_each_number(subpath, scales,
+                  [&](int64_t x, int64_t y, int64_t /*z*/) { box = box.merged({x, y, x, y}); });
+  const auto real = [&](int64_t number) { return to_double(number, scales.xy); };
+  return to_grid(Box{real(box.min_x), real(box.min_y), real(box.max_x), real(box.max_y)});
+}
+
 // If no path touches the box, the box is wholly inside or outside each ring, as its corner is.
 class BoxTest {
  public:
@@ -256,6 +272,22 @@ std::optional<Key> birthplace(BytesView bytes) {
     return true;
   });
   return key;
+}
+
+std::optional<GridBox> box_around(BytesView bytes) {
+  Reader reader(or_null(bytes));
+  std::optional<GridBox> box;
+  const auto add = [&](const Subpath& subpath) {
+    const GridBox around = box_around(subpath, reader.scales());
+    box = box.value_or(around).merged(around);
+    return false;
+  };
+  for (uint64_t nodes = 1; nodes > 0; --nodes) {
+    const Node node = reader.node();
+    nodes += has_parts(node.type) ? node.children : 0;
+    for (uint64_t i = 0; !has_parts(node.type) && i < node.children; ++i) reader.path(add);
+  }
+  return box;
 }
 
 bool is_sound(BytesView bytes) {

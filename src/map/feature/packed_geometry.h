@@ -115,6 +115,7 @@ Bytes pack(const Geometry& geometry);  // Requires check_shape().
 Result<Geometry> unpack(BytesView bytes);
 // The key of the first vertex, if there is one. Takes any bytes.
 std::optional<Key> birthplace(BytesView bytes);
+std::optional<GridBox> box_around(BytesView bytes);  // Likewise of all its vertices.
 
 bool is_sound(BytesView bytes);  // Whether every walk of them stays in bounds and ends.
 // The same bytes if they are sound, and otherwise those of a null geometry.

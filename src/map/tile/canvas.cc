@@ -236,7 +236,7 @@ Duration Canvas::cost_to_add(const Figure& figure) const {
 }
 
 // A cut area keeps its margin, within which its pieces will overlap. The pieces of a line only meet.
-void Canvas::add(FeatureId id, Figure figure, BytesView properties) {
+void Canvas::add(FeatureId id, Figure& figure, BytesView properties) {
   const Box tile{0, 0, double(extent_), double(extent_)};
   const Shape shape{{hash_of(id, figure.kind()), figure.kind(), tag_of(properties)},
                     figure.is_clipped || !tile.grown(extent_ - kCell).contains(figure.bounds())};

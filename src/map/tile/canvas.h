@@ -19,9 +19,9 @@ class Canvas {
 
   explicit Canvas(uint32_t extent) : extent_(extent) {}  // kSketchExtent or kExtent.
 
-  // The figure is in the canvas's units, and reaches at most one extent beyond its edges. Of two that mark a
-  // cell, the first gives it its properties, which are stored JSON.
-  void add(FeatureId id, Figure figure, BytesView properties);
+  // The figure is in the canvas's units, and reaches at most one extent beyond its edges. It may be clipped.
+  // Of two that mark a cell, the first gives it its properties, which are stored JSON.
+  void add(FeatureId id, Figure& figure, BytesView properties);
   [[nodiscard]] Duration cost_to_add(const Figure& figure) const;  // On another thread, add() spends.
   // Takes back what was added for these. That is possible until marks have had to be merged, for want of
   // room.

@@ -512,6 +512,28 @@ void Segment::add_rows_of(const Layer& layer, Bitmap& rows) const {
   if (const Tree* tree = tree_of(layer)) rows.add(tree->rows());
 }
 
+uint64_t Segment::estimate(const Layer& layer, const GridBox& area, const Bitmap& dead) const {
+  OpenTree* tree = tree_of(layer);
+  return tree != nullptr ? estimate(Node::root_of(*tree), area, dead) : 0;
+}
+
+// A leaf across the area's edge counts if its middle is inside.
+uint64_t Segment::estimate(const Node& node, const GridBox& area, const Bitmap& dead) const {
+  charge(kVisit);
+  const GridBox& box = node.entry->bounds.box;
+  if (!box.touches(area)) return 0;
+  const uint32_t x = std::midpoint(box.min_x, box.max_x), y = std::midpoint(box.min_y, box.max_y);
+  const bool is_small =
+      box.max_x - box.min_x <= area.max_x - area.min_x && box.max_y - box.min_y <= area.max_y - area.min_y;
+  if (area.contains(node.height == 0 && is_small ? GridBox{x, y, x, y} : box))
+    return node.rows.size() - dead.count(node.rows);
+  uint64_t rows = 0;
+  Block* branch = node.height == 0 || dead.contains_all(node.rows) ? nullptr : load_branch(node);
+  for (size_t index = 0; branch != nullptr && index < node.view(*branch).entries().size(); ++index)
+    rows += estimate(node.child(*branch, index), area, dead);
+  return rows;
+}
+
 // Homes come from the id index and covers from the R-tree, so only leaves along the cut are read.
 void Segment::find_residents(std::span<Side> sides, const Bitmap& dead) const {
   for (OpenTree& tree : trees()) {

@@ -46,6 +46,7 @@ class Segment final : public Run, public std::enable_shared_from_this<Segment> {
   [[nodiscard]] std::vector<std::pair<Layer, Outline>> outlines() const override;
   void add_rows_of(const Layer& layer, Bitmap& rows) const override;
   void find_residents(std::span<Side> sides, const Bitmap& dead) const override;
+  [[nodiscard]] uint64_t estimate(const Layer& layer, const GridBox& area, const Bitmap& dead) const;
 
  private:
   class LeafCursor;
@@ -135,6 +136,7 @@ class Segment final : public Run, public std::enable_shared_from_this<Segment> {
   bool scan_ids(const IdNode& node, IdKey first, FunctionRef<bool(std::span<const IdEntry>)> visit) const;
   void find_at_home(const IdNode& node, Side& side) const;
   void find_covering(const Node& node, Side& side, const Bitmap& dead) const;
+  [[nodiscard]] uint64_t estimate(const Node& node, const GridBox& area, const Bitmap& dead) const;
 
   FileHandle file_;
   std::shared_ptr<BlockCache> cache_;

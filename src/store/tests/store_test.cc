@@ -55,6 +55,23 @@ class StoreTest : public testing::Test, protected TestHost {
   Store store{context()};
 };
 
+TEST_F(StoreTest, EstimatesAnAreasLiveRowsByItsBranches) {
+  constexpr GridBox kPart{7, 11, 76, 70};
+  write_and_flush(1);
+  EXPECT_EQ(store.estimate(kRoads, kEverywhere), kRows);
+  EXPECT_NEAR(store.estimate(kRoads, kPart), count(store, 1, 1, kPart), 200);
+  EXPECT_EQ(store.estimate({.collection = 2}, kEverywhere), 0);
+  for (uint32_t row = 0; row < kRows; row += 2) store.erase(kRoads, id_of(row), Timestamp{2});
+  EXPECT_NEAR(store.estimate(kRoads, kPart), count(store, 2, 1, kPart), 100);
+}
+
+TEST_F(StoreTest, EstimatesNoRowsThatAreLargerThanTheArea) {
+  for (uint32_t row = 0; row < kRows; ++row)
+    store.put(kRoads, Feature(make_note(id_of(row), {0, 0, kSide, kSide}, "")), Timestamp{1});
+  ASSERT_TRUE(checkpoint(store));
+  EXPECT_EQ(store.estimate(kRoads, {1, 1, kSide - 1, kSide - 1}), 0);
+}
+
 TEST_F(StoreTest, FindsEachOfAFeaturesManyVersionsWithoutPassingTheOthers) {
   constexpr uint64_t kVersions = 20'000;
   const auto expect_all_found = [&](uint64_t last) {

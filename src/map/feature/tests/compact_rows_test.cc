@@ -4,6 +4,7 @@
 
 #include "map/feature/json.h"
 #include "map/feature/samples.h"
+#include "map/feature/uncovered_rows.h"
 
 namespace varde {
 namespace {
@@ -87,6 +88,25 @@ TEST(CompactRows, MixDictionariesAndJoinEndToEnd) {
     }
   }
   EXPECT_TRUE(*expand_rows(compact) == rows);
+}
+
+TEST(CompactRows, ExpandWithoutCoversToTheSameFeatures) {
+  samples::Shapes shapes{Random(4), -70, 1e3};
+  Bytes rows;
+  for (uint64_t i = 0; i < 2000; ++i) append_row(rows, Feature(any_feature(shapes, 0)), Timestamp{i % 3});
+  const Bytes compact = compact_rows(rows), uncovered = *uncovered_rows(compact);
+  BytesView rest = uncovered;
+  for_each_row(rows, [&](Feature whole, Timestamp version) {
+    const auto [feature, its_version] = take_row(rest);
+    EXPECT_EQ(std::tuple(feature.id(), feature.box(), feature.client_id(), feature.properties(), its_version),
+              std::tuple(whole.id(), whole.box(), whole.client_id(), whole.properties(), version));
+    EXPECT_EQ(feature.geometry(), whole.geometry());
+    EXPECT_EQ(feature.has_geometry(), whole.has_geometry());
+  });
+  EXPECT_TRUE(rest.empty());
+  rest = uncovered;
+  take_row(rest);
+  EXPECT_EQ(*uncovered_rows(compact, 1) + Bytes(rest), uncovered);
 }
 
 TEST(CompactRows, TakeManyRowsAtOnceUntilFull) {
