@@ -6,22 +6,9 @@ from qgis.PyQt.QtCore import Qt
 from qgis.PyQt.QtWidgets import QAction, QLineEdit, QTableView
 from service import Service
 
-from qgis_plugin.desk import (
-    Roads,
-    answer,
-    answering,
-    edit,
-    iface,
-    messages,
-    panel,
-    press,
-    refused,
-    road,
-    save,
-    set_value,
-    split,
-    until,
-)
+from qgis_plugin.desk import answer, answering, iface, messages, panel, press, until
+from qgis_plugin.editing import edit, refused, save, set_value, split
+from qgis_plugin.roads import Roads, road
 
 A, B = [(0, 0), (400, 0)], [(400, 0), (800, 0)]
 

@@ -16,25 +16,9 @@ from service import Service
 from staff import Staff
 from varde_qgis.address import Server, connections, keep_connections
 
-from qgis_plugin.desk import (
-    Roads,
-    answer,
-    answering,
-    draw,
-    edit,
-    iface,
-    messages,
-    panel,
-    press,
-    refused,
-    road,
-    save,
-    set_value,
-    shape,
-    split,
-    until,
-    workspace,
-)
+from qgis_plugin.desk import answer, answering, iface, messages, panel, press, until, workspace
+from qgis_plugin.editing import draw, edit, refused, save, set_value, split
+from qgis_plugin.roads import Roads, road, shape
 
 A, B = [(0, 0), (400, 0)], [(400, 0), (400, 300)]
 
@@ -151,6 +135,8 @@ def test_two_editors_answer_a_clash_review_and_land(secured, tmp_path):
     iface.setActiveLayer(project.mapLayer(karis))
     assert not workspace() and "has landed, so your layers went back" in messages()
     assert all(limits(layer) == landed for layer in project.mapLayers().values())
+    press("New…", "The next")
+    assert "went back" not in messages()
 
 
 def test_a_connection_lists_its_collections(secured):
@@ -189,6 +175,11 @@ def test_a_connection_lists_its_collections(secured):
     assert limits(layer) == [("a", 50), ("b", 50)]
     set_value(layer, edit(layer)["a"], limit=10)
     assert "editor" in refused(layer)
+    forgetful = sign_in(staff.guest, settings={"username": "guest", "realm": staff.guest.secret})
+    tokenless = QgsVectorLayer(
+        f"url='{secured.url}' collection='{roads.name}' authcfg={forgetful}", "", "varde"
+    )
+    assert "as their password" in tokenless.dataProvider().error().summary()
     missing = QgsVectorLayer(uri.uri.replace(roads.name, "none"), "none", "varde")
     assert not missing.isValid() and "no collection" in missing.dataProvider().error().summary()
     assert not list(missing.getFeatures())

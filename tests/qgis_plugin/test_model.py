@@ -14,21 +14,9 @@ from contextlib import contextmanager
 from relay import LOSE
 from service import Service
 
-from qgis_plugin.desk import (
-    Roads,
-    X,
-    Y,
-    answer,
-    behind_relay,
-    draw,
-    panel,
-    press,
-    road,
-    set_value,
-    shape,
-    split,
-    workspace,
-)
+from qgis_plugin.desk import answer, panel, press, workspace
+from qgis_plugin.editing import draw, set_value, split
+from qgis_plugin.roads import Roads, X, Y, behind_relay, road, shape
 
 FIELDS = ("limit", "lanes")
 ROUNDS = 40

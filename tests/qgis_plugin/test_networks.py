@@ -2,22 +2,9 @@
 
 from service import Service
 
-from qgis_plugin.desk import (
-    Roads,
-    answer,
-    draw,
-    edit,
-    panel,
-    press,
-    refused,
-    road,
-    save,
-    set_value,
-    shape,
-    split,
-    until,
-    workspace,
-)
+from qgis_plugin.desk import answer, panel, press, until, workspace
+from qgis_plugin.editing import draw, edit, refused, save, set_value, split
+from qgis_plugin.roads import Roads, road, shape
 
 A, B, C = [(0, 0), (400, 0)], [(400, 0), (400, 300)], [(400, 0), (700, 0)]
 TORN = [(0, 0), (390, 9)]

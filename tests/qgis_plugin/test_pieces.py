@@ -2,21 +2,9 @@
 
 from service import Service
 
-from qgis_plugin.desk import (
-    Roads,
-    answer,
-    edit,
-    panel,
-    press,
-    refused,
-    road,
-    save,
-    set_value,
-    shape,
-    split,
-    until,
-    workspace,
-)
+from qgis_plugin.desk import answer, panel, press, until, workspace
+from qgis_plugin.editing import edit, refused, save, set_value, split
+from qgis_plugin.roads import Roads, road, shape
 
 A, B = [(0, 0), (400, 0)], [(400, 0), (800, 0)]
 WEST, EAST, BENT = [(0, 0), (300, 0)], [(300, 0), (400, 0)], [(300, 0), (350, 2), (400, 0)]

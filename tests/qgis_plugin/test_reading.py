@@ -28,25 +28,9 @@ from qgis.PyQt.QtWidgets import QAction, QProgressDialog
 from qgis.utils import plugins
 from service import Service, line
 
-from qgis_plugin.desk import (
-    Roads,
-    X,
-    Y,
-    add_layer,
-    behind_relay,
-    cancelling,
-    draw,
-    edit,
-    iface,
-    messages,
-    module,
-    press,
-    road,
-    save,
-    shape,
-    until,
-    workspace,
-)
+from qgis_plugin.desk import cancelling, iface, messages, module, press, until, workspace
+from qgis_plugin.editing import draw, edit, save
+from qgis_plugin.roads import Roads, X, Y, add_layer, behind_relay, road, shape
 
 TEXTS = [
     "Storgata",
@@ -302,6 +286,15 @@ def test_a_large_layer_uses_tiles_and_indexes(large):
         assert not job.errors() and len(set(image.constBits().asstring(image.byteCount()))) > 9
         assert (lines.dataProvider().view.area is None) == is_far
     assert len(lines.dataProvider().view.seen) < 30_000
+    stored = [
+        one for page in live.pages("/collections/nordkart/items", limit=10000) for one in page["features"]
+    ]
+    for kind, layer in kinds.items():
+        own = [one for one in stored if kind.name in one["geometry"]["type"]]
+        assert layer.featureCount() == len(own)
+        assert layer.uniqueValues(layer.fields().indexOf("kind")) == {
+            one["properties"]["kind"] for one in own
+        }
 
     name, found = sample["properties"]["name"], []
     locator = module("locator").Locator(iface)

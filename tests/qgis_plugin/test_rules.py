@@ -4,20 +4,9 @@ from qgis.core import QgsVectorLayerUtils
 from qgis.gui import QgsEditorWidgetWrapper
 from service import Service
 
-from qgis_plugin.desk import (
-    Roads,
-    draw,
-    edit,
-    iface,
-    panel,
-    press,
-    refused,
-    road,
-    save,
-    set_value,
-    shape,
-    split,
-)
+from qgis_plugin.desk import iface, panel, press
+from qgis_plugin.editing import draw, edit, refused, save, set_value, split
+from qgis_plugin.roads import Roads, road, shape
 
 A, B = [(0, 0), (400, 0)], [(400, 0), (400, 300)]
 FILLED = {

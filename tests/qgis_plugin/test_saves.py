@@ -11,30 +11,9 @@ from qgis.PyQt.QtWidgets import QAction, QApplication
 from relay import LOSE
 from service import Service, feature, point
 
-from qgis_plugin.desk import (
-    Roads,
-    X,
-    Y,
-    add_layer,
-    answer,
-    answering,
-    behind_relay,
-    cancelling,
-    draw,
-    edit,
-    iface,
-    messages,
-    panel,
-    press,
-    refused,
-    road,
-    save,
-    set_value,
-    shape,
-    split,
-    until,
-    workspace,
-)
+from qgis_plugin.desk import answer, answering, cancelling, iface, messages, panel, press, until, workspace
+from qgis_plugin.editing import draw, edit, refused, save, set_value, split
+from qgis_plugin.roads import Roads, X, Y, add_layer, behind_relay, road, shape
 
 A, B = [(0, 0), (400, 0)], [(400, 0), (400, 300)]
 LIMITED = {
@@ -251,6 +230,19 @@ def test_a_contested_field_is_asked_about(cluster):
     answer(tab, "Keep mine")
     press("Save again")
     assert not layer.isModified() and roads.stored("limit", "lanes") == [("a", 80, 2, A), ("b", 30, 2, B)]
+
+
+def test_a_save_takes_back_what_qgis_said_of_its_refusal(cluster):
+    roads = junction(cluster)
+    layer = roads.layer()
+    set_value(layer, edit(layer)["a"], limit=80)
+    roads.change("a", limit=30)
+    iface.actionSaveActiveLayerEdits().trigger()
+    until(lambda: "Could not commit" in messages() and "Nothing was saved" in messages())
+    answer(panel().refused, "Keep mine")
+    press("Save again")
+    assert not layer.isModified() and not messages()
+    assert panel().tabs.currentWidget() is panel().changes
 
 
 def test_a_value_that_is_put_back_over_a_colleagues_is_not_dropped(cluster):

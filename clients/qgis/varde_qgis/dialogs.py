@@ -47,6 +47,7 @@ def _run(
             do()
         except (VardeError, ValueError) as error:
             problem.setText(detail_of(error))
+            dialog.resize(dialog.width(), max(dialog.height(), dialog.heightForWidth(dialog.width())))
         else:
             dialog.accept()
 

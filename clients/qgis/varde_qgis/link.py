@@ -31,11 +31,12 @@ def _token_of(server: Server) -> str:
     sign = partial(QgsApplication.authManager().updateNetworkRequest, request, server.authcfg)
     is_known, request = start(sign).result()
     scheme, _, secret = bytes(request.rawHeader(b"Authorization")).decode().partition(" ")
-    if is_known and scheme == "Basic":
-        return base64.b64decode(secret).decode().partition(":")[2]
-    if is_known and scheme == "Bearer":
+    if scheme == "Basic":
+        secret = base64.b64decode(secret).decode().partition(":")[2]
+    if is_known and scheme in ("Basic", "Bearer") and secret:
         return secret
-    raise VardeError("unauthenticated", f"QGIS's stored credentials '{server.authcfg}' give no token")
+    hint = ". Give it as their password" if scheme == "Basic" else ""
+    raise VardeError("unauthenticated", f"QGIS's stored credentials '{server.authcfg}' give no token{hint}")
 
 
 def _root_of(workspace: str) -> str:

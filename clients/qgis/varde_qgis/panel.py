@@ -9,7 +9,7 @@ from typing import Any, cast
 
 from qgis.core import Qgis, QgsCoordinateReferenceSystem, QgsCoordinateTransform, QgsCsException, QgsProject
 from qgis.gui import QgsDockWidget
-from qgis.PyQt.QtCore import pyqtSignal
+from qgis.PyQt.QtCore import QCoreApplication, pyqtSignal
 from qgis.PyQt.QtWidgets import QComboBox, QHBoxLayout, QPushButton, QTabWidget, QVBoxLayout, QWidget
 
 from . import listings
@@ -22,7 +22,7 @@ from .layers import provider_of
 from .provider import DEGREES
 from .rows import box_of
 from .saving import save
-from .site import Site, events, say, sites
+from .site import WENT_BACK, Site, events, say, sites
 from .violations import findings_of, parted, told
 from .waiting import wait
 from .watcher import Status, Watcher, status_of
@@ -60,6 +60,7 @@ class Panel(QgsDockWidget):
         self._status: Status | None = None
         self._problem = ""
         self._obstacle: str | None = None
+        self._refusals: set[str] = set()  # QGIS keeps them in its message bar.
         self._expects_changes = False  # Since the user has saved.
         self._has_unread_changes = False
         self._history_site: Site | None = None
@@ -125,16 +126,19 @@ class Panel(QgsDockWidget):
 
     def _attempt(self, act: Callable[[Site], None]) -> None:
         """What stopped the last one stays in the message bar until now."""
-        bar = self._iface.messageBar()
-        for item in bar.items():
-            if html.unescape(item.text()) == self._obstacle:
-                bar.popWidget(item)
+        self._take_back(lambda text: text == self._obstacle)
         try:
             if self._site:
                 act(self._site)
         except (VardeError, ValueError) as error:
             self._obstacle = detail_of(error)
             say(self._obstacle, _Level.Critical)
+
+    def _take_back(self, is_outdated: Callable[[str], bool]) -> None:
+        bar = self._iface.messageBar()
+        for item in bar.items():
+            if is_outdated(html.unescape(item.text())):
+                bar.popWidget(item)
 
     # What it shows.
 
@@ -161,6 +165,8 @@ class Panel(QgsDockWidget):
             self.clashes.forget_answers()
             if self._is_landing_refused:
                 self._forget_refusal()
+            if site and site.workspace:
+                self._take_back(lambda text: text.endswith(WENT_BACK))
             self._offer([])
             self._update()
             if site:
@@ -169,10 +175,21 @@ class Panel(QgsDockWidget):
     def _after_save(self, site: Site) -> None:
         if site is self._site:
             self._expects_changes = True
+            not_committed = QCoreApplication.translate("QgisApp", "Could not commit changes to layer %1")
+            outdated = {
+                not_committed.replace("%1", one.layer.name())
+                for one in site.providers()
+                if one.layer is not None
+            }
+            outdated |= self._refusals
+            self._refusals = set()
+            self._take_back(outdated.__contains__)
             self._forget_refusal()
             self._update()
 
     def _forget_refusal(self) -> None:
+        if self.tabs.currentWidget() is self.refused:  # Or the tab beside it would draw an old history.
+            self.tabs.setCurrentWidget(self.changes)
         self._is_landing_refused = False
         self.refused.set_findings([])
         self.refused.forget_answers()
@@ -182,6 +199,7 @@ class Panel(QgsDockWidget):
         self._turn_to(site)
         self._is_landing_refused = is_of_landing
         self.refused.note.setText(str(refusal))
+        self._refusals.add(str(refusal))
         self.refused.set_findings(refusal.findings)
         self._update()
         self._bring_up(self.refused)

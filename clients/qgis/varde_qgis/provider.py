@@ -3,10 +3,10 @@
 from __future__ import annotations
 
 import importlib
-from collections.abc import Iterable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from contextlib import suppress
 from dataclasses import replace
-from typing import Any
+from typing import Any, TypeVar
 
 from qgis.core import (
     Qgis,
@@ -39,17 +39,18 @@ from .client import NotFound, VardeError
 from .distinct import distinct_values
 from .editing import Editing
 from .edits import Buffer
-from .filters import compiled
+from .filters import Cql, compiled
 from .iterator import Source
 from .saving import save_through
 from .site import Site, keep_places_in, site_of
-from .table import ANY_GEOMETRY, Table, geometry_format
+from .table import ANY_GEOMETRY, SHAPES, Table, geometry_format
 from .view import MOST_ROWS, View
 from .waiting import is_waiting, start, wait
 
 DEGREES = "EPSG:4326"
 _SAMPLE = 1000
 _Can = Qgis.VectorProviderCapability
+_T = TypeVar("_T")
 _Type = QMetaType.Type
 _NEW_FIELDS = [
     ("Text", "string", _Type.QString),
@@ -168,17 +169,29 @@ class Provider(QgsVectorDataProvider):
         if self._count is None and self._is_valid:
             self._count = int(Qgis.FeatureCountState.UnknownCount)
             try:
-                self._count = self._counted()
+                self._count = self._ask_server(self._counted)
             except VardeError as error:
                 self._fail(f"The features of {self.address.collection} were not counted. {error.detail}")
         return self._count or 0
 
-    def _counted(self) -> int:
-        view, subset = self.view, self.address.subset
-        cql = compiled(QgsExpression(subset) if subset else None, view.table)
-        name = view.table.name
+    def _ask_server(self, ask: Callable[[Cql], _T]) -> _T:
+        """With as much of the layer's filter and kind of shape as the server can test."""
+        subset, table = self.address.subset, self.view.table
+        cql = compiled(QgsExpression(subset) if subset else None, table)
+        if not table.takes_one_kind:
+            return ask(cql)
+        kind = SHAPES[self.address.shapes]
+        try:
+            return ask(cql.both(Cql(f"GEOMETRY_TYPE(geometry) IN ('{kind}', 'Multi{kind}')", True)))
+        except VardeError as error:
+            if "GEOMETRY_TYPE" not in error.detail:  # Which Varde 0.5.0 lacks.
+                raise
+        return ask(cql.both(Cql()))
+
+    def _counted(self, cql: Cql) -> int:
+        view, name = self.view, self.view.table.name
         count = wait(f"Counting {name}", lambda: view.map.count(name, filter=cql.text or None, track=False))
-        if cql.is_exact and not (view.hidden or view.table.takes_one_kind):
+        if cql.is_exact and not view.hidden:
             return int(count)
         if count <= MOST_ROWS:
             features = self.getFeatures(QgsFeatureRequest().setNoAttributes())
@@ -189,10 +202,9 @@ class Provider(QgsVectorDataProvider):
 
     def uniqueValues(self, index: int, limit: int = -1) -> Any:
         values = None
-        if self._is_valid and 0 < index < self.fields().count() and not self.view.table.takes_one_kind:
-            subset = QgsExpression(self.address.subset) if self.address.subset else None
+        if self._is_valid and 0 < index < self.fields().count():
             try:
-                values = distinct_values(self.view, index, compiled(subset, self.view.table), limit)
+                values = self._ask_server(lambda cql: distinct_values(self.view, index, cql, limit))
             except VardeError as error:
                 self._fail(f"The values of {self.fields()[index].name()} were not listed. {error.detail}")
                 return set()

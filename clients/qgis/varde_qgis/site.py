@@ -23,6 +23,7 @@ if TYPE_CHECKING:
     from .provider import Provider
     from .saving import Doubt
 
+WENT_BACK = "has landed, so your layers went back to the live map."
 _PROJECT_ENTRY = ("varde", "workspaces")
 
 
@@ -97,8 +98,7 @@ class Site:
         """Unsaved edits never go to the live map without the user's word."""
         has_landed = description["id"] == self.workspace and description["state"] == "committed"
         if has_landed and not (self.has_unsaved_edits() or self.is_unsettled()):
-            text = f"{description['name']} has landed, so your layers went back to the live map."
-            say(text, Qgis.MessageLevel.Warning)
+            say(f"{description['name']} {WENT_BACK}", Qgis.MessageLevel.Warning)
             self.enter("")
 
 

@@ -141,7 +141,7 @@ class Table:
         self.shapes_found = _shapes_in(sample)
         format = geometry_format(schema)
         self.wkb_type = _wkb_type(format, shapes or next(iter(self.shapes_found), ""), sample)
-        self.takes_one_kind = bool(shapes) and format == ANY_GEOMETRY  # The server cannot filter by kind.
+        self.takes_one_kind = bool(shapes) and format == ANY_GEOMETRY
         self.columns: list[Column] = []
         self.fields = QgsFields()
         id_field = QgsField(
