@@ -5,8 +5,8 @@
 #include "map/feature/json.h"
 #include "map/feature/uncovered_rows.h"
 #include "map/tile/tracing.h"
+#include "shard/protocol/estimate.h"
 #include "shard/protocol/overlay.h"
-#include "shard/read/estimates.h"
 
 namespace varde {
 namespace {

@@ -1,5 +1,6 @@
 #include "shard/read/estimates.h"
 
+#include "shard/protocol/estimate.h"
 #include "shard/protocol/overlay.h"
 #include "store/cache/patient_read.h"
 

@@ -1,21 +1,10 @@
-// How many features an area has, by the branches of a replica's trees. It reads no row.
 #pragma once
 
 #include "shard/state/state.h"
 
 namespace varde {
 
-// To any replica, however far behind. So the reply must only guide work, and never be part of an answer.
-struct EstimateRequest {
-  static constexpr Verb kVerb = 181;
-  static constexpr Format kFirstFormat = 6;
-  using Reply = uint64_t;  // As of Store::estimate().
-  Key key = 0;
-  GroupId group = 0;
-  CollectionId collection = 0;
-  GridBox area;
-};
-
+// Answers each EstimateRequest. `find` gives this host's replica, or null.
 void serve_estimates(Env& env, Router& router, std::function<const ShardState*(GroupId)> find);
 
 }  // namespace varde

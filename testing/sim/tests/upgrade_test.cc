@@ -4,7 +4,7 @@
 #include "api/read/binary.h"
 #include "check/timeline.h"
 #include "replication/protocol.h"
-#include "shard/read/estimates.h"
+#include "shard/protocol/estimate.h"
 #include "sim/backup.h"
 #include "sim/rolling_upgrade.h"
 #include "sim/stage.h"
