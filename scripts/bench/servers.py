@@ -119,7 +119,7 @@ def outside_gates(seconds: list[Report]) -> list[int]:
 def are_leaders_spread(status: dict[str, Any]) -> bool:
     """Just after a load, one node may still lead most of the map."""
     led = Counter(shard["leader"] for shard in status["shards"] if shard["features"] > 1)
-    return max(led.values()) <= 1.25 * led.total() / len(status["nodes"]) + 1
+    return bool(led) and max(led.values()) <= 1.25 * led.total() / len(status["nodes"]) + 1
 
 
 def print_seconds(report: Report, shapes: dict[int, str], kinds: list[str]) -> None:
