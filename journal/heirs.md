@@ -22,6 +22,9 @@ The planner does not use teams evenly. These are the largest share of any host i
 | A cost for two hosts that share many shards | 26%, since one of them may lead most of those |
 | **A cost for a leader and a follower** | Under 20% |
 
+Those shares assume that a shard's two followers win equally often, on a map that has been tidied. Real processes do worse. With 24 nodes and 1,180 shards, killing four nodes in turn from ten seconds after a load,
+the largest heir took 45, 37, 42 and 31% on crowded cores, and 22, 36, 27 and 33% on eight cores of their own. The aim of a quarter is missed. Which of the two assumptions fails was not measured.
+
 Naming each shard's heir in advance would also remove the chance of elections. It needs a new message, and was not built.
 
 Clusters of under 18 nodes keep the short reach. There a host's rounds are better shared by few followers, and three nodes have only two heirs anyway.
