@@ -26,3 +26,8 @@ Only a load of that size shows whether the shards spread before it, and 450 mach
 
 **The shards spread, and the gates were missed** ([the table](where-the-time-goes.md#three-days-on-450-with-towns-really-spread)). Spreading took 75 s of the load. An operation then cost more than on the last visit, and the median machine ran out of room.
 So the huddles were not why 450 machines had collapsed under a village, or not the only reason. The day on 120 has not been run again.
+
+## The question for 120 machines
+
+**With towns really spread, is the day inside the gates on 120? Which messages do peers exchange, and what paces the rebuilding of a lost zone?**
+The last visit missed the first by one huddled town, and rebuilt at 60% of the pace that is asked. Both depend on machines that are short of time, which one large machine does not imitate.
