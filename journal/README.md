@@ -81,6 +81,7 @@ One file for each key decision: the problem, the options with their figures, and
 - [Standing readers](readers.md)
 - [A village as the busiest town](villages.md)
 - [Towns that had stayed on one team](huddled-towns.md)
+- [Dead followers drew searches](dead-followers.md)
 - [Many hosts share a fault](heirs.md)
 - [Zones that are far apart](far-zones.md)
 - [Copies in the time that is spare](copies.md)

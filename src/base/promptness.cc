@@ -88,7 +88,8 @@ size_t ReaderChoice::choose_by_load(std::span<const Replica> replicas, bool popu
   const double least = swamped ? kLeastRoom / std::max(static_cast<double>(replicas.size() - 1), 2.0) : 0;
   const auto room_of = [&](const Replica& other) {  // Up to one.
     const int excess = leader.load - std::max(other.load + kClearlyBusier, kHarmlessLoad);
-    return other.delay > late ? 0.0 : std::max(static_cast<double>(excess) / most_excess, least);
+    const bool helps = other.answers && other.delay <= late;
+    return helps ? std::max(static_cast<double>(excess) / most_excess, least) : 0.0;
   };
   const double wanted = 2 + std::max(leader.load - kPressedLoad, 0) / kPointsForAHelper;
   double room = 0;
@@ -116,7 +117,7 @@ size_t ReaderChoice::choose_by_delay(std::span<const Replica> replicas, Random& 
   double total = 1;
   for (size_t i = 1; i < replicas.size(); ++i) {
     const double lead = 1 - std::max(prompt() * 1.0, replicas[i].delay * kClearlySlower) / leader;
-    if (lead <= 0) continue;
+    if (lead <= 0 || !replicas[i].answers) continue;
     const double ratio = leader * 1.0 / std::max(replicas[i].delay, prompt()), share = lead * ratio * ratio;
     total += share;
     if (random.chance(share / total)) chosen = i;

@@ -57,6 +57,10 @@ class ReaderChoice {
   struct Replica {
     Duration delay;
     StatedLoad load = 0;
+    bool answers = true;
+
+    // It states no load, and may look quicker than an overloaded leader. As a copy it is never chosen.
+    static constexpr Replica silent() { return {.delay = 1s, .answers = false}; }
   };
   // An index into the replicas, of which the leader is the first and standing readers are the last. Delays
   // move only a popular shard's searches: where all are slow they would move every shard's, and the grants

@@ -8,8 +8,8 @@ size_t choose_in_small_cluster(const ReaderChoice& choice, std::span<const Reade
                                bool popular, Random& random) {
   const size_t by_load = choice.choose(replicas, /*popular=*/false, random);
   if (by_load > 0 || !popular) return by_load;
-  boost::container::small_vector<ReaderChoice::Replica, 5> by_delay;
-  for (const ReaderChoice::Replica& replica : replicas) by_delay.push_back({.delay = replica.delay});
+  boost::container::small_vector<ReaderChoice::Replica, 5> by_delay(replicas.begin(), replicas.end());
+  for (ReaderChoice::Replica& replica : by_delay) replica.load = 0;
   return choice.choose({by_delay.data(), by_delay.size()}, popular, random);
 }
 

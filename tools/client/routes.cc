@@ -13,7 +13,6 @@ constexpr Duration kFirstProbePause = 250ms, kLongestProbePause = 4s;
 constexpr Duration kKeepToTheReachedFor = 30s;
 // A shard becomes popular, and ceases to be, without a correction from the leader.
 constexpr Duration kAskForReadersAfter = 1s, kReadersLifetime = 3s;
-constexpr Duration kUnsoundDelay = 1s;
 // A client that knows fewer ranges works in few places, and would hear mostly of others.
 constexpr size_t kManyRanges = 64;
 // No request will go to a dead leader to find that out, once its ranges are known to have moved.
@@ -39,12 +38,11 @@ std::optional<KeyRange> take_keys(std::string_view& text) {
   return begin && end && *begin < *end ? std::optional(KeyRange{*begin, *end}) : std::nullopt;
 }
 
-Duration delay_of(const Routes::Place& place, Instant now) {
-  return place.peer->sound(now) ? place.promptness().delay(now) : kUnsoundDelay;
-}
-
 ReaderChoice::Replica known_of(const Routes::Place& place, Instant now) {
-  return {delay_of(place, now), place.promptness().load(now)};
+  ReaderChoice::Replica known = place.peer->sound(now) ? ReaderChoice::Replica{place.promptness().delay(now)}
+                                                       : ReaderChoice::Replica::silent();
+  known.load = place.promptness().load(now);
+  return known;
 }
 
 }  // namespace
@@ -161,10 +159,9 @@ Routes::Trip Routes::to_any_thread(Trip trip, Instant now) {
       now > range_of(*trip.near).popular_at + kReadersLifetime)
     return trip;
   const Place one{peer, random_.below(peer->searchers)}, other{peer, random_.below(peer->searchers)};
-  const auto [delay, load] = known_of(one, now);
-  const auto [other_delay, other_load] = known_of(other, now);
-  const int excess = load - std::max(other_load, kRoomyLoad);
-  const bool is_slower = !choice_.is_prompt(delay) && delay > 2 * other_delay;
+  const ReaderChoice::Replica first = known_of(one, now), second = known_of(other, now);
+  const int excess = first.load - std::max(second.load, kRoomyLoad);
+  const bool is_slower = !choice_.is_prompt(first.delay) && first.delay > 2 * second.delay;
   trip.place = is_slower || random_.chance(kSharePerPoint * excess) ? other : one;
   trip.to_any_thread = true;
   return trip;
@@ -299,9 +296,9 @@ std::optional<Routes::Hedge> Routes::hedge_for(const Trip& first, Instant now) c
   const Range& range = range_of(*first.near);
   if (now > range.popular_at + kReadersLifetime && !first.to_follower) return std::nullopt;
   std::optional<Place> best;
-  Duration least = kUnsoundDelay;
+  Duration least = ReaderChoice::Replica::silent().delay;
   const auto consider = [&](const Place& place) {
-    if (const Duration delay = delay_of(place, now); place.peer != first.place.peer && delay < least)
+    if (const Duration delay = known_of(place, now).delay; place.peer != first.place.peer && delay < least)
       std::tie(best, least) = std::pair(place, delay);
   };
   std::ranges::for_each(range.followers, consider);

@@ -10,7 +10,6 @@ namespace varde {
 namespace {
 
 constexpr Duration kCostlyHedge = 1s;
-constexpr Duration kSuspectsDelay = 1s;
 constexpr Duration kLateReply = 400ms;  // Pings wait in the same queue, and twice this is taken for a death.
 constexpr Duration kGrantAge = kGrantGap + 10ms;  // At a follower that is given searches.
 constexpr Duration kViewAge = 2 * kViewGap;
@@ -39,16 +38,16 @@ bool ReplicaReads::has_choice(const ShardInfo& shard, ReadFrom from) const {
 }
 
 ReaderChoice::Replica ReplicaReads::known_of(HostId host) {
-  if (host == kNoHost || router_.suspects(host)) return {kSuspectsDelay};
+  if (host == kNoHost || router_.suspects(host)) return ReaderChoice::Replica::silent();
   const Promptness& known = hosts_[host];
   return {known.delay(env_.now()), host == self_ ? to_state(router_.local_load()) : known.load(env_.now())};
 }
 
 bool ReplicaReads::may_spill(const ShardInfo& shard, ReadFrom from) {
   if (!has_choice(shard, from)) return false;
-  const auto [delay, load] = known_of(shard.leader);
-  return !ReaderChoice::has_room(load) ||
-         (router_.popularity().has(shard.id, env_.now()) && !choice_.is_prompt(delay)) ||
+  const ReaderChoice::Replica leader = known_of(shard.leader);
+  return !ReaderChoice::has_room(leader.load) ||
+         (router_.popularity().has(shard.id, env_.now()) && !choice_.is_prompt(leader.delay)) ||
          (from == ReadFrom::here && shard.has_a_copy_at(self_));
 }
 

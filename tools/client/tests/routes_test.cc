@@ -271,5 +271,22 @@ TEST(Routes, SearchesLeaveALeaderThatStatesAHighLoadForAWhileButFixesStay) {
   EXPECT_EQ(at_follower(Answerer::quickest, kNow + 4s), 0);
 }
 
+TEST(Routes, AnOverloadedLeadersSearchesNeverGoToADeadFollower) {
+  for (const Duration slowness : {200ms, 3000ms}) {
+    Routes routes({"http://seed"}, 1);
+    routes.learn("0000000000000000 0000000000000080 http://a", "0", "http://dead 0 http://b 0", kNow);
+    routes.peer_at("http://dead").down = true;
+    for (const char* url : {"http://a", "http://b"}) {
+      Promptness& host = routes.peer_at(url).threads[0];
+      host.ask(kNow - slowness);
+      host.note_load(100, kNow);
+    }
+    std::map<std::string, int> asked;
+    for (int i = 0; i < 1000; ++i) ++asked[routes.plan(5, Answerer::quickest, kNow).place.peer->url];
+    EXPECT_EQ(asked["http://dead"], 0);
+    EXPECT_GT(asked["http://b"], 300);
+  }
+}
+
 }  // namespace
 }  // namespace varde

@@ -1,0 +1,20 @@
+# Dead followers drew searches
+
+## The problem
+
+A zone of 120 machines was killed under the day, on machines whose hosts took a quarter of their time. The 80 that were left could just carry it. Yet searches waited up to three minutes, and 646,000 operations failed.
+613,000 requests were sent again because a connection was refused, evenly over 100 s, although every client knew which nodes were down.
+
+A caller took a dead replica for one with a delay of a second and no load. Beside a swamped leader, a copy counts as roomy unless it is eight times as slow. So once the leader took 125 ms, the dead follower got most of its searches.
+Each refusal used up the client's budget for resends, and every other resend then waited in that line. An earlier run with more room had not reached that delay.
+
+A replica that does not answer is now never chosen as a copy, by clients or by nodes.
+
+## Moves that nobody made
+
+The same run's planner began about 200 handovers a second from slow hosts, and gave up most after 5 s. It chose heirs that had lately shed their own leaders, since those had fewest. Leaders refuse such heirs.
+Meanwhile those shards counted as moving, so they were neither repaired nor given to their other follower. Hosts now tell the planner that they are sated.
+
+## What was not wrong
+
+We had taken the rebuilding for 40% too slow, by counting shards. Its schedule is in bytes, and it begins with the busiest shards, which are large. It sent 130 MB a second, where eight minutes need about 100.
