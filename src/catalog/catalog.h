@@ -47,7 +47,8 @@ struct HostReport {
   double other = 0;     // The part of `busy` that is not in its shards' loads.
   Duration lag{};       // As in Vitals.
   double overhead = 0;  // What its processor does besides the loop.
-  static constexpr std::tuple kAdded{Added{4, &HostReport::overhead}};
+  bool sated = false;   // As in Vitals.
+  static constexpr std::tuple kAdded{Added{4, &HostReport::overhead}, Added{6, &HostReport::sated}};
   bool operator==(const HostReport&) const = default;
 };
 

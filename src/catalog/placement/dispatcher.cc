@@ -97,6 +97,7 @@ std::vector<placement::Host> Dispatcher::survey_hosts() const {
                      .free_bytes = record.free_bytes});
     if (record.report.busy > 0) hosts.back().other_load = record.report.other;
     hosts.back().overhead = record.report.overhead;
+    hosts.back().sated = record.report.sated;
   }
   const std::string& wanted = state_.view.settings.leader_zone;
   const auto can_lead = [&](const placement::Host& host) {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <ranges>
 #include <set>
 
 #include "catalog/placement/borders.h"
@@ -70,6 +71,11 @@ int margin_of(const Team& team) {
 // Every commit then waits for one of them.
 bool is_mostly_slow(const Team& team) {
   return team.size() > 1 && 2 * std::ranges::count(team, true, &Seat::slow) > std::ssize(team);
+}
+
+// As in Replica::would_suit. Such a move would only keep its shard from a better one until it is given up.
+bool would_refuse(const Seat& leader, const Seat& heir) {
+  return heir.sated && leader.measured + leader.overhead <= kSaturatedHost;
 }
 
 class Planner {
@@ -366,9 +372,11 @@ class Planner {
     const bool yields = must_yield(shard.leader, team) || leads_the_catalogue_from_afar(shard, team);
     const bool stays =
         (shard.group.id == kCatalogGroup || keeps_a_log(shard, team)) && has(team, shard.leader) && !yields;
+    const bool minds_the_heir = improving_ || (!yields && has(team, shard.leader));
     const bool is_fussy = improving_ && shard.leader->is_spared() && !is_in_distress(*shard.leader);
     for (Seat* leader : team) {
       if (leader == shard.leader && yields) continue;
+      if (leader != shard.leader && minds_the_heir && would_refuse(*shard.leader, *leader)) continue;
       if (leader != shard.leader && (stays || !(any_open ? leader->open : leader->up))) continue;
       if (leader != shard.leader && is_fussy && leader->load + leader->overhead + shard.weight.load > kRoomy)
         continue;
@@ -542,14 +550,16 @@ class Planner {
   }
 
   std::vector<Shard*> most_endangered_first() {
-    std::vector<Shard*> order;
-    for (Shard& shard : shards_) {
-      if (is_free(shard) && may_need_repair(shard)) order.push_back(&shard);
+    std::vector<std::tuple<int, bool, double, size_t>> ranks;
+    for (const Shard& shard : shards_) {
+      if (is_free(shard) && may_need_repair(shard))
+        ranks.emplace_back(margin_of(shard.team), shard.group.id != kCatalogGroup, -shard.weight.load,
+                           shard.index);
     }
-    std::ranges::sort(order, {}, [](const Shard* shard) {
-      return std::tuple(margin_of(shard->team), shard->group.id != kCatalogGroup, -shard->weight.load,
-                        shard->index);
-    });
+    std::ranges::sort(ranks);
+    std::vector<Shard*> order;
+    order.reserve(ranks.size());
+    for (const size_t index : ranks | std::views::elements<3>) order.push_back(&shards_[index]);
     return order;
   }
 

@@ -24,6 +24,7 @@ struct Host {
   std::optional<double> other_load;  // Beyond that of the shards that it leads, if it has been measured.
   uint64_t free_bytes = UINT64_MAX;  // On the disk that it shares with its node's other hosts.
   double overhead = 0;               // As in HostReport.
+  bool sated = false;                // Likewise. Leaders would refuse to hand it anything.
 };
 
 struct Group {

@@ -48,6 +48,7 @@ Ring::Ring(const Cluster& cluster)
     added.leaving = host.leaving;
     added.awaited = host.awaited || !(host.up || host.leaving);
     added.slow = host.slow;
+    added.sated = host.sated;
     added.far = host.far;
     added.free_bytes = host.free_bytes;
     added.open = host.up && host.fit && !host.leaving;

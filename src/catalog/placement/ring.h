@@ -20,6 +20,7 @@ struct Seat {
   bool open = false;   // It may be given more.
   uint32_t place = 0;  // On the ring, unless it is leaving.
   bool slow = false;
+  bool sated = false;       // As in Host.
   bool far = false;         // As in Host.
   bool plans = false;       // It leads the catalogue of a large cluster, which is work enough.
   bool awaited = false;     // It is down, and may return with its disk.

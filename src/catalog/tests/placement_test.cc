@@ -239,6 +239,22 @@ TEST_F(PlacementTest, ASlowHostHandsOverEverythingAtOnceAndMostlyWithoutCopying)
   EXPECT_GE(std::ranges::count(cluster_.groups, slow, &Group::leader), 20);
 }
 
+TEST_F(PlacementTest, ASatedHostIsGivenNothingToLeadUntilItHasRested) {
+  add_nodes(30);
+  add_shards(900);
+  settle();
+  const HostId sated = host_id(7, 0);
+  host(sated).slow = true;
+  settle();
+  host(sated).slow = false;
+  host(sated).sated = true;
+  settle();
+  EXPECT_EQ(std::ranges::count(cluster_.groups, sated, &Group::leader), 0);
+  host(sated).sated = false;
+  settle();
+  EXPECT_GE(std::ranges::count(cluster_.groups, sated, &Group::leader), 20);
+}
+
 TEST_F(PlacementTest, NewNodesTakeTheirShareAndGiveItBack) {
   add_nodes(6, 1);
   add_shards(120);
