@@ -214,6 +214,8 @@ void Replica::brief_core() {
   // Relief may take a checkpoint of the parent, which waits for the child's first commit.
   core_.set_congested(hub_.budget.congested() && has_committed());
   core_.set_reluctant(hub_.fitness() != Fitness::fit || is_badly_placed());
+  constexpr Format kLotsFormat = 6;
+  if (hub_.rpc.cluster_format() >= kLotsFormat) core_.set_lot(Random(id_).next());
   if (core_.is_heir() && hub_.overrides.heir_of(id_) != hub_.self) core_.disinherit();
   weigh_doubt();
 }

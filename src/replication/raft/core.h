@@ -120,6 +120,8 @@ class Core {
   // A reluctant replica lets others campaign first. A congested one drops the entries sent to it.
   void set_reluctant(bool reluctant) { reluctant_ = reluctant; }
   void set_congested(bool congested) { congested_ = congested; }
+  // Orders rival candidates with equal logs. All of a group's replicas should have the same.
+  void set_lot(uint64_t lot) { lot_ = lot; }
   // A cramped one has no room for entries, and wants a snapshot instead, which may be smaller than its state.
   void set_cramped(bool cramped) { cramped_ = cramped; }
 
@@ -298,6 +300,7 @@ class Core {
   uint64_t generation_ = 0;  // Rises when entries are replaced, which voids the receipts for them.
   bool wants_receipt_ = true;
   uint32_t ticks_to_campaign_ = 0, campaigns_ = 0;
+  uint64_t lot_ = 0;
   bool stateless_, behind_ = false, diverged_ = false, reluctant_ = false, congested_ = false,
                    cramped_ = false, spurned_ = false;
   bool met_a_rival_ = false;  // Since it last had a leader.

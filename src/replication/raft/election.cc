@@ -52,11 +52,11 @@ bool Core::unready() const {
 }
 
 // When a leader is lost all its followers campaign at once, and this order spares them a split vote. It
-// varies with the log, so that the groups of a dead host spread over the survivors.
+// varies with the group and its log, so that the groups of a dead host spread over the survivors.
 bool Core::outranks(HostId rival, EntryId rival_last) const {
   const auto rank = [&](HostId host, EntryId last) {
-    return std::pair(last,
-                     Random(static_cast<uint64_t>(last.index) << 32 | static_cast<uint32_t>(host)).next());
+    const uint64_t ticket = static_cast<uint64_t>(last.index) << 32 | static_cast<uint32_t>(host);
+    return std::pair(last, Random(ticket ^ lot_).next());
   };
   return rank(self_, log_.last()) > rank(rival, rival_last);
 }

@@ -197,6 +197,18 @@ TEST(Replicas, ADeadLeaderIsReplacedInTime) {
   }
 }
 
+TEST(Replicas, FollowersShareADeadLeadersGroupsThoughTheirLogsAreAlike) {
+  Cluster cluster;
+  for (const NodeId node : {1, 2, 3}) cluster.rpc(node).learn_format(kFormat);
+  for (GroupId child = 100; child < 200; ++child) ASSERT_TRUE(cluster.write(kGroup, 0, child));
+  cluster.world.run_for(2s);
+  cluster.crash(1);
+  std::map<NodeId, int> inherited;
+  for (GroupId child = 100; child < 200; ++child) ++inherited[cluster.await_leader(child)];
+  EXPECT_NEAR(inherited[2], 50, 15);
+  EXPECT_NEAR(inherited[3], 50, 15);
+}
+
 TEST(Replicas, APausedFollowerDeposesNobody) {
   Cluster cluster;
   ASSERT_TRUE(cluster.write());
