@@ -18,3 +18,7 @@ Meanwhile those shards counted as moving, so they were neither repaired nor give
 ## What was not wrong
 
 We had taken the rebuilding for 40% too slow, by counting shards. Its schedule is in bytes, and it begins with the busiest shards, which are large. It sent 130 MB a second, where eight minutes need about 100.
+
+## The question for 120 machines
+
+**With those two mended, do 80 machines carry the day while they rebuild the third zone? If not, what breaks next?** It takes machines that are all short of time at once.

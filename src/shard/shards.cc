@@ -459,6 +459,7 @@ void Shards::measure_load() {
   host.alone = !context_.catalog.has_other_hosts();
   HostReport report = shares_.report(vitals_.lag());
   report.overhead = vitals_.load() - vitals_.busy();
+  report.sated = vitals_.is_sated();
   context_.catalog.report(report);
   for (const Shard* shard : led) shard->leader()->demand().calibrate(host);
 }
