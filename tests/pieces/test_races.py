@@ -484,6 +484,21 @@ def test_a_neighbour_that_mine_would_put_back_is_contested(live, my_first, their
     assert courses() == [line(*my_first)["geometry"], line((8, 0), (16, 0))["geometry"]]
 
 
+def test_mine_doubles_no_road_that_they_have_joined_and_then_moved(live):
+    name = live.collection()
+    first, second = live.add(name, line((0, 0), (8, 0)), line((8, 0), (16, 0)))
+
+    def redraw(id, *vertices):
+        return update(name, id) | {"patch": {"geometry": line(*vertices)["geometry"]}}
+
+    edit = live.workspace()
+    edit.commit(redraw(first, (-4, 0), (0, 0), (8, 0)))
+    live.commit(delete(name, first), redraw(second, (0, 0), (8, 0), (16, 0)))
+    live.commit(redraw(second, (0, 4), (8, 0), (16, 4)))
+    assert overrule(edit) == {second: ["/geometry"]}
+    assert live.item(name, second)["geometry"] == line((8, 0), (16, 0))["geometry"]
+
+
 def test_after_a_merge_a_fix_can_be_given_up_on_one_piece(track, them):
     me = InWorkspace(track)
     me.fix(speed=30)

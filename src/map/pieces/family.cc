@@ -58,7 +58,7 @@ class Merger {
       if (!is_reshaped_only_by_them(neighbour) || !is_redrawn(neighbour)) continue;
       std::set<size_t> tied = theirs_.origins[neighbour];
       tied.insert(theirs_.heirs[neighbour].begin(), theirs_.heirs[neighbour].end());
-      if (still_meets(neighbour, tied)) continue;
+      if (still_meets(neighbour, tied) || has_swallowed(neighbour)) continue;
       const auto overlaps = [&](size_t piece) {
         return share_ground(Feature(*mine_.features[piece]), Feature(*theirs_.features[neighbour]));
       };
@@ -152,6 +152,14 @@ class Merger {
       });
     };
     return meets_one(&Relative::base) && meets_one(&Relative::theirs);
+  }
+
+  // A line that it met end to end has been joined to it. That one's return would double the road, however its
+  // vertices have moved since.
+  [[nodiscard]] bool has_swallowed(size_t member) const {
+    return std::ranges::any_of(theirs_.origins[member], [&](size_t origin) {
+      return !family_[origin].theirs && meet(*family_[member].base, *family_[origin].base);
+    });
   }
 
   // If both sides have made just the same shapes, under whatever ids.
