@@ -153,6 +153,8 @@ With eight free cores, most of those misses were gone. What was left, with each 
 
 Three later runs, on a newly loaded map and a newer server, took 2.13, 1.85 and 1.78 s for that first view. Their saves and close views were 10 to 20% slower too, and we did not find out why.
 
+Once the server [read each row only once](tiles.md#reading-each-row-once), ten runs on a new map took 1.07 to 1.48 s. In the real window, at 1:609,000, two took 1.21 and 1.29.
+
 A view of 22,000 features is now 0.2 s of decoding, 0.25 of making rows and shapes, and 0.5 of handing over and painting. A layer in memory paints them in 0.15 s, which is the limit.
 What stands in the way is a call into Python and three back for each feature. Writing each answer to a GeoPackage for QGIS's own provider would avoid them for plain symbols, and was not tried.
 
@@ -163,6 +165,17 @@ The tests call the plugin's parts. A walk with a mouse, on the Finnish sheet and
 - QGIS ignores a plugin's search prefix of under three letters, so the documented `vd` found nothing. A hit was also selected in whichever layer of its collection came last.
 - The attribute table handles events each second, behind its own dialog. That ended ours, which came back half a second later, and each lost the clicks meant for the other. A wait now uses a dialog that is already there.
 - A red "Nothing has landed" stayed up after the landing.
+
+A second walk had two editors in two programs, with accounts, from new profiles through a clash, a review, a landing and an undo, and then a restart of QGIS and the nodes. It lost nothing, but the window said wrong things:
+
+- QGIS's "Could not commit" stayed after *Save again* had worked, and the tab beside *Refused* came up and drew an old history.
+- "Your layers went back to the live map" stayed after the user had chosen another workspace.
+- A dialog cut off a reason of two lines. Tab leads from QGIS's *Username* to *Realm*, so the token went there, and the reason spoke of `VARDE_TOKEN`.
+
+## Counting one kind of shape
+
+A layer of a mixed collection had no count above 60,000, and listed a field's values by reading everything. Filters now have `GEOMETRY_TYPE`, which reads a geometry's first bytes, also of a coded row.
+Among 3 million that count takes 0.24 to 0.34 s, against 0.14 to 0.21 without a filter. Drawing does not use it, since the layers share their pages.
 
 ## Joints
 

@@ -152,6 +152,28 @@ Half of all rows were read only to learn that a tile is too heavy: 686 such tile
 The price is paid during those seconds. Beside 6,000 operations a second, in three pairs, drawing took 3.8-4.7 s before and 1.8-2.3 after. Its worst second had a search p99 of 5-6 ms before and 6-13 after,
 and a fix p99 of about 13 and 17-20. Single later seconds reached 35-72 ms with either build.
 
+### Reading each row once
+
+That left too little room under the 2 s of a first view in QGIS. The three loops were busy throughout, for 1.2 to 1.6 s each. They copied 8.8 million rows to draw 3 million: a compact page of every tile to tell whether it is crowded,
+and then the light ones again as plain rows. The crowded ones' pages also cost each node's cache leaves that another node would draw. Runs after a restart, in turn with the row above:
+
+| Step | Runs | Seconds | Each loop, s | All threads, s |
+| --- | --: | --: | --: | --: |
+| Before | 9 | 1.42-1.84 | 1.2-1.7 | 6.4-7.9 |
+| A light tile is drawn from its compact page, which another thread expands without checks or covers | 6 | 1.34-1.83 | 0.9-1.4 | 6.4-7.6 |
+| That thread also weighs the rows, and deeper tiles go first | 3 | 1.39-1.48 | 0.9-1.1 | 6.3-7.1 |
+| A crowded tile is told by the branches of its shards' trees (`EstimateRequest`) | 17 | 0.94-1.21 | 0.5-0.9 | 4.9-6.0 |
+| Deeper tiles no longer go first. That gained nothing beyond the noise | 4 | 1.09-1.29 | | 5.5-6.1 |
+| Eight quarters at a time in place of four, not kept | 4 | 0.98-1.11, and once 2.72 | | 5.5-6.6 |
+
+We did not find the cause of that 2.72, in which the threads did little more work. PostGIS was being loaded on the same disk meanwhile. It did not come again in 20 later first drawings with four at a time.
+All 584 overviews of the map were the same byte for byte before and after. The caches took 660 MB in place of 1,100.
+
+An estimate may be stale or wrong, since it only chooses between two ways to the same picture. It leaves out rows in memory and leaves that are larger than the tile, and then the page decides as before.
+
+On eight cores, 5.4 s of work cannot take under 0.7. Three fifths of it is now expanding, painting and joining, of which one node has a third more than the others by its lots.
+Keeping sketches on disk would spare a restart all of it, but not a new map, and they would need a restore's and a deletion's care. It was not built.
+
 ## What is not solved
 
 - A detailed tile costs a quarter of `ST_AsMVT` at zoom 16, and half or more at zoom 18. The aim was a fifth. At zoom 18 drawing was a fifth of the profile even before these changes, and the rest is the request, its search and the hop to the leader.
