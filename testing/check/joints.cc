@@ -136,14 +136,11 @@ class Joints final : public SideShow {
   Task<std::optional<Snapshot>> read(User& user, std::string root = {}, std::optional<Timestamp> at = {}) {
     Snapshot snapshot;
     for (int collection = 0; collection < kCollections; ++collection) {
-      const std::string when = !root.empty() ? "&track=false" : at ? "&snapshot=" + describe(*at) : "";
-      const Reply page = co_await user.ask(
-          get(fmt::format("{}/collections/{}/items?limit=10000&etags=true{}", root, name(collection), when)),
-          {200, 410});
-      if (page.status != 200 || !page.document.next.empty()) co_return std::nullopt;
-      at = snapshot.at = page.document.snapshot.value();
+      const std::optional<Reply> page = co_await read_whole(user, root, name(collection), at);
+      if (!page) co_return std::nullopt;
+      at = snapshot.at = page->document.snapshot.value();
       simdjson::dom::parser parser;
-      for (const Json feature : parser.parse(page.response.body)["features"]) {
+      for (const Json feature : parser.parse(page->response.body)["features"]) {
         const Name own{collection, std::string_view(feature["id"])};
         Road& road = snapshot.roads[own] = {{}, uint64_t(feature["properties"]["a"])};
         for (const Json point : feature["geometry"]["coordinates"])
@@ -297,8 +294,7 @@ class Joints final : public SideShow {
       edits.push_back(text + '}');
     }
     co_await user.think(user.random().chance(0.2) ? 40 : 4);
-    co_await send(user, post("/sync", fmt::format(R"({{"edits":[{}]}})", fmt::join(edits, ","))), intent,
-                  true, {409});
+    co_await send(user, sync_of(edits), intent, true, {409});
   }
 
   // It also rebases after the rule has refused it, since that must not help.
@@ -339,8 +335,7 @@ class Joints final : public SideShow {
   Task<> revert(User& user) {
     co_await user.think(4);
     if (landed_.empty()) co_return;
-    const auto& [at, undone] = *std::next(
-        landed_.rbegin(), static_cast<ptrdiff_t>(user.random().below(std::min<size_t>(landed_.size(), 6))));
+    const auto& [at, undone] = recent_of(user, landed_, 6);
     if (!undone.after || undone.intent.overrules || landed_.count(at) > 1) co_return;
     const Name& written = undone.intent.writes.begin()->first;
     const Reply past = co_await user.ask(

@@ -198,13 +198,12 @@ class Network final : public SideShow {
     }
   }
 
-  Task<std::optional<Snapshot>> read(User& user, std::string root = {}, std::string more = {}) {
-    const Reply page = co_await user.ask(
-        get(fmt::format("{}{}/items?limit=10000&etags=true{}", root, path(), more)), {200, 410});
-    if (page.status != 200 || !page.document.next.empty()) co_return std::nullopt;
-    Snapshot snapshot{page.document.snapshot.value()};
+  Task<std::optional<Snapshot>> read(User& user, std::string root = {}, std::optional<Timestamp> at = {}) {
+    const std::optional<Reply> page = co_await read_whole(user, root, name(), at);
+    if (!page) co_return std::nullopt;
+    Snapshot snapshot{page->document.snapshot.value()};
     simdjson::dom::parser parser;
-    for (const Json feature : parser.parse(page.response.body)["features"]) {
+    for (const Json feature : parser.parse(page->response.body)["features"]) {
       const std::string id{std::string_view(feature["id"])};
       snapshot.stretches[id] = stretch_in(feature);
       snapshot.etags[id] = simdjson::minify(feature["etag"]);
@@ -353,8 +352,8 @@ class Network final : public SideShow {
 
   Task<> note_landing(User& user, Intent intent, Timestamp at) {
     const auto entry = landed_.emplace(at, Landed{std::move(intent)});
-    entry->second.before = co_await read(user, "", "&snapshot=" + describe(at - 1ns));
-    entry->second.after = co_await read(user, "", "&snapshot=" + describe(at));
+    entry->second.before = co_await read(user, "", at - 1ns);
+    entry->second.after = co_await read(user, "", at);
   }
 
   Task<> transact(User& user) { return transact_at(user, std::nullopt); }
@@ -442,7 +441,7 @@ class Network final : public SideShow {
   Task<> work_apart(User& user) {
     Random& random = user.random();
     const std::string root = co_await open_workspace(user);
-    const std::optional<Snapshot> seen = co_await read(user, root, "&track=false");
+    const std::optional<Snapshot> seen = co_await read(user, root);
     if (!seen) {
       co_await user.ask({"DELETE", root}, {204, 404});
       co_return;
@@ -486,8 +485,7 @@ class Network final : public SideShow {
       edits.push_back(text + '}');
     }
     co_await user.think(user.random().chance(0.2) ? 40 : 4);
-    const Reply reply = co_await settle(
-        user, post("/sync", fmt::format(R"({{"edits":[{}]}})", fmt::join(edits, ","))), {200, 409});
+    const Reply reply = co_await settle(user, sync_of(edits), {200, 409});
     if (reply.status == 409) is_contested(user, reply, intent);
     if (reply.status == 200) co_await note_landing(user, intent, reply.document.commit.value());
   }
@@ -495,8 +493,7 @@ class Network final : public SideShow {
   Task<> revert(User& user) {
     co_await user.think(4);
     if (landed_.empty()) co_return;
-    const auto back = static_cast<ptrdiff_t>(user.random().below(std::min<size_t>(landed_.size(), 8)));
-    const auto& [at, undone] = *std::next(landed_.rbegin(), back);
+    const auto& [at, undone] = recent_of(user, landed_, 8);
     if (!undone.before || !undone.after || undone.before->stretches == undone.after->stretches) co_return;
     const int track = undone.intent.track;
     Intent intent{track, undone.after->row(track),     undone.before->row(track), {}, {}, false,

@@ -2,6 +2,7 @@
 
 #include <boost/algorithm/string/replace.hpp>
 
+#include "check/timeline.h"
 #include "client/http_client.h"
 
 namespace varde::check {
@@ -43,6 +44,20 @@ HttpRequest SideShow::aside(HttpRequest request) {
 Task<std::string> SideShow::open_workspace(User& user) {
   co_return "/workspaces/" +
       (co_await settle(user, post("/workspaces", R"({"name":"side"})"), {201})).document.id;
+}
+
+HttpRequest SideShow::sync_of(const std::vector<std::string>& edits) {
+  return post("/sync", fmt::format(R"({{"edits":[{}]}})", fmt::join(edits, ",")));
+}
+
+Task<std::optional<Reply>> SideShow::read_whole(User& user, std::string root, std::string collection,
+                                                std::optional<Timestamp> at) {
+  const std::string when = !root.empty() ? "&track=false" : at ? "&snapshot=" + describe(*at) : "";
+  Reply page = co_await user.ask(
+      get(fmt::format("{}/collections/{}/items?limit=10000&etags=true{}", root, collection, when)),
+      {200, 410});
+  if (page.status != 200 || !page.document.next.empty()) co_return std::nullopt;
+  co_return page;
 }
 
 Task<std::vector<Violation>> SideShow::finish() {

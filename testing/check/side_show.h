@@ -31,6 +31,16 @@ class SideShow {
   // The main workload's requests, for these collections in place of its layers.
   static HttpRequest aside(HttpRequest request);
   static Task<std::string> open_workspace(User& user);  // Its path.
+  static HttpRequest sync_of(const std::vector<std::string>& edits);
+  // All its features with their ETags, in a workspace or else on the live map. Nothing if that time is gone,
+  // or one page does not hold them.
+  static Task<std::optional<Reply>> read_whole(User& user, std::string root, std::string collection,
+                                               std::optional<Timestamp> at);
+  // One of the last few entries. There must be some.
+  template <class Map>
+  static const Map::value_type& recent_of(User& user, const Map& map, size_t few) {
+    return *std::next(map.rbegin(), static_cast<ptrdiff_t>(user.random().below(std::min(map.size(), few))));
+  }
 
   Recorder recorder_;
 

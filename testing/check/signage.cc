@@ -165,14 +165,11 @@ class Signage final : public SideShow {
   Task<std::optional<Snapshot>> read(User& user, std::string root = {}, std::optional<Timestamp> at = {}) {
     Snapshot snapshot;
     for (const bool of_signs : {false, true}) {
-      const std::string more = !root.empty() ? "&track=false" : at ? "&snapshot=" + describe(*at) : "";
-      const Reply page = co_await user.ask(
-          get(fmt::format("{}/collections/{}/items?limit=10000&etags=true{}", root, name(of_signs), more)),
-          {200, 410});
-      if (page.status != 200 || !page.document.next.empty()) co_return std::nullopt;
-      at = snapshot.at = page.document.snapshot.value();
+      const std::optional<Reply> page = co_await read_whole(user, root, name(of_signs), at);
+      if (!page) co_return std::nullopt;
+      at = snapshot.at = page->document.snapshot.value();
       simdjson::dom::parser parser;
-      for (const Json feature : parser.parse(page.response.body)["features"])
+      for (const Json feature : parser.parse(page->response.body)["features"])
         (of_signs ? snapshot.signs : snapshot.ways)[std::string(std::string_view(feature["id"]))] =
             thing_in(feature);
     }
@@ -444,8 +441,7 @@ class Signage final : public SideShow {
       edits.push_back(text + '}');
     }
     co_await user.think(user.random().chance(0.2) ? 20 : 2);
-    const Reply reply = co_await settle(
-        user, post("/sync", fmt::format(R"({{"edits":[{}]}})", fmt::join(edits, ","))), {200, 409, 422});
+    const Reply reply = co_await settle(user, sync_of(edits), {200, 409, 422});
     if (reply.status == 409) is_contested(user, intent, reply);
     check_refusal(user, intent, reply);
     if (reply.status == 200) co_await note_landing(user, intent, reply.document.commit.value());
@@ -454,8 +450,7 @@ class Signage final : public SideShow {
   Task<> revert(User& user) {
     co_await user.think(4);
     if (landed_.empty()) co_return;
-    const auto back = static_cast<ptrdiff_t>(user.random().below(std::min<size_t>(landed_.size(), 8)));
-    const auto& [at, undone] = *std::next(landed_.rbegin(), back);
+    const auto& [at, undone] = recent_of(user, landed_, 8);
     if (undone.intent.changes.empty()) co_return;
     // It takes one of the commit's versions to tell it from others of that time.
     const Change& written = undone.intent.changes.front();

@@ -366,7 +366,8 @@ def test_a_node_without_the_grid_settles_no_key(make_cluster, monkeypatch, tmp_p
     varde("backup", "verify", tmp_path / "backup")
 
 
-def test_a_node_that_wakes_drops_a_request_that_is_too_old(make_cluster):
+@pytest.mark.parametrize("is_abandoned", [False, True])
+def test_a_node_that_wakes_drops_a_request_that_is_too_old_or_abandoned(make_cluster, is_abandoned):
     """A proxy may keep its connection open after its client has given up."""
     cluster = make_cluster(nodes=1)
     live, address = Service(cluster.url), urlsplit(cluster.url)
@@ -374,20 +375,10 @@ def test_a_node_that_wakes_drops_a_request_that_is_too_old(make_cluster):
     with socket.create_connection((address.hostname, address.port)) as connection:
         cluster.nodes[0].pause()
         connection.sendall(f"DELETE /collections/{roads} HTTP/1.1\r\nHost: x\r\n\r\n".encode())
-        time.sleep(10.1)
-        cluster.nodes[0].resume()
-        assert connection.recv(100).startswith(b"HTTP/1.1 503")
-    live.search(roads)
-
-
-def test_a_node_that_wakes_drops_abandoned_requests(make_cluster):
-    cluster = make_cluster(nodes=1)
-    live, address = Service(cluster.url), urlsplit(cluster.url)
-    roads = live.collection()
-    with socket.create_connection((address.hostname, address.port)) as connection:
-        cluster.nodes[0].pause()
-        connection.sendall(f"DELETE /collections/{roads} HTTP/1.1\r\nHost: x\r\n\r\n".encode())
-        connection.shutdown(socket.SHUT_WR)
+        if is_abandoned:
+            connection.shutdown(socket.SHUT_WR)
+        else:
+            time.sleep(10.1)
         cluster.nodes[0].resume()
         assert connection.recv(100).startswith(b"HTTP/1.1 503")
     live.search(roads)

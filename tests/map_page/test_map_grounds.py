@@ -301,8 +301,11 @@ def test_the_panel_says_what_became_of_its_feature(own_map, road, live, page, wh
     page.wait_for("#feature", f"was {what} after you opened it")
 
 
-def test_a_part_that_was_moved_away_goes_with_its_line(own_map, road, workspace, page):
+@pytest.mark.parametrize("in_another_browser", [False, True])
+def test_a_part_that_was_moved_away_goes_with_its_line(own_map, road, workspace, page, in_another_browser):
     split(page)
+    if in_another_browser:
+        page.browser.execute_script("localStorage.removeItem('splits')")
     (part,) = set(workspace.ids("roads", track="false")) - {road}
     workspace.commit(reshape(part, ABOVE, THERE))
     own_map.commit(delete("roads", road))
@@ -325,14 +328,3 @@ def test_undoing_a_shape_does_not_double_a_road_that_was_split_since(own_map, pa
     page.click("#commit", then="Clashes: 1")
     land(page, "mine")
     assert [span[:2] for span in roads(own_map)] == [(9.515, 9.525)]
-
-
-def test_a_moved_part_goes_with_its_line_in_another_browser(own_map, road, workspace, page):
-    split(page)
-    page.browser.execute_script("localStorage.removeItem('splits')")
-    (part,) = set(workspace.ids("roads", track="false")) - {road}
-    workspace.commit(reshape(part, ABOVE, THERE))
-    own_map.commit(delete("roads", road))
-    page.click("#commit", then="Clashes: 1")
-    land(page, "theirs")
-    assert own_map.ids("roads") == []

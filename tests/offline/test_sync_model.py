@@ -15,6 +15,7 @@ from osgeo import ogr
 from service import delete, move, point, update
 from tablet import Tablet, by_name, client
 
+from .merging import merge
 from .test_sync_interrupted import is_killed
 
 UNTOUCHED = [3, 2.5, "4", "E6", True, [{"a": [1]}], "2024-03-01T00:30:00", "2024-03-01T00:30:00+01:00", 2**40]
@@ -84,11 +85,7 @@ class World:
             base, mine, theirs = (side.get(name) for side in (self.given, self.file, self.map))
             if mine == base:
                 continue
-            if base and mine and theirs:
-                changes = {key: value for key, value in mine.items() if value != base.get(key)}
-                is_clash, mine = any(theirs.get(key) != base.get(key) for key in changes), theirs | changes
-            else:
-                is_clash = theirs not in (base, mine)
+            is_clash, mine = merge(base, mine, theirs)
             if is_clash:
                 clashes.add(name)
             result[name] = theirs if is_clash and keep == "theirs" else mine

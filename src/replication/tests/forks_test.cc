@@ -323,15 +323,19 @@ TEST(Forks, InTheLogVouchForTheHeirsOfABuriedChildUnlessTheDiskMayBeOld) {
   }
 }
 
-TEST(Forks, VouchForAGrandchildThoughItsParentIsDissolvedButOnlyOnce) {
+void expect_vouching_only_once(std::string (*trouble_after_news)(Cluster&)) {
   Cluster cluster;
   ASSERT_TRUE(cluster.write());
-  EXPECT_EQ(trouble_of_a_grandchild_beyond_a_tombstone(cluster), "waiting for a snapshot from a peer");
+  EXPECT_EQ(trouble_after_news(cluster), "waiting for a snapshot from a peer");
   cluster.world.run_for(1s);
   cluster.crash(3);
   cluster.start(3);
   end_doubts(cluster, 3);
-  EXPECT_EQ(trouble_of_a_grandchild_beyond_a_tombstone(cluster), "it has none");
+  EXPECT_EQ(trouble_after_news(cluster), "it has none");
+}
+
+TEST(Forks, VouchForAGrandchildThoughItsParentIsDissolvedButOnlyOnce) {
+  expect_vouching_only_once(trouble_of_a_grandchild_beyond_a_tombstone);
 }
 
 // Each parent's snapshot waits for its child, which waits for node 3 to hear of it.
@@ -354,16 +358,7 @@ TEST(Forks, ThatANodeMissedInManyGroupsGoOnSoonWhenAnotherDies) {
   EXPECT_LT((cluster.world.now() - began) / 1ms, 3000);
 }
 
-TEST(Forks, VouchForAChildOnlyOnce) {
-  Cluster cluster;
-  ASSERT_TRUE(cluster.write());
-  EXPECT_EQ(trouble_after_news_of_a_fork(cluster), "waiting for a snapshot from a peer");
-  cluster.world.run_for(1s);
-  cluster.crash(3);
-  cluster.start(3);
-  end_doubts(cluster, 3);
-  EXPECT_EQ(trouble_after_news_of_a_fork(cluster), "it has none");
-}
+TEST(Forks, VouchForAChildOnlyOnce) { expect_vouching_only_once(trouble_after_news_of_a_fork); }
 
 // The others could commit a barrier at once, before node 3 knows whether node 5 speaks against its note.
 TEST(Forks, ThatARestartedProcessMissedAreVouchedForThoughAVoterIsSlowToSpeak) {

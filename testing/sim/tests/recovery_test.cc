@@ -189,6 +189,16 @@ class RecoveryOfThree : public Recovery {
       });
     }
   }
+  bool await_vote_of_node_4(GroupId shard) {
+    const auto has_moved = [&] {
+      bool moved = false;
+      node(4).for_each_group([&](const Group& group) {
+        moved |= group.id() == shard && group.members().votes(host_id(4, 0)) && !group.members().changing();
+      });
+      return moved;
+    };
+    return world_.run_until(has_moved, 10s);
+  }
   void await_merges() {
     const size_t shards = stage_.cluster.shards(4).size();
     world_.run_for(10min);
@@ -486,14 +496,7 @@ TEST_F(RecoveryOfThree, ServesAChildWhoseParentHasAMajorityElsewhere) {
   ASSERT_EQ(stage_.ask(2, split_request({key_at({3, 3})})).status, 204);
   world_.run_for(2s);
   move_alone(parent, {host_id(stage_.shard_of(0, 2).leader, 0), host_id(4, 0), host_id(5, 0)});
-  const auto has_moved = [&] {
-    bool moved = false;
-    node(4).for_each_group([&](const Group& group) {
-      moved |= group.id() == parent && group.members().votes(host_id(4, 0)) && !group.members().changing();
-    });
-    return moved;
-  };
-  ASSERT_TRUE(world_.run_until(has_moved, 10s));
+  ASSERT_TRUE(await_vote_of_node_4(parent));
   lose_disks({2, 3});
   start_and_overrule({1, 2, 3, 4, 5});
   expect_houses(kTowns + 2);
@@ -578,14 +581,7 @@ TEST_F(RecoveryOfThree, ServesAChildWhoseParentsSnapshotReachesTheSurvivor) {
   ASSERT_EQ(stage_.ask(2, split_request({key_at({3, 3})})).status, 204);
   world_.run_for(2s);
   move_alone(parent, {host_id(4, 0), host_id(5, 0), host_id(1, 0)});
-  const auto has_moved = [&] {
-    bool moved = false;
-    node(4).for_each_group([&](const Group& group) {
-      moved |= group.id() == parent && group.members().votes(host_id(4, 0)) && !group.members().changing();
-    });
-    return moved;
-  };
-  ASSERT_TRUE(world_.run_until(has_moved, 10s));
+  ASSERT_TRUE(await_vote_of_node_4(parent));
   lose_disks({2, 3});
   for (const NodeId id : {1, 2, 3}) node(id).start();
   world_.run_for(10s);

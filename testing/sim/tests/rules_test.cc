@@ -301,6 +301,29 @@ TEST(Rules, OfAnotherCollectionDoNotPutOffALongEdit) {
   EXPECT_EQ(stage.ask(1, check::post(root + "/commit")).status, 200);
 }
 
+// Among distant nodes, eight clients keep giving the wells new titles.
+class Retitling {
+ public:
+  explicit Retitling(Stage& stage) {
+    stage.for_each_env([](SimEnv& env) { env.send_delay = 30ms; });
+    for (int client = 0; client < 8; ++client) {
+      clients_.spawn(keep_on(stage));
+      stage.world.run_for(45ms);
+    }
+  }
+
+ private:
+  Task<> keep_on(Stage& stage) {
+    while (true) {
+      const std::string body = fmt::format(R"({{"title":"{}"}})", ++title_);
+      std::ignore = co_await stage.cluster.send(2, {"PATCH", "/collections/wells", {}, body}, 11s);
+    }
+  }
+
+  int title_ = 0;
+  Scope clients_;
+};
+
 // Its last review and its votes take longer than the time between two changes.
 TEST(Rules, NewTitlesOfAnotherCollectionDoNotPutOffADistantLanding) {
   Stage stage({.nodes = 5});
@@ -310,19 +333,7 @@ TEST(Rules, NewTitlesOfAnotherCollectionDoNotPutOffADistantLanding) {
   for (int32_t index = 0; index < kTowns; ++index) houses.push_back(house_in(town(index)));
   ASSERT_EQ(stage.ask(1, check::post(root + "/transactions", check::transaction_body({}, houses))).status,
             200);
-  stage.for_each_env([](SimEnv& env) { env.send_delay = 30ms; });
-  int title = 0;
-  const auto keep_retitling = [&]() -> Task<> {
-    while (true) {
-      const std::string body = fmt::format(R"({{"title":"{}"}})", ++title);
-      std::ignore = co_await stage.cluster.send(2, {"PATCH", "/collections/wells", {}, body}, 11s);
-    }
-  };
-  Scope retitling;
-  for (int client = 0; client < 8; ++client) {
-    retitling.spawn(keep_retitling());
-    stage.world.run_for(45ms);
-  }
+  Retitling retitling(stage);
   EXPECT_EQ(stage.ask(1, check::post(root + "/commit")).status, 200);
 }
 
@@ -333,19 +344,7 @@ TEST(Rules, NewTitlesOfAnotherCollectionDoNotPutOffAStagedTransaction) {
   ASSERT_EQ(stage.ask(1, patch(kNoOverlap)).status, 200);  // Each attempt then takes more rounds.
   std::vector<Write> plots;
   for (int32_t index = 0; index < 100; ++index) plots.push_back(plot(index % 20 * 4, index / 20 * 2));
-  stage.for_each_env([](SimEnv& env) { env.send_delay = 30ms; });
-  int title = 0;
-  const auto keep_retitling = [&]() -> Task<> {
-    while (true) {
-      const std::string body = fmt::format(R"({{"title":"{}"}})", ++title);
-      std::ignore = co_await stage.cluster.send(2, {"PATCH", "/collections/wells", {}, body}, 11s);
-    }
-  };
-  Scope retitling;
-  for (int client = 0; client < 8; ++client) {
-    retitling.spawn(keep_retitling());
-    stage.world.run_for(45ms);
-  }
+  Retitling retitling(stage);
   EXPECT_EQ(stage.commit(1, plots).status, 200);
 }
 

@@ -18,6 +18,8 @@ from cluster import varde
 from service import Json, Service, delete, line, update
 from tablet import by_name
 
+from ..merging import merge
+
 UNTOUCHED = {
     "code": "0301",
     "share": 1 / 7,
@@ -137,11 +139,7 @@ class World:
             base, mine, theirs = (side.get(name) for side in (self.given, self.file, self.map))
             if mine == base or (self.is_export and not mine):
                 continue
-            if base and mine and theirs:
-                changes = {key: value for key, value in mine.items() if value != base.get(key)}
-                is_clash, mine = any(theirs.get(key) != base.get(key) for key in changes), theirs | changes
-            else:
-                is_clash = theirs not in (base, mine)
+            is_clash, mine = merge(base, mine, theirs)
             if mine and not base:
                 mine = mine | self.fixes_for(name)
             if is_clash:
