@@ -154,7 +154,7 @@ and a fix p99 of about 13 and 17-20. Single later seconds reached 35-72 ms with 
 
 ### Reading each row once
 
-That left too little room under the 2 s of a first view in QGIS. The three loops were busy throughout, for 1.2 to 1.6 s each. They copied 8.8 million rows to draw 3 million: a compact page of every tile to tell whether it is crowded,
+That left too little room under the 2 s of a first view in QGIS. The three loops were busy throughout, for 1.2 to 1.6 s each. They copied about 9 million rows to draw 3 million: a compact page of every tile to tell whether it is crowded,
 and then the light ones again as plain rows. The crowded ones' pages also cost each node's cache leaves that another node would draw. Runs after a restart, in turn with the row above:
 
 | Step | Runs | Seconds | Each loop, s | All threads, s |
