@@ -7,15 +7,14 @@ from pathlib import Path
 
 import pytest
 from api.test_api_schema import read_late_values, read_sampled_names
+from qgis_prefix import PREFIX, in_prefix
 from service import Service, insert, line, point
-
-PREFIX = os.environ.get("QGIS_PREFIX_PATH")
 
 pytestmark = pytest.mark.skipif(not PREFIX, reason="run it with make test-qgis")
 
 
 def python(folder, *arguments):
-    command = ["micromamba", "run", "-p", PREFIX, "python", *arguments]
+    command = in_prefix("python", *arguments)
     environment = {**os.environ, "QT_QPA_PLATFORM": "offscreen", "QGIS_CUSTOM_CONFIG_PATH": str(folder)}
     done = subprocess.run(command, env=environment, capture_output=True, text=True, timeout=300)
     assert done.returncode == 0, done.stderr
@@ -199,8 +198,8 @@ application.exitQgis()
 
 
 def test_a_recent_gdal_reads_late_values_whole(live):
-    read_late_values(live, ["micromamba", "run", "-p", PREFIX, "ogr2ogr"])
-    read_sampled_names(live, ["micromamba", "run", "-p", PREFIX, "ogr2ogr"])
+    read_late_values(live, in_prefix("ogr2ogr"))
+    read_sampled_names(live, in_prefix("ogr2ogr"))
 
 
 def test_edits_reach_the_feature_and_the_keys_that_they_name(cluster, tmp_path):

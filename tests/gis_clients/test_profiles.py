@@ -5,6 +5,7 @@ import subprocess
 
 import pytest
 from gis import LIKE_GDAL, QGIS, client, gdal_layer, gdal_links, linked, qgis_layer
+from qgis_prefix import in_prefix
 from service import point, update
 from staff import Staff
 
@@ -89,7 +90,7 @@ def test_no_node_gives_gdal_features_before_their_fields(cluster, live, roads, g
     assert at_another_node(cluster, gdal_layer(live, roads)).get("/items", **page)["features"]
 
 
-RECENT = ["micromamba", "run", "-p", test_api_qgis.PREFIX, "ogr2ogr"]
+RECENT = in_prefix("ogr2ogr")
 BOTH = [["ogr2ogr"], pytest.param(RECENT, marks=test_api_qgis.pytestmark)]
 
 

@@ -16,8 +16,7 @@ from typing import Any, BinaryIO, cast
 
 import pytest
 from cluster import ROOT, Cluster, varde
-
-PREFIX = os.environ.get("QGIS_PREFIX_PATH", "")
+from qgis_prefix import PREFIX, in_prefix
 
 
 class Qgis:
@@ -52,23 +51,14 @@ class Qgis:
             "PYTHONPATH": str(ROOT / "tests"),
         }
         options = ["--nologo", "--noversioncheck", "--profiles-path", folder, "-g", folder / "settings.ini"]
-        command = [
-            "micromamba",
-            "run",
-            "-p",
-            PREFIX,
-            "qgis",
-            *options,
-            "--code",
-            Path(__file__).with_name("runner.py"),
-        ]
+        command = in_prefix("qgis", *options, "--code", Path(__file__).with_name("runner.py"))
         self._log = folder / "log"
         with socket.socket(socket.AF_UNIX) as door, self._log.open("wb") as log:
             door.bind(str(folder / "socket"))
             door.listen()
             door.settimeout(180)
             self._process = subprocess.Popen(
-                list(map(str, command)),
+                command,
                 cwd=folder,
                 env=environment,
                 stdout=log,
