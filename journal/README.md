@@ -40,6 +40,7 @@ One file for each key decision: the problem, the options with their figures, and
 - [Rolling only from the release before](one-old-release.md)
 - [One read, off the loop](one-read-off-the-loop.md)
 - [Direct reads while the page cache thrashes](direct-reads.md)
+- [Memory that no budget counted](freed-memory.md)
 - [Retry records in files of their own](retry-records.md)
 
 ## Replication

@@ -85,4 +85,4 @@ One round would need the lowest branches in memory, which are 4.7% of the data, 
 | PostGIS, 64 KB read ahead | 51 | 49 | 137 | 991 |
 | PostGIS, 512 KB | 44 | 82 | 63 | 4,653 |
 
-Within 50 ms that is at least four times the rate, and Varde was not offered more. In a group of 256 MB, with `--memory 128MB`, the kernel killed the node at 800 a second for want of memory. We have not found what held it.
+Within 50 ms that is at least four times the rate, and Varde was not offered more. In a group of 256 MB, with `--memory 128MB`, the kernel killed the node at 800 a second for want of memory. [That is mended](freed-memory.md).

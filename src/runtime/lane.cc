@@ -7,13 +7,22 @@
 #include "runtime/objects/object_stores.h"
 
 namespace varde {
+namespace {
 
-Lane::Lane(std::unique_ptr<Disk> disk, Workers& background, const PeerContext& context, uint8_t lane)
+// On a disk that cannot keep up, each holds about 2 MB: its buffers, and blocks that are not yet in the
+// cache.
+unsigned readers_within(uint64_t memory_bytes) { return std::clamp<uint64_t>(memory_bytes >> 23, 4, 16); }
+
+}  // namespace
+
+Lane::Lane(std::unique_ptr<Disk> disk, Workers& background, const PeerContext& context, uint8_t lane,
+           uint64_t memory_bytes)
     : disk_(std::move(disk)),
       note_(context.cluster, host_id(context.node, lane)),
       random_(load_fixed<uint64_t>(random_bytes(8).data())),
       network_(*this, loop_, metrics_, context, lane),
-      background_(background) {
+      background_(background),
+      readers_("read", readers_within(memory_bytes), Priority::usual, ThreadCache::none) {
   loop_.observe_turns([this, lane](Duration took) {
     metrics_.turns.record(took);
     metrics_.longest_turn.note_turn(loop_.turn_began() + took);

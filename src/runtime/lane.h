@@ -10,7 +10,8 @@ namespace varde {
 class Lane final : public Env {
  public:
   // `background` is shared by the node's lanes, and must stop before they are destroyed.
-  Lane(std::unique_ptr<Disk> disk, Workers& background, const PeerContext& context, uint8_t lane);
+  Lane(std::unique_ptr<Disk> disk, Workers& background, const PeerContext& context, uint8_t lane,
+       uint64_t memory_bytes = UINT64_MAX);
 
   Loop& loop() { return loop_; }
   Metrics& metrics() { return metrics_; }
@@ -46,8 +47,8 @@ class Lane final : public Env {
   Workers spare_{"spare", 2, Priority::spare};
   Workers costly_{"costly", 2, Priority::background};
   Workers log_{"log", 1, Priority::first};
-  Workers readers_{"read", 16, Priority::usual};
-  Workers remote_{"remote", 16, Priority::usual};
+  Workers readers_;
+  Workers remote_{"remote", 16, Priority::usual, ThreadCache::none};
 };
 
 // From the operating system, and fit for secrets.

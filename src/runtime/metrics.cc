@@ -4,10 +4,10 @@
 #include <sys/resource.h>
 #include <unistd.h>
 
-#include <fstream>
 #include <functional>
 #include <utility>
 
+#include "runtime/allocator.h"
 #include "runtime/posix.h"
 
 namespace varde {
@@ -64,12 +64,6 @@ class Exposition {
  private:
   std::span<const Metrics* const> lanes_;
 };
-
-int64_t resident_bytes() {
-  int64_t mapped = 0, resident = 0;
-  std::ifstream("/proc/self/statm") >> mapped >> resident;
-  return resident * getpagesize();
-}
 
 Duration cpu_time(clockid_t clock) {
   timespec used{};
@@ -134,7 +128,7 @@ std::string format_metrics(std::span<const Metrics* const> lanes, std::span<cons
   out.value("varde_disk_read_bytes_total", usage.ru_inblock * 512, "Read from disks, for whatever purpose.");
   out.value("process_cpu_seconds_total", seconds(cpu_time(CLOCK_PROCESS_CPUTIME_ID)),
             "User and system CPU time.");
-  out.value("process_resident_memory_bytes", resident_bytes(), "Resident memory.");
+  out.value("process_resident_memory_bytes", resident_bytes().all, "Resident memory.");
   rlimit files{};
   getrlimit(RLIMIT_NOFILE, &files);
   out.value("process_max_fds", files.rlim_cur, "The limit on open files and connections.");

@@ -10,6 +10,7 @@
 
 #include "api/admin/health.h"
 #include "base/env/planned_stop.h"
+#include "runtime/allocator.h"
 #include "runtime/disk/posix_disk.h"
 #include "runtime/net/socket.h"
 
@@ -74,6 +75,7 @@ class Node {
 
   NodeSetup setup_;
   Fd signals_ = catch_stop_signals();
+  std::jthread memory_watch_ = give_back_freed_memory_above(setup_.tight_memory_bytes);
   Fd accepting_;  // The HTTP socket again.
   Loop loop_;
   Workers background_{"background", std::max<unsigned>(2, setup_.lane_folders.size()), Priority::background};
@@ -107,7 +109,8 @@ Status Node::start() {
   accepting_ = Fd(fcntl(setup_.http_socket.get(), F_DUPFD_CLOEXEC, 0));
   if (!accepting_) return system_failure("listen for", "clients");
   for (const auto& folder : setup_.lane_folders) {
-    auto lane = std::make_unique<Lane>(TRY(open_disk(folder)), background_, setup_.peers, lanes_.size());
+    auto lane = std::make_unique<Lane>(TRY(open_disk(folder)), background_, setup_.peers, lanes_.size(),
+                                       setup_.lane_memory_bytes);
     setup_.peers.lanes.push_back(&lane->network());
     http_.metrics.push_back(&lane->metrics());
     lanes_.emplace_back().lane = std::move(lane);

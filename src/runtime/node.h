@@ -24,6 +24,8 @@ struct NodeSetup {
   Fd http_socket, peer_socket;  // Bound.
   HttpLimits limits;
   OriginPolicy origins;
+  uint64_t lane_memory_bytes = UINT64_MAX;
+  uint64_t tight_memory_bytes = UINT64_MAX;  // Above this, freed memory is given back at once.
   // Called on each lane's own thread.
   std::function<Result<Service>(Env& env, uint8_t lane)> open;
 };

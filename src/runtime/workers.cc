@@ -5,6 +5,8 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
+#include "runtime/allocator.h"
+
 namespace varde {
 namespace {
 
@@ -59,6 +61,7 @@ void Workers::submit(Loop& loop, Loop::Callback job, Loop::Callback done) {
 void Workers::work() {
   pthread_setname_np(pthread_self(), name_);
   set_priority(priority_);
+  if (cache_ == ThreadCache::none) give_up_thread_cache();
   while (true) {
     std::unique_lock lock(mutex_);
     ++idle_;

@@ -16,12 +16,15 @@ enum class Priority : uint8_t {
   spare,       // Takes a thirtieth.
 };
 
+// The allocator's stock of free blocks for one thread. It comes to megabytes, which no budget counts.
+enum class ThreadCache : uint8_t { kept, none };
+
 // Threads for blocking work, started as needed. Jobs start in order. Callers bound the queue by waiting for
 // their jobs.
 class Workers {
  public:
-  Workers(const char* name, unsigned most_threads, Priority priority)
-      : name_(name), most_threads_(most_threads), priority_(priority) {}
+  Workers(const char* name, unsigned most_threads, Priority priority, ThreadCache cache = ThreadCache::kept)
+      : name_(name), most_threads_(most_threads), priority_(priority), cache_(cache) {}
   // Waits for the jobs that have started, and drops the rest.
   ~Workers();
 
@@ -38,6 +41,7 @@ class Workers {
   const char* name_;
   size_t most_threads_;
   Priority priority_;
+  ThreadCache cache_;
   std::mutex mutex_;
   std::condition_variable changed_;
   std::deque<Item> queue_;

@@ -12,7 +12,7 @@ from staff import Staff
 
 from access.test_sign_on import set_issuer
 
-READING_THREADS = 16
+READING_THREADS = 8  # All that a loop has with 64 MB.
 
 
 def test_a_withdrawn_key_ends_while_a_lone_nodes_reads_hang(make_cluster, tmp_path, monkeypatch):

@@ -181,7 +181,9 @@ Status run(const NodeOptions& options) {
   }
 
   const uint64_t memory = options.memory != 0 ? options.memory : machine_memory() / 4;
-  expect_page_cache_of(machine_memory() - std::min(memory, machine_memory()));
+  const uint64_t spare_memory = machine_memory() - std::min(memory, machine_memory());
+  expect_page_cache_of(spare_memory);
+  setup.tight_memory_bytes = machine_memory() - std::max(spare_memory / 2, machine_memory() / 8);
   config.release.version = VARDE_VERSION;
   config.lanes = identity.lanes;
   config.seeds = identity.seeds;
@@ -196,6 +198,7 @@ Status run(const NodeOptions& options) {
     if (identity.precedence != 0 && seed.id == identity.node && seed.peer != config.peer_address)
       setup.peers.predecessor = seed.peer;
   }
+  setup.lane_memory_bytes = config.memory_bytes;
   setup.limits = lane_limits(options, config);
   for (uint8_t lane = 0; lane < identity.lanes; ++lane) setup.lane_folders.push_back(folder.lane(lane));
   setup.open = [&](Env& env, uint8_t lane) {
