@@ -53,4 +53,5 @@ Nodes of two threads under 850 operations a second, with direct reads, on quiet 
 In the first row's filling, a node of another cluster stalled for the same 17 s, so the whole disk did. We do not know whether the filling caused that. In the second row's two worst seconds, other programs wrote about 1 GB a second.
 Deleting files is not the cause: removing 128 MB did not delay fio's reads.
 
-The last row is [a patch](copies-disk-wait.patch) that has not been merged or simulated. The pace goes by the quickest write to the log in each tick, so it does not see a disk that queues only part of the time. It deserves runs on larger nodes with a disk of their own.
+The pace goes by the quickest write to the log in each tick, so it does not see a disk that queues only part of the time. The last row also slowed it once the mean write took half again as long as before the copying, plus 0.4 ms.
+That was dropped (it is `journal/copies-disk-wait.patch` at 83909016). It can only lower the rate, so its 371 MB/s against 281 are the noise of these runs, and its better p99 may be too.

@@ -32,6 +32,18 @@ A build with the first version of [direct reads](direct-reads.md) then ran with 
 The 30 minutes missed the gates. Between minutes 15 and 16 requests took over 500 ms for 17 s, as did those of another cluster on other cores and in another control group, so that was the disk.
 We did not keep the log of the last three minutes or each second's figures, so we cannot show that the disk caused every stall, nor how many records went. The files had shrunk by only 250 MB after 27 minutes.
 
+### Whose stalls they are
+
+`cold.py` now times a direct read and a sync of its own, outside the control group, and keeps them for each second beside the node's counters and the disk's.
+In one run of three minutes at full size, on quiet cores, the window shrank from eight days to seven and 0.9 GB of files went. **It kept the gates:** search p99 7.1 ms and fix p99 18.2.
+
+Six seconds had a search p99 above 50 ms. In five of them other programs wrote 160 to 500 MB and the node under 5, and the outside sync took 48 to 191 ms. The sixth had a turn of the loop of 29 ms, which we did not explain.
+The node's largest burst is when it lets go of its oldest log file: 639 checkpoints in one second, which had a p99 of 48 ms, though others also wrote 300 MB in it. Dropping the records caused no slow second that we could tell.
+So the disk's other users explain nearly all the stalls of this run. That they caused the 2 s of the long run is likely, and not shown.
+
+A trap: the planting build changes the catalogue as it applies a tick, which another build does not replay. The node then believed other settings than its catalogue had, and each change of the window
+was tried again for 8 s, which filled the log and gave turns of 160 ms. The patch now has the catalogue write a checkpoint.
+
 ## Costs
 
 A replica has up to about a dozen more files, and a search passes over each. A record can outlive the window by two periods, which is harmless.

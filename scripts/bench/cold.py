@@ -17,7 +17,9 @@ import time
 from dataclasses import dataclass, replace
 from pathlib import Path
 
+from copies import data_file_sizes
 from servers import Setup, Varde, in_background, limit_memory, p99, run, running, scheduled, scratch_folder
+from stall_watch import StallWatch
 
 NODES_SHARE = 567  # Operations a second: 68,000 over 120 nodes.
 
@@ -61,6 +63,10 @@ class Node(Varde):
     def keep_retries_for(self, window: str) -> None:
         run([self.program, "admin", "settings", "--url", self.url, "--retry-window", window], quiet=True)
 
+    def files(self) -> str:
+        sizes = data_file_sizes(self.folder)
+        return f"{sum(sizes) / 1e9:.2f} GB in {len(sizes)} files"
+
     def costs(self) -> dict[str, float]:
         threads = (self.process() / "task").iterdir()
         loops = [thread for thread in threads if (thread / "comm").read_text().startswith("lane-")]
@@ -83,19 +89,31 @@ def copy_cheaply(source: str, target: str) -> None:
         shutil.copy2(source, target)
 
 
-def load(node: Node, case: Case, kept: Path) -> None:
+def await_quiet_files(node: Node) -> None:
+    """Until they have stopped growing. Some merges may be left."""
+    before = 0
+    while before * 1.002 < (before := sum(data_file_sizes(node.folder))):
+        time.sleep(15)
+
+
+def plant(node: Node) -> None:
+    with running(node):
+        await_quiet_files(node)
+        print(f"with retry records: {node.files()}", flush=True)
+
+
+def load(node: Node, case: Case) -> None:
     try:
         node.start(*(["--shard-features", case.shard_features] if case.shard_features else []))
         node.load()
-        time.sleep(30)  # For the last merges.
+        await_quiet_files(node)
     finally:
         node.stop()
-    node.folder.rename(kept)
 
 
-def fio(setup: Setup, kept: Path) -> str:
+def fio(setup: Setup, folder: Path) -> str:
     """What a cold search of 100 heavy features asks of the disk: ten reads of 32 KB at once."""
-    largest = max(kept.rglob("*.data"), key=lambda path: path.stat().st_size)
+    largest = max(folder.rglob("*.data"), key=lambda path: path.stat().st_size)
     job = ["--name=search", f"--filename={largest}", "--readonly", "--rw=randread", "--direct=1", "--bs=32k"]
     batch = ["--ioengine=libaio", "--iodepth=10", "--iodepth_batch=10", "--iodepth_batch_complete=10"]
     command = setup.as_client("fio", *job, *batch, "--runtime=2", "--time_based", "--output-format=json")
@@ -121,20 +139,26 @@ def searches_alone(node: Node, searches: int, seed: int) -> list[str]:
     ]
 
 
-def mix(node: Node, given: argparse.Namespace, seed: int) -> str:
-    before = node.costs()
+def mix(node: Node, given: argparse.Namespace, seed: int) -> list[str]:
+    before, files = node.costs(), node.files()
     timing = ("--seconds", given.seconds, "--opening", given.opening, "--warm-up", given.warm_up)
     checking = ("--seed", seed, "--samples", 20, "--audit", 200)
     windows = given.retry_windows
     pairs = ((given.warm_up + given.seconds * i / len(windows), each) for i, each in enumerate(windows))
-    with scheduled([threading.Timer(at, node.keep_retries_for, [each]) for at, each in pairs]):
+    timers = [threading.Timer(at, node.keep_retries_for, [each]) for at, each in pairs]
+    with (watch := StallWatch(node)).running(), scheduled(timers):
         [report] = node.bench("--rate", given.rate, *checking, *timing, *shlex.split(given.traffic))
     seconds = [p99(second, "search") for second in report["timeline"]]
     times = ("{} p50 {p50:.1f} ms, p99 {p99:.1f}".format(kind, **report[kind]) for kind in ("search", "fix"))
     each = node.costs_of_each(before, given.rate * (given.seconds + given.warm_up))
     checks = f"{report['failed']} failed, {report['wrong']} of {report['checked']} wrong"
     course = f"search p99 of a second {statistics.median(seconds):.1f}, at worst {max(seconds):.0f}"
-    return f"{'; '.join(times)}; {course}; {checks}; each, with long edits: {each}"
+    verdict = "inside the gates" if report["passed"] else f"missed: {', '.join(report['missed'])}"
+    return [
+        f"{'; '.join(times)}; {course}; {checks}; each, with long edits: {each}",
+        f"{verdict}; mean reply {report['meanReplyBytes']:.0f} bytes; from {files} to {node.files()}",
+        *watch.explain(report, given.scratch / f"{given.case}-seconds-{seed}.jsonl"),
+    ]
 
 
 def floor(setup: Setup, kept: Path, given: argparse.Namespace) -> None:
@@ -157,6 +181,7 @@ def main() -> None:
     parser.add_argument("--scale", type=float, default=1, help="of both map and memory [%(default)s]")
     parser.add_argument("--programs", type=Path, nargs="+", default=[Varde.program], help="the oldest first")
     parser.add_argument("--rounds", type=int, default=1, help="[%(default)s]")
+    parser.add_argument("--in-place", action="store_true", help="change the kept map, to need less disk")
     parser.add_argument("--searches", type=int, default=2000, help="alone, before the mix [%(default)s]")
     parser.add_argument("--rate", type=int, default=NODES_SHARE, help="of the mix [%(default)s]")
     parser.add_argument("--seconds", type=int, default=1800, help="of the mix, or 0 [%(default)s]")
@@ -166,6 +191,7 @@ def main() -> None:
     parser.add_argument("--threads", type=int, default=8, help="of the load generator [%(default)s]")
     parser.add_argument("--traffic", default="", help="for varde bench, as in --traffic='--edits 0'")
     parser.add_argument("--retry-windows", nargs="*", default=[], help="set in turn during the mix, as 20s")
+    parser.add_argument("--planter", type=Path, help="a build with journal/retry-records-planting.patch")
     parser.add_argument("--floor", type=int, metavar="BYTES", help="end with the floor, at this mean reply")
     parser.add_argument("--port", type=int, default=7500, help="[%(default)s]")
     parser.add_argument("--server-cpus", help="pin the node to these, such as 0-3")
@@ -180,7 +206,7 @@ def main() -> None:
         given.server_cpus,
         given.client_cpus,
         threads=given.threads,
-        memory_mb=2048,
+        memory_mb=min(2048, 4 * case.memory_mb),
         heavy=case.heavy,
         node_threads=given.node_threads or case.threads,
         padded=case.padded,
@@ -190,24 +216,33 @@ def main() -> None:
     kept = folder.with_name(f"{given.case}-{case.features}-{roomy.node_threads}")
     limit_memory(given.cgroup, case.limit_mb)
     if not kept.exists():
-        load(Node(roomy, folder, given.programs[0].resolve()), case, kept)
+        load(Node(roomy, folder, given.programs[0].resolve()), case)
+        if given.planter:
+            plant(Node(roomy, folder, given.planter.resolve()))
+        folder.rename(kept)
 
     for seed in range(1, given.rounds + 1):
         for program in given.programs:
-            shutil.copytree(kept, folder, copy_function=copy_cheaply)
+            if given.in_place:
+                kept.rename(folder)
+            else:
+                shutil.copytree(kept, folder, copy_function=copy_cheaply)
             node = Node(setup, folder, program.resolve())
             node.empty_page_cache()
             began = time.monotonic()
             try:
                 with running(node):
-                    results = [f"up in {time.monotonic() - began:.1f} s; {fio(setup, kept)}"]
+                    results = [f"up in {time.monotonic() - began:.1f} s; {fio(setup, folder)}"]
                     if given.searches:
                         results += searches_alone(node, given.searches, seed)
                     if given.seconds:
-                        results += [mix(node, given, seed), fio(setup, kept)]
+                        results += [*mix(node, given, seed), fio(setup, folder)]
                     results.append(f"peak memory {node.peak_memory_mb()} MB of {case.limit_mb}")
             finally:
-                shutil.rmtree(folder)
+                if given.in_place:
+                    folder.rename(kept)
+                else:
+                    shutil.rmtree(folder)
             print(*(f"{program}, round {seed}: {result}" for result in results), sep="\n", flush=True)
     if given.floor:
         floor(setup, kept, given)

@@ -19,17 +19,17 @@ from servers import Report, Setup, Varde, limit_memory, p99, running, scratch_fo
 FULL = 0.9  # Of an even share. The last shards of a filling are moved at leisure.
 
 
-def data_bytes(node: Report) -> int:
-    total = 0
-    for path in Path(node["data"]).rglob("*.data"):
+def data_file_sizes(folder: Path) -> list[int]:
+    sizes = []
+    for path in folder.rglob("*.data"):
         with suppress(FileNotFoundError):
-            total += path.stat().st_size
-    return total
+            sizes.append(path.stat().st_size)
+    return sizes
 
 
 def await_bytes(node: Report, wanted: float, limit: float) -> str:
     began = time.monotonic()
-    while (held := data_bytes(node)) < wanted and time.monotonic() - began < limit:
+    while (held := sum(data_file_sizes(Path(node["data"])))) < wanted and time.monotonic() - began < limit:
         time.sleep(0.2)
     return f"{held / 1e6:.0f} of {wanted / 1e6:.0f} MB at {held / 1e6 / (time.monotonic() - began):.0f} MB/s"
 
