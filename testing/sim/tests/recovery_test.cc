@@ -1511,6 +1511,14 @@ class OverrideAmongMany : public Override {
     EXPECT_EQ(stage_.ask(team_[1], read).status, 200);
     EXPECT_THAT(stage_.search(team_[1], town(kTowns - 1)).document.features, testing::SizeIs(1));
   }
+
+  void overrule_the_first_of_both_teams(const std::vector<NodeId>& far) {
+    lose_disks({team_[1], team_[2], far[1], far[2]});
+    std::vector<NodeId> both = team_;
+    both.insert(both.end(), far.begin(), far.end());
+    for (const NodeId each : both) stage_.cluster.introduce(each);
+    start_and_overrule(both);
+  }
 };
 
 // The pass needs every shard, so one without a majority holds it up.
@@ -1627,11 +1635,7 @@ TEST_P(UnequalLags, LeaveWhatTheLatestCopyOfAFeatureSays) {
   changed.item.fields[0] = 77;
   ASSERT_EQ(stage_.commit(team_[1], {{Op::erase, {.id = ids.at(0)}}, changed}).status, 200);
   world_.run_for(2s);
-  lose_disks({team_[1], team_[2], far[1], far[2]});
-  std::vector<NodeId> both = team_;
-  both.insert(both.end(), far.begin(), far.end());
-  for (const NodeId each : both) stage_.cluster.introduce(each);
-  start_and_overrule(both);
+  overrule_the_first_of_both_teams(far);
   EXPECT_EQ(stage_.ask(team_[1], check::get(check::items_target({.id = ids[0]}, 1))).status, 404);
   for (int32_t index = 0; index < kTowns; ++index) {
     const Answered found = stage_.search(team_[1], town(index));
@@ -1658,11 +1662,7 @@ TEST_F(OverrideAmongMany, TakesItsOwnErasureOfAStaleVersionForNoDeletion) {
   node(far[0]).crash(Crash::process);
   world_.run_for(5s);
   draw(2, 3);
-  lose_disks({team_[1], team_[2], far[1], far[2]});
-  std::vector<NodeId> both = team_;
-  both.insert(both.end(), far.begin(), far.end());
-  for (const NodeId each : both) stage_.cluster.introduce(each);
-  start_and_overrule(both);
+  overrule_the_first_of_both_teams(far);
   EXPECT_EQ(stage_.ask(team_[1], check::get(check::items_target({.id = id}, 1))).status, 200);
   for (int32_t index = 0; index < kTowns; ++index) {
     const Answered found = stage_.search(team_[1], town(index));
@@ -1905,11 +1905,7 @@ TEST_F(OpenOverrideAmongMany, RevivesNoFeatureThatWasMovedAndThenDeleted) {
   ASSERT_EQ(stage_.commit(team_[1], {{Op::replace, {.id = id}, house_in(town(3)).item}}).status, 200);
   ASSERT_EQ(stage_.commit(team_[1], {{Op::erase, {.id = id}}}).status, 200);
   world_.run_for(2s);
-  lose_disks({team_[1], team_[2], far[1], far[2]});
-  std::vector<NodeId> both = team_;
-  both.insert(both.end(), far.begin(), far.end());
-  for (const NodeId each : both) stage_.cluster.introduce(each);
-  start_and_overrule(both);
+  overrule_the_first_of_both_teams(far);
   const int status = stage_.ask(team_[1], check::get(check::items_target({.id = id}, 1))).status;
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status, 404), "200");
 }
