@@ -52,11 +52,14 @@ class Intake {
   }
 
  private:
-  static constexpr size_t kWindow = 256, kLeastWindow = 32, kMostSyncs = 4;
+  static constexpr size_t kWindow = 256, kLeastWindow = 32, kMostSyncs = 4, kWindowOfSyncs = 2;
 
   bool is_full(Roll& kind) {
-    if (&kind == &syncs_.started_) return kind.size() >= kMostSyncs + sidelined_.size();
     const Instant now = loop_.turn_began();
+    if (&kind == &syncs_.started_) {
+      return kind.size() >= kMostSyncs + sidelined_.size() ||
+             kind.newcomers(now) >= kWindowOfSyncs + sidelined_.size();
+    }
     const size_t started =
         reads_.started_.size() + fixes_.started_.size() + writes_.started_.size() + openings_.started_.size();
     const size_t newcomers = kind.newcomers(now);

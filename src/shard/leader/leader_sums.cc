@@ -44,8 +44,21 @@ Task<Result<AreaSum>> Leader::sum_up(const SumsRequest& request, const Predicate
       co_await admit(request.key, at, writes_map, [&] { return state_.fold_some(collection, read.area()); }));
 
   const uint64_t edition = kept_sums_.edition();
-  std::optional<AreaSum> sum = kept_sums_.find(request);
-  if (sum && check_sum(read, sum->at, edition)) {
+  const auto find_usable = [&] {
+    std::optional<AreaSum> kept = kept_sums_.find(request);
+    if (kept && !check_sum(read, kept->at, edition)) kept.reset();
+    return kept;
+  };
+  std::optional<AreaSum> sum;
+  while (!(sum = find_usable())) {
+    const std::optional<Future<Done>> end = kept_sums_.end_of_pass_before(request, env_);
+    if (!end) break;
+    co_await *end;
+    CO_TRY(tenure_.owns(request.key));
+    CO_TRY(check_sum(read, at, edition));
+  }
+  std::shared_ptr<KeptSums::Pass> own_pass;
+  if (sum) {
     const Timestamp from = std::exchange(sum->at, at);
     Evaluator evaluator(env_, SIZE_MAX);
     for (Walk walk(read.area(), {sum->keys.begin}, sum->keys.end);;) {
@@ -55,6 +68,7 @@ Task<Result<AreaSum>> Leader::sum_up(const SumsRequest& request, const Predicate
       if (!check_sum(read, from, edition)) co_return Error{Errc::moved, "its history has just expired"};
     }
   } else {
+    own_pass = kept_sums_.begin_pass(request);
     sum = CO_TRY(co_await sum_afresh(request, read, at));
   }
   if (kept_sums_.edition() == edition) kept_sums_.keep(request, *sum, asked);
@@ -77,7 +91,14 @@ Task<Result<AreaSum>> Leader::sum_afresh(const SumsRequest& request, const Predi
     for (const FeatureMark& mark : marks.sure) sum.sketch.add(mark);
     marks.sure.clear();
     if (ended) break;
-    CO_TRY(co_await next_slice(request.key, evaluator));
+    if (evaluator.missed() || !kept_sums_.holds_up_a_crowd(request)) {
+      CO_TRY(co_await next_slice(request.key, evaluator));
+      continue;
+    }
+    // A slice in every turn. A busy host has little idle time, and that crowd fills other hosts' windows.
+    co_await sleep(env_, 0ns);
+    evaluator.meter().restart();
+    CO_TRY(tenure_.owns(request.key));
   }
   sum.keys = {request.key, counted.end};
   sum.unsure = {marks.unsure.begin(), marks.unsure.end()};

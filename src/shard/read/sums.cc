@@ -6,7 +6,7 @@ namespace varde {
 namespace {
 
 constexpr Duration kSummedRow = 300ns, kLongestUnasked = 100h;  // Over a long weekend.
-constexpr size_t kMostKept = 512, kLongestQuery = 4096, kMostUnsure = 256;
+constexpr size_t kMostKept = 512, kLongestQuery = 4096, kMostUnsure = 256, kCrowd = 4;
 
 // A walk also offers rows whose positions lie elsewhere.
 bool matches_within(KeyRange keys, const Predicate& read, Feature feature, Evaluator& evaluator) {
@@ -90,6 +90,31 @@ void KeptSums::keep(const SumsRequest& request, const AreaSum& sum, std::optiona
   kept.asked = asked.value_or(kept.asked);
   if (kept_.size() > kMostKept)
     kept_.erase(std::ranges::min_element(kept_, {}, [](const auto& each) { return each.second.asked; }));
+}
+
+struct KeptSums::Pass {
+  ~Pass() {
+    for (const Future<Done>& waiter : waiters) waiter.set(Done{});
+  }
+  std::vector<Future<Done>> waiters;
+};
+
+std::shared_ptr<KeptSums::Pass> KeptSums::begin_pass(const SumsRequest& request) {
+  if (!request.query.filter.empty()) return nullptr;
+  auto pass = std::make_shared<Pass>();
+  pass_ = pass;
+  return pass;
+}
+
+std::optional<Future<Done>> KeptSums::end_of_pass_before(const SumsRequest& request, Env& env) {
+  const std::shared_ptr<Pass> pass = pass_.lock();
+  if (!pass || !request.query.filter.empty()) return std::nullopt;
+  return pass->waiters.emplace_back(env);
+}
+
+bool KeptSums::holds_up_a_crowd(const SumsRequest& request) const {
+  const std::shared_ptr<const Pass> pass = pass_.lock();
+  return pass && request.query.filter.empty() && pass->waiters.size() >= kCrowd;
 }
 
 std::vector<SumsRequest> KeptSums::due(Timestamp before, Instant now) {

@@ -4,6 +4,7 @@
 
 #include <set>
 
+#include "base/env/async.h"
 #include "shard/protocol/sums.h"
 #include "shard/read/walk.h"
 
@@ -38,6 +39,14 @@ class KeptSums {
   // The requests whose sums are older than `before`. Those that nobody has asked for in days are dropped.
   std::vector<SumsRequest> due(Timestamp before, Instant now);
 
+  // Passes that make a sum afresh take turns, and may then find it made. Side by side they would all finish
+  // late, and their host would look so busy that it lost the shard, whose next leader lacks every sum. One
+  // with a filter may take long, and stays out of this.
+  struct Pass;
+  [[nodiscard]] std::shared_ptr<Pass> begin_pass(const SumsRequest& request);  // It lasts until it is let go.
+  [[nodiscard]] std::optional<Future<Done>> end_of_pass_before(const SumsRequest& request, Env& env);
+  [[nodiscard]] bool holds_up_a_crowd(const SumsRequest& request) const;  // By its own pass.
+
  private:
   using Name = std::tuple<Key, Key, Bytes>;  // The request's keys, and its query.
   struct Kept {
@@ -47,6 +56,7 @@ class KeptSums {
   static Name name_of(const SumsRequest& request);
 
   std::map<Name, Kept> kept_;
+  std::weak_ptr<Pass> pass_;
   uint64_t edition_ = 0;
 };
 

@@ -50,6 +50,24 @@ TEST_F(Syncs, OneOfNothingStaysCheapLongAfterTheHistoryHasExpired) {
   sync();
 }
 
+TEST_F(Syncs, ManyFirstOnesOfADistrictAtOnceShareOnePass) {
+  constexpr size_t kTablets = 18;
+  stage_.world.slice = 10us;
+  const std::string resume = stage_.ask(2, check::get(check::sync_target(kDistrict, ""))).document.resume;
+  const HttpRequest request =
+      check::get(check::sync_target(kDistrict, fmt::format("{}:{}", kHouses + 1, resume)));
+  size_t done = 0;
+  const auto tablet = [&](size_t index) -> Task<> {
+    const Result<HttpResponse> reply = co_await stage_.cluster.send(index % 6, request, 10s);
+    done += reply && reply->status == 200 ? 1 : 0;
+  };
+  const Duration before = effort.total;
+  Scope tablets;
+  for (size_t index = 0; index < kTablets; ++index) tablets.spawn(tablet(index));
+  ASSERT_TRUE(stage_.world.run_until([&] { return done == kTablets; }));
+  EXPECT_LT(effort.total - before, 3 * kHouses * 1us);
+}
+
 TEST_F(Syncs, AreRightAcrossASplitAndWithAWideSketch) {
   sync();
   ASSERT_EQ(stage_.commit(1, {river(), house_in(town(2))}).status, 200);
