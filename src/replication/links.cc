@@ -6,7 +6,7 @@ namespace varde::replica {
 namespace {
 
 constexpr size_t kFullSize = 10'000;  // Above a jumbo frame.
-constexpr uint32_t kStrikes = 4, kPasses = 4;
+constexpr uint32_t kStrikes = 4, kPasses = 4, kRoundsToAStrikeIfSwamped = 4;
 // In rounds. A connection that loses large packets lets nothing pass until it is dialled again.
 constexpr uint64_t kPatienceWithTheSilent = 4, kPatienceWithTheLiving = 24, kRest = 10, kHelpLasts = 4;
 // So the loss of a zone, or a cluster that is slow throughout, costs a host few packets.
@@ -37,7 +37,8 @@ struct Links::Relayed {
   BytesView frame;
 };
 
-Links::Links(Rpc& rpc, std::function<void()> changed) : rpc_(rpc), changed_(std::move(changed)) {
+Links::Links(Rpc& rpc, std::function<void()> changed, std::function<bool(HostId)> is_swamped)
+    : rpc_(rpc), changed_(std::move(changed)), is_swamped_(std::move(is_swamped)) {
   rpc.on<Probe>([this](HostId from, const Probe& probe) { receive(from, probe); });
   rpc.on<Echo>([this](HostId from, const Echo& echo) { receive(from, echo); });
   rpc.on<Relayed>([this](HostId from, const Relayed& relayed) { receive(from, relayed); });
@@ -54,6 +55,7 @@ void Links::heard(HostId from) {
   if (trial == trials_.end() || trial->second.host != from) return;
   trial->second.lives = true;
   trial->second.is_heard = passed_on_by_ == kNoHost;
+  if (trial->second.is_heard) trial->second.direct_until = round_ + kPatienceWithTheSilent;
 }
 
 void Links::receive(HostId from, const Probe& probe) {
@@ -136,7 +138,10 @@ bool Links::judge(Trial& trial) {
   if (lives) trial.alive_at = round_;
   trial.has_lived |= lives;
   trial.passes = echoed ? trial.passes + 1 : 0;
-  trial.strikes = echoed ? 0 : trial.strikes + (lives ? 1 : 0);
+  const bool may_excuse = round_ % kRoundsToAStrikeIfSwamped != 0;
+  const bool is_excused =
+      may_excuse && round_ < trial.direct_until && (is_swamped_(trial.host) || is_swamped_(rpc_.self()));
+  trial.strikes = echoed ? 0 : trial.strikes + (lives && !is_excused ? 1 : 0);
   trial.broken |= trial.strikes >= kStrikes;
   if (trial.passes >= (trial.broken ? kPasses : 1)) return false;
   if (round_ >= trial.alive_at + (trial.has_lived ? kPatienceWithTheLiving : kPatienceWithTheSilent))

@@ -2,7 +2,8 @@
 //
 // A sound link costs no packet. One is tried only when a peer falls silent or leaves a call unanswered. It is
 // broken if the peer keeps showing life, directly or through a third host, while no full-sized probe comes
-// back directly. So a peer that is dead, paused or merely slow breaks no link.
+// back directly. So a peer that is dead, paused or merely slow breaks no link. Where either end is
+// swamped, an echo may wait behind seconds of other messages, so a peer that is heard directly has longer.
 #pragma once
 
 #include <array>
@@ -17,7 +18,7 @@ class Links : Rpc::Paths {
  public:
   static constexpr Duration kRound = 500ms;
 
-  Links(Rpc& rpc, std::function<void()> changed);
+  Links(Rpc& rpc, std::function<void()> changed, std::function<bool(HostId)> is_swamped);
   ~Links() override { rpc_.set_paths(nullptr); }
 
   void doubt(HostId peer) override;
@@ -40,6 +41,7 @@ class Links : Rpc::Paths {
     bool broken = false;
     bool lives = false, echoed = false;  // In this round.
     bool is_heard = false;               // Its last sign of life came directly.
+    uint64_t direct_until = 0;           // Some sign of life has lately done so.
     HostId helper = kNoHost;             // It passed on a full-sized probe at `helped_at`.
     uint64_t helped_at = 0;
   };
@@ -64,6 +66,7 @@ class Links : Rpc::Paths {
 
   Rpc& rpc_;
   std::function<void()> changed_;
+  std::function<bool(HostId)> is_swamped_;
   uint64_t round_ = 0, helpers_tried_ = 0;
   NodeId last_tried_ = 0;
   std::map<NodeId, HostId> doubted_;  // In this round.

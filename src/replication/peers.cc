@@ -11,7 +11,8 @@ namespace {
 // second.
 constexpr Duration kSilence = 1s, kBriskSilence = 840ms;
 // Between two hosts that never rest, a silence is more likely a long turn, and a successor would do no
-// better.
+// better. Nor does such a peer need one if it leads nothing for us. And a host that has slumped may simply
+// have yet to read the peer's ping.
 constexpr Duration kSilenceOfTheSwamped = 4s;
 constexpr double kSwamped = 0.95;
 // With more followers it does so only while that adds little to its packets.
@@ -101,8 +102,10 @@ void Peers::suspect_the_silent() {
   Instant next = Instant::max();
   for (auto& [host, peer] : peers_) {
     if (!peer.audible() || peer.silent_ticks < kSilentTicks) continue;
-    const bool both_are_swamped = std::min(vitals_.load(), load(host).value_or(0)) >= kSwamped;
-    const Duration limit = both_are_swamped                ? kSilenceOfTheSwamped
+    const bool leads_us = peer.shared && peer.shared->followed != 0;
+    const bool is_unsure =
+        is_swamped(host) ? is_swamped(rpc_.self()) || !leads_us : vitals_.slump().is_suspected();
+    const Duration limit = is_unsure                       ? kSilenceOfTheSwamped
                            : peer.ping && peer.ping->brisk ? kBriskSilence
                                                            : kSilence;
     peer.silent = now >= peer.heard_at + limit;
@@ -192,6 +195,10 @@ const Peers::Condition& Peers::condition_of(HostId peer) const {
 std::optional<double> Peers::load(HostId peer) const {
   if (rpc_.cluster_format() < kReachFormat || last_ping(peer) == nullptr) return std::nullopt;
   return condition_of(peer).load / kPercent;
+}
+
+bool Peers::is_swamped(HostId host) const {
+  return (host == rpc_.self() ? vitals_.load() : load(host).value_or(0)) >= kSwamped;
 }
 
 bool Peers::is_sated(HostId peer) const { return condition_of(peer).sated; }

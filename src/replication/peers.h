@@ -42,6 +42,7 @@ class Peers {
   [[nodiscard]] bool is_short_of_room(HostId peer) const;
   [[nodiscard]] std::optional<double> load(HostId peer) const;  // As in Vitals. Nothing if it has not said.
   [[nodiscard]] bool is_sated(HostId peer) const;               // Likewise.
+  [[nodiscard]] bool is_swamped(HostId host) const;             // Its loop never rests. It may be this one.
   // How many of the voters that host has a broken link to, by the word of either end. It may be this one.
   [[nodiscard]] size_t obstacles(HostId host, const std::vector<HostId>& voters) const;
   // Whether most of its links lose packets, and no other host can make up for that.

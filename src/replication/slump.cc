@@ -40,7 +40,7 @@ void Slump::look() {
     return;
   }
   if (bad_looks_++ == 0) bad_since_ = before.at;
-  if (!was_suspected && is_suspected()) on_suspicion();
+  if (is_suspected() && (!was_suspected || passed >= kLongLook)) on_suspicion();
   is_certain_ = was_suspected && passed >= kLongLook;
   if (is_certain_) on_certainty();
 }

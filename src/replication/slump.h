@@ -13,7 +13,8 @@ class Slump {
  public:
   explicit Slump(Env& env) : env_(env), timer_(env) {}
 
-  // Hosts that slow down together need time to hear of each other, before any acts.
+  // Hosts that slow down together need time to hear of each other, before any acts. It is called again after
+  // each long turn, since ticks may be two such turns apart.
   std::function<void()> on_suspicion = [] {};
   std::function<void()> on_certainty = [] {};  // Again at each look, while it lasts.
 

@@ -16,7 +16,8 @@ namespace {
 constexpr int kSerialBits = 12;
 constexpr int kTurnTimePerSliceTime = 9;  // While both are waiting.
 constexpr size_t kFewSlices = 4;
-constexpr Duration kTimeForOrdinaryInput = 20ms;  // Or as long as the other input took.
+// Ordinary input has as long as the other input took, within these bounds.
+constexpr Duration kLeastTimeForInput = 20ms, kMostTimeForInput = 100ms;
 constexpr Duration kLongestDelay = 24h * 365 * 10;
 
 }  // namespace
@@ -150,7 +151,8 @@ void Loop::run() {
 void Loop::take_input() {
   run_all(input_);
   if (ordinary_input_.empty()) return;
-  const Instant began = now(), end = began + std::max(kTimeForOrdinaryInput, began - turn_began_);
+  const Instant began = now(),
+                end = began + std::clamp(began - turn_began_, kLeastTimeForInput, kMostTimeForInput);
   for (size_t taken = 0; taken < ordinary_input_.size() && (taken == 0 || now() < end); ++taken)
     ordinary_input_[taken]();
   ordinary_input_.clear();

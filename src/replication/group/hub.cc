@@ -12,7 +12,7 @@ namespace {
 constexpr Duration kGroupTick = 50ms;
 constexpr Duration kLater = 10ms;
 constexpr uint64_t kApplyBytesPerTurn = 1 << 20;
-constexpr Duration kApplyEffortPerTurn = 16ms;
+constexpr Duration kApplyEffortPerTurn = 16ms, kApplyTimePerTurn = 150ms;  // The second binds a slow host.
 constexpr uint64_t kTicksPerInquiry = 8;
 constexpr size_t kLookedAtOnce = 128;
 constexpr const char* kRefillingMark = "refilling";  // How data format 1 marked a replaced disk.
@@ -461,12 +461,13 @@ void Hub::prefer(HostId follower) {
 
 // Small entries can be dear, and a replica whose blocks come at once is advanced again in the same turn.
 bool Hub::has_time_to_apply() const {
-  return !applying_since_ || effort.total - *applying_since_ < kApplyEffortPerTurn;
+  return !applying_since_ || (effort.total - applying_since_->first < kApplyEffortPerTurn &&
+                              env.now() - applying_since_->second < kApplyTimePerTurn);
 }
 
 void Hub::advance() {
   advance_scheduled_ = true;
-  if (!to_advance_.empty() && !applying_since_) applying_since_ = effort.total;
+  if (!to_advance_.empty() && !applying_since_) applying_since_.emplace(effort.total, env.now());
   // Clients wait for a leader, so it does not queue behind followers that replay their logs.
   uint64_t for_leaders = kApplyBytesPerTurn, for_followers = kApplyBytesPerTurn;
   std::vector<GroupId> unfinished;

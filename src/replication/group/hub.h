@@ -82,7 +82,7 @@ class Hub {
   Lives lives;
   Ceilings ceilings;
   Bulletin bulletin;
-  Links links{rpc, [this] { peers.ping_all(); }};
+  Links links{rpc, [this] { peers.ping_all(); }, [this](HostId host) { return peers.is_swamped(host); }};
   Peers peers;
   Survey survey{*this};
   Laggards laggards;
@@ -149,7 +149,8 @@ class Hub {
   uint64_t preferences_ = 0;
   std::deque<Hedge> hedges_;
   GroupId looked_at_ = 0;
-  std::optional<Duration> applying_since_;  // The effort when this turn began to apply.
+  std::optional<std::pair<Duration, Instant>>
+      applying_since_;  // The effort and time when this turn began to.
   bool advance_scheduled_ = false, flush_scheduled_ = false, group_tick_scheduled_ = false;
   uint64_t ticks_ = 0;
   Timer yield_, later_timer_, hedge_timer_, group_timer_, timer_;

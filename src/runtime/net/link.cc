@@ -14,8 +14,37 @@ constexpr size_t kPackedBytes = 8 << 10;
 // answers faster than it collects them, and its consensus would queue behind them.
 constexpr size_t kLargeRead = 16 << 10, kBurstBytes = 4 << 20;
 constexpr Duration kBurstTime = 50ms;  // Small requests can make those bytes seconds of work.
+// On a slow processor even one read can be seconds of work, during which the host would send nothing and be
+// taken for dead. So once a turn is this long, each link has only a little more of it.
+constexpr Duration kLongTurn = 200ms, kTimeInALongTurn = 5ms;
 constexpr Duration kPatience = 10s;
 constexpr Duration kLongestDelayedAck = 52ms;  // Linux's 40 ms, on a coarse timer.
+
+// The size of the first frame's message, or kGoodbye. Nothing if more must be read.
+std::optional<uint32_t> first_frame(BytesView input) {
+  if (input.size() < kFrameHeadBytes) return std::nullopt;
+  const auto size = load_fixed<uint32_t>(input.data());
+  if (size <= kMaxMessageBytes && input.size() < kFrameHeadBytes + size) return std::nullopt;
+  return size;
+}
+
+class NextTurn {
+ public:
+  explicit NextTurn(Loop& loop) : loop_(loop) {}
+  NextTurn(const NextTurn&) = delete;
+  NextTurn& operator=(const NextTurn&) = delete;
+  ~NextTurn() {
+    if (timer_) loop_.cancel_timer(*timer_);
+  }
+
+  [[nodiscard]] bool await_ready() const { return false; }
+  void await_suspend(std::coroutine_handle<> waiter) { timer_ = loop_.start_timer(0ns, waiter); }
+  void await_resume() { timer_.reset(); }
+
+ private:
+  Loop& loop_;
+  std::optional<Loop::TimerId> timer_;
+};
 
 }  // namespace
 
@@ -67,9 +96,17 @@ Task<> Link::read_frames() {
     heard_at_ = loop_.turn_began();
     metrics_.received_bytes.add(std::ssize(input.bytes));
     BytesView rest = partial.empty() ? input.bytes : BytesView(partial.append(input.bytes));
-    if (!deliver_frames(rest)) {
-      spdlog::warn("a damaged message came from node {}; reconnecting", node_of(peer()));
-      co_return end(Io::failed);
+    for (;;) {
+      if (!deliver_frames(rest)) {
+        spdlog::warn("a damaged message came from node {}; reconnecting", node_of(peer()));
+        co_return end(Io::failed);
+      }
+      if (!first_frame(rest)) break;
+      if (partial.empty()) rest = partial.assign(rest);  // All streams read into one buffer.
+      burst = 0;
+      co_await NextTurn(loop_);
+      if (ended_) co_return;
+      heard_at_ = loop_.turn_began();
     }
     if (rest.size() == partial.size()) continue;
     Bytes next;
@@ -80,20 +117,21 @@ Task<> Link::read_frames() {
   say_goodbye();
 }
 
+// At least one, and more while there is time. False if one is damaged.
 bool Link::deliver_frames(BytesView& input) {
-  while (input.size() >= kFrameHeadBytes) {
-    const auto size = load_fixed<uint32_t>(input.data());
+  const Instant deadline = std::max(loop_.turn_began() + kLongTurn, Loop::now() + kTimeInALongTurn);
+  while (const std::optional<uint32_t> size = first_frame(input)) {
     if (size == kGoodbye) {
       peer_left_ = true;
       input = {};
       break;
     }
     if (size > kMaxMessageBytes) return false;
-    if (input.size() < kFrameHeadBytes + size) break;
-    const BytesView message = input.substr(kFrameHeadBytes, size);
+    const BytesView message = input.substr(kFrameHeadBytes, *size);
     if (crc32c(message) != load_fixed<uint32_t>(input.data() + 4)) return false;
-    input.remove_prefix(kFrameHeadBytes + size);
+    input.remove_prefix(kFrameHeadBytes + *size);
     owner_.deliver(peer(), message);
+    if (!input.empty() && Loop::now() > deadline) break;
   }
   return true;
 }

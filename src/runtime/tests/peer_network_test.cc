@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include <cstring>
+#include <thread>
 
 #include "runtime/lane.h"
 #include "runtime/net/socket.h"
@@ -17,10 +18,12 @@ struct TestNode {
     void receive(HostId from, BytesView message) override {
       senders.push_back(from);
       messages.emplace_back(message);
+      std::this_thread::sleep_for(time_for_each);
     }
     void closed(HostId peer) override { closed_peers.push_back(peer); }
     std::vector<HostId> senders, closed_peers;
     std::vector<Bytes> messages;
+    Duration time_for_each{};
   };
 
   explicit TestNode(NodeId id, const char* cluster = "test", Duration idle = 1h)
@@ -77,6 +80,27 @@ TEST(PeerNetwork, DeliversToTheNamedLaneWhichAnswersOnTheSameLink) {
   run_until({&one, &two}, [&] { return !one.inboxes[0].messages.empty(); });
   EXPECT_THAT(one.inboxes[0].senders, ElementsAre(host_id(2, 1)));
   EXPECT_EQ(one.links(), 1);
+}
+
+TEST(PeerNetwork, ASlowHostEndsItsTurnAmidAPeersMessagesAndLosesNone) {
+  TestNode one(1), two(2), three(3);
+  TestNode::Inbox& inbox = two.inboxes[0];
+  inbox.time_for_each = 40ms;
+  std::map<HostId, std::vector<Bytes>> sent, received;
+  for (TestNode* sender : {&one, &three}) {
+    sender->know(two);
+    std::vector<Bytes>& own = sent[host_id(sender->context.node, 0)];
+    for (int n = 0; n < 20; ++n)
+      sender->network().send(kTwo, own.emplace_back(fmt::format("{} of {}", n, sender->context.node)));
+  }
+  size_t before = 0, most_in_a_turn = 0;
+  run_until({&one, &three, &two}, [&] {
+    most_in_a_turn = std::max(most_in_a_turn, inbox.messages.size() - before);
+    return (before = inbox.messages.size()) == 40;
+  });
+  EXPECT_LT(most_in_a_turn, 10);
+  for (size_t n = 0; n < before; ++n) received[inbox.senders[n]].push_back(inbox.messages[n]);
+  EXPECT_EQ(received, sent);
 }
 
 TEST(PeerNetwork, APatientMessageLeavesWithTheNextOrAtItsTime) {

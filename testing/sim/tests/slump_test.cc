@@ -39,7 +39,7 @@ class SlumpTest : public testing::Test {
 TEST_F(SlumpTest, IsCertainAfterAFewLongTurnsAndEndsWithThem) {
   env_.processor.speed = 0.04;
   world_.run_for(700ms);
-  EXPECT_EQ(suspicions_, 1);
+  EXPECT_EQ(suspicions_, 1 + certainties_);
   EXPECT_GT(certainties_, 0);
   env_.processor.speed = 1;
   world_.run_for(1s);
