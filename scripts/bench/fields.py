@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Times fixes on three nodes, with and without generated fields and references, in turn.
+"""Times fixes on three nodes, with and without generated fields, references and joints, in turn.
 
 Both maps have the same roads, with a sign on each. At the end it checks UUIDs and references in the first
 10,000 of each.
@@ -28,7 +28,8 @@ class Roads:
         self.api, self.roads, self.signs, self.ruled = api, f"{name}-roads", f"{name}-signs", ruled
         self.random = random.Random(1)
         rules: dict[str, Any] = {"schema": SCHEMA} if ruled else {}
-        api.call("POST", "/collections", {"id": self.roads, **rules})
+        joints = {"enforce": True, "joints": [self.roads]} if ruled else {}
+        api.call("POST", "/collections", {"id": self.roads, **rules, **joints})
         if ruled:
             rules["references"] = {"road": {"collection": self.roads, "onDelete": "cascade"}}
         api.call("POST", "/collections", {"id": self.signs, **rules})

@@ -48,6 +48,9 @@ class Intents:
     fixes: dict[int, list[Stretch]] = field(default_factory=dict)  # By their speeds, which are all new.
     # The pieces on which an editor has answered "theirs", after an earlier merge had spread their fix there.
     given_up: set[tuple[Stretch, int]] = field(default_factory=set)
+    # Those that a merge has listed in no piece, since they had been deleted by then.
+    dropped: set[tuple[Stretch, int]] = field(default_factory=set)
+    landed: set[int] = field(default_factory=set)  # The fixes whose editors were told so.
     absorbed: set[tuple[Stretch, int, int]] = field(default_factory=set)  # By joins, with their speeds.
     deleted: dict[Stretch, set[Stretch]] = field(default_factory=dict)  # With all that the editor saw.
     snapped: dict[Stretch, Node] = field(default_factory=dict)  # New roads, and where they begin.
@@ -60,8 +63,10 @@ class Audit:
         self.cover: dict[Stretch, list[Road]] = defaultdict(list)
         self.ends: dict[Node, list[tuple[Road, float]]] = defaultdict(list)
         self.uuids: Counter[str] = Counter()
-        self.transitions: dict[str, set[Transition]] = {}  # By commit.
+        self.transitions: dict[str, set[Transition]] = defaultdict(set)  # By timestamp.
         self.speeds: set[int] = set()
+        self.restored: set[Stretch] = set()  # By reverts, when no road had them.
+        self.former_roads: set[tuple[Any, str]] = set()  # Of signs.
         self.given_up = 0  # The fixes that have landed without such pieces.
         self.stories: dict[Stretch, list[str]] = defaultdict(list)
         for road in roads:
@@ -99,10 +104,15 @@ class Audit:
                 old + new, before.keys() - after.keys(), after.keys() - before.keys(), message
             ),
             *self.ground_faults(commit, message, before, after),
-            *self.sign_faults(message, old, signs, after),
+            *self.sign_faults(message, old, new, signs, after),
             *(f"road {road.id} has another's UUID" for road in new if self.uuids[road.values["uuid"]] > 1),
         ]
         return [f"{commit} {message}: {fault}" for fault in faults]
+
+    def lost_fixes(self) -> list[str]:
+        """Once all commits have been applied."""
+        given_up = {speed for _, speed in self.intents.given_up}
+        return [f"the fix {speed} is lost" for speed in self.intents.landed - self.speeds - given_up]
 
     def junction_faults(
         self, roads: list[Road], lost: set[Stretch], gained: set[Stretch], message: str
@@ -135,31 +145,45 @@ class Audit:
         self.speeds |= fixes
         fixed = {(stretch, speed) for speed in fixes for stretch in self.intents.fixes[speed]}
         self.given_up += len({speed for _, speed in fixed & self.intents.given_up})
-        for stretch, speed in fixed - self.intents.given_up:
+        if UNDOES in message:
+            self.restored |= after.keys() - before.keys()
+        fixed -= self.intents.given_up | {
+            one for one in fixed & self.intents.dropped if one[0] in self.restored
+        }
+        for stretch, speed in fixed:
             if stretch not in self.doubled and any(road.speed != speed for road in self.cover[stretch]):
                 yield "\n  ".join([f"the fix {speed} misses {set(stretch)}", *self.stories[stretch][-10:]])
-        messages = message.splitlines()  # Landings can share a timestamp.
-        undone = {one for own in messages for one in self.transitions.get(own.removeprefix(UNDOES), ())}
-        made = self.transitions[commit] = set()
+        undone, made = self.transitions[message.removeprefix(UNDOES)], self.transitions[commit]
         for stretch in before.keys() & after.keys() - self.doubled:
             was, now = before[stretch], after[stretch]
             if was == now:
                 continue
             made.add((was, now))
             is_meant = (stretch, now) in fixed or (stretch, was, now) in self.intents.absorbed
-            if not (is_meant or (now, was) in undone or OVERRULES in messages):
+            if not (is_meant or (now, was) in undone or message == OVERRULES):
                 fault = f"{set(stretch)} has gone from the speed {was} to {now}"
                 yield "\n  ".join([fault, *self.stories[stretch][-10:]])
 
     def sign_faults(
-        self, message: str, old: list[Road], signs: dict[Any, str | None], ground: dict[Stretch, int]
+        self,
+        message: str,
+        old: list[Road],
+        new: list[Road],
+        signs: dict[Any, str | None],
+        ground: dict[Stretch, int],
     ) -> Iterator[str]:
         gone = {road.values["uuid"]: road for road in old if self.uuids[road.values["uuid"]] == 0}
+        back = {road.values["uuid"] for road in new} - {road.values["uuid"] for road in old}
         for id, uuid in signs.items():
             was = self.signs.pop(id, None)
             if uuid:
                 self.signs[id] = uuid
-            if was in (None, uuid) or UNDOES in message:
+            if was is None or was == uuid:
+                continue
+            self.former_roads.add((id, was))
+            if UNDOES in message or (
+                message == OVERRULES and uuid in back and (id, uuid) in self.former_roads
+            ):
                 continue
             if was not in gone:
                 yield f"sign {id} has left a road that is still there"

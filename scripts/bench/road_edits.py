@@ -111,6 +111,13 @@ class Editor:
     intents: Intents
     pause: Callable[[], None]
     commits: deque[str]  # Recent ones, of all editors.
+    fixes: list[int] = field(default_factory=list)  # Those that it has drawn.
+
+    def draw(self, kind: str, roads: list[Road], box: Box) -> Edit | None:
+        edit = draw(kind, roads, box, self.intents)
+        if edit and kind == "fix":
+            self.fixes.append(edit.changed[0].speed)
+        return edit
 
     def write(self, transaction: client.Transaction, roads: list[Road], edit: Edit) -> None:
         for road in edit.changed:
@@ -130,7 +137,7 @@ class Editor:
         """It has no receipt, so that nothing but ETags and the rules can refuse it."""
         found = self.db.search(ROADS, box)
         roads = [road_of(one) for one in found]
-        if not (edit := draw(kind, roads, box, self.intents)):
+        if not (edit := self.draw(kind, roads, box)):
             return None
         self.pause()
         transaction = self.db.begin()
@@ -152,24 +159,26 @@ class Editor:
                     review = workspace.conflicts()
                 contested = any(clash.contested for clash in review.clashes)
                 workspace.rebase(review, answer if contested else "merge")
-                if contested and answer == "theirs":
-                    self.note_given_up(review.clashes)
+                self.note_losses(review.clashes, gives_up=contested and answer == "theirs")
                 message = OVERRULES if contested and answer == "mine" else message
             return "clashed"
         finally:
             workspace.discard()
 
-    def note_given_up(self, clashes: list[client.Clash]) -> None:
-        for one in (member for clash in clashes for member in (clash, *clash.pieces)):
-            if one.collection != ROADS or not (one.base and one.mine):
+    def note_losses(self, clashes: list[client.Clash], gives_up: bool) -> None:
+        members = [one for clash in clashes for one in (clash, *clash.pieces) if one.collection == ROADS]
+        listed = {stretch for one in members if one.theirs for stretch in road_of(one.theirs).stretches}
+        for one in members:
+            if not (one.base and one.mine) or (road := road_of(one.mine)).speed == road_of(one.base).speed:
                 continue
-            if (road := road_of(one.mine)).speed != road_of(one.base).speed:
+            if gives_up:
                 self.intents.given_up.update((stretch, road.speed) for stretch in road.stretches)
+            self.intents.dropped.update((stretch, road.speed) for stretch in set(road.stretches) - listed)
 
     def workspace(self, kind: str, box: Box) -> str | None:
         workspace = self.db.open_workspace("race")
         roads = [road_of(one) for one in workspace.search(ROADS, box, track=False)]
-        if not (edit := draw(kind, roads, box, self.intents)):
+        if not (edit := self.draw(kind, roads, box)):
             workspace.discard()
             return None
         self.write(transaction := workspace.begin(), roads, edit)
@@ -190,7 +199,7 @@ class Editor:
             Road(id, [list(at) for at in row.GetGeometryRef().GetPoints()], {"speed": row["speed"]})
             for id, row in rows.items()
         ]
-        edit = draw(kind, roads, box, self.intents)
+        edit = self.draw(kind, roads, box)
         for road in edit.changed + edit.added if edit else ():
             is_new = edit is not None and any(road is one for one in edit.added)
             row = rows[road.id].Clone() if road.id is not None else ogr.Feature(layer.GetLayerDefn())

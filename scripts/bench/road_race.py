@@ -13,7 +13,8 @@ import signal
 import sys
 import tempfile
 import time
-from collections import Counter, deque
+from collections import Counter, defaultdict, deque
+from collections.abc import Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
 from itertools import groupby, product
@@ -77,10 +78,13 @@ def box_around(road: Road) -> Box:
 
 def attempt(editor: Editor, way: int, kind: str, box: Box) -> Tally:
     with tempfile.TemporaryDirectory(dir=editor.folder) as folder:
+        own = replace(editor, folder=Path(folder), fixes=[])
         try:
-            outcome = WAYS[way](replace(editor, folder=Path(folder)), kind, box)
+            outcome = WAYS[way](own, kind, box)
         except tuple(OUTCOMES) as error:
             outcome = OUTCOMES[type(error)]
+    if outcome in ("landed", "merged"):
+        editor.intents.landed.update(own.fixes)
     return Counter([(WAYS[way].__name__, outcome)] if outcome else [])
 
 
@@ -119,11 +123,26 @@ def make_faults(cluster: Varde, until: float) -> int:
     return count
 
 
+def commits_in(
+    db: client.Client, feed: Iterable[client.Change]
+) -> Iterator[tuple[str, str, list[client.Change]]]:
+    """With their timestamps and messages. Those that share a timestamp are told apart by history."""
+    for at, group in groupby(feed, lambda change: change.commit):
+        changes = list(group)
+        if not any(one.message for one in changes):
+            yield at, "", changes
+            continue
+        commits = defaultdict(list)
+        for one in changes:
+            [version] = [each for each in db.history(one.collection, one.id) if each.commit == at]
+            commits[version.pick, version.message or ""].append(one)
+        yield from ((at, message, own) for (_, message), own in commits.items())
+
+
 def replay(db: client.Client, audit: Audit, since: str) -> list[str]:
     faults, end = [], db.search(ROADS)
     feed = db.changes([ROADS, SIGNS], since, until=end.snapshot)
-    for commit, group in groupby(feed, lambda change: change.commit):
-        changes = list(group)
+    for commit, message, changes in commits_in(db, feed):
         roads = {
             one.id: road_of(one.feature) if one.feature else None
             for one in changes
@@ -134,10 +153,10 @@ def replay(db: client.Client, audit: Audit, since: str) -> list[str]:
             for one in changes
             if one.collection == SIGNS
         }
-        faults += audit.apply(commit, max(one.message or "" for one in changes), roads, signs)
+        faults += audit.apply(commit, message, roads, signs)
     if audit.roads != {one.id: road_of(one) for one in end}:
         faults.append("the feed does not lead to the map")
-    return faults
+    return faults + audit.lost_fixes()
 
 
 def show(title: str, tally: Tally) -> None:
