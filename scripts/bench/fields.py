@@ -28,7 +28,7 @@ class Roads:
         self.api, self.roads, self.signs, self.ruled = api, f"{name}-roads", f"{name}-signs", ruled
         self.random = random.Random(1)
         rules: dict[str, Any] = {"schema": SCHEMA} if ruled else {}
-        joints = {"enforce": True, "joints": [self.roads]} if ruled else {}
+        joints: dict[str, Any] = {"enforce": True, "joints": [self.roads]} if ruled else {}
         api.call("POST", "/collections", {"id": self.roads, **rules, **joints})
         if ruled:
             rules["references"] = {"road": {"collection": self.roads, "onDelete": "cascade"}}

@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "base/rules.h"
 #include "coordinator/commit/retries.h"
 #include "coordinator/pieces/descent.h"
 #include "coordinator/rights.h"
@@ -258,7 +259,8 @@ class Reverter {
           // A piece that has simply been deleted is absent as before, but its ground has gone with it.
           if (ties.is_needed())
             has_passed_on =
-                (!batch[i].before && later_ties(pedigree->second, base).empty()) ||
+                (!batch[i].before && later_ties(pedigree->second, base).empty() &&
+                 enforced("deleted-pieces-clash")) ||
                 CO_TRY(co_await has_passed_ground_on(reader, keys[i].collection, pedigree->second, base));
           draft.tie(keys[i], std::nullopt, ties);
         }

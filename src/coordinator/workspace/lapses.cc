@@ -276,7 +276,8 @@ Task<Result<std::map<FeatureKey, Restored>>> without_effects_of(std::set<Feature
       if (was_erased && referrer.now.image) lapsed.insert(key);
     }
   }
-  CO_TRY(co_await follow_other_deletions(std::move(returned), referrers, context, draft, leeway));
+  if (enforced("other-deletions-follow"))
+    CO_TRY(co_await follow_other_deletions(std::move(returned), referrers, context, draft, leeway));
   for (auto& [key, referrer] : referrers) {
     if (meter.spent()) co_await meter.refill();
     charge(100ns);

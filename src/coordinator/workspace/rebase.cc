@@ -182,7 +182,7 @@ Task<Status> Lander::move_base(Draft& draft, Timestamp up_to, const Findings& fi
     idle = false;
   }
   idle &= !CO_TRY(co_await return_referrers(returning, context_, draft, session_, leeway()));
-  if (!dropped.empty()) CO_TRY(co_await note_given_up_ends(draft, dropped));
+  if (!dropped.empty() && enforced("given-up-ends")) CO_TRY(co_await note_given_up_ends(draft, dropped));
   draft.record.about.base = up_to;
   draft.record.stale_pieces.clear();
   ++draft.record.edition;
