@@ -61,6 +61,7 @@ struct Intent {
   bool undoes_a_fix = false;  // It may undo it too where a join has spread it.
   Stretches base;             // Of a workspace.
   Timestamp overruled_at{};   // The base that "mine" gave it.
+  Timestamp opened_at{};      // The first base of a revert.
   int rebases = 0;
   std::optional<int> junction;  // Of the winding track, if a cell has changed hands beside it.
 };
@@ -518,8 +519,9 @@ class Network final : public SideShow {
     const Reply opened = co_await settle(
         user, post(fmt::format("/commits/{}/revert?pick={}", describe(at), pick), R"({"name":"side"})"),
         {201, 410});
-    if (opened.status == 201)
-      co_await land(user, "/workspaces/" + opened.document.id, intent, /*may_overrule=*/false);
+    if (opened.status != 201) co_return;
+    intent.opened_at = opened.document.base.value();
+    co_await land(user, "/workspaces/" + opened.document.id, intent, /*may_overrule=*/false);
   }
 
   [[nodiscard]] std::optional<uint64_t> value_before_the_last_change(Timestamp until, int track, int cell,
@@ -533,16 +535,26 @@ class Network final : public SideShow {
     return value;
   }
 
+  [[nodiscard]] const Snapshot* map_at(Timestamp at) const {
+    const auto later = landed_.upper_bound(at);
+    if (later == landed_.begin()) return nullptr;
+    const std::optional<Snapshot>& map = std::prev(later)->second.after;
+    return map ? &*map : nullptr;
+  }
+
+  [[nodiscard]] bool was_found_undone(const Intent& intent, int cell, size_t field) const {
+    const Snapshot* then = map_at(intent.opened_at);
+    return then != nullptr && then->row(intent.track)[cell][field] == intent.wanted[cell][field];
+  }
+
   // As keeps_colleagues_value(), for a cell that has passed to another feature since the answer.
   [[nodiscard]] bool was_left_to_a_colleague(const Intent& intent, int cell, size_t field) const {
-    const auto later = landed_.upper_bound(intent.overruled_at);
-    if (later == landed_.begin() || !std::prev(later)->second.after) return false;
-    const Stretches& then = std::prev(later)->second.after->stretches;
-    return std::ranges::any_of(then, [&](const auto& entry) {
-      const auto& [id, one] = entry;
-      return one.track == intent.track && one.from <= cell && cell < one.to &&
-             colleagues_value(intent, then, id, field);
-    });
+    const Snapshot* then = map_at(intent.overruled_at);
+    return then != nullptr && std::ranges::any_of(then->stretches, [&](const auto& entry) {
+             const auto& [id, one] = entry;
+             return one.track == intent.track && one.from <= cell && cell < one.to &&
+                    colleagues_value(intent, then->stretches, id, field);
+           });
   }
 
   [[nodiscard]] std::vector<Violation> find_violations() const override {
@@ -568,7 +580,9 @@ class Network final : public SideShow {
                                 : wanted != seen ? is == wanted
                                                  : intent.overrules || is == was;
           // What a revert finds undone already it leaves out, and others may then change it again.
-          if (intent.changes.empty() && wanted != seen && was != seen && is == was) continue;
+          if (intent.changes.empty() && wanted != seen && is == was &&
+              (was != seen || was_found_undone(intent, cell, field)))
+            continue;
           if (keeps_colleagues_value(landed, cell, field)) continue;
           if (is == was && was_left_to_a_colleague(intent, cell, field)) continue;
           if (is_right ||
