@@ -32,5 +32,8 @@ A node with 128 MB or more for each loop, on a machine with room, changes only b
 
 ## What remains
 
+At 6 KB a feature, a node with `--memory 156MB` and four threads was still killed in a group of 312 MB, in one run, while the disk was saturated and searches took up to 1.7 s. We did not see what held that memory.
+It was then also moving shards of 100 to 150 MB between its own threads, as "slow" or "saturated". They share one disk, so that can only have added to its work.
+
 A node that starts holds its log's entries in memory until it meets the checkpoints that cover them. That follows the `--memory` with which they were written:
 after a load with 2 GB, a start with 128 MB peaked at 480.
