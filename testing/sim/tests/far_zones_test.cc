@@ -1,4 +1,5 @@
 // With the leaders in one zone, a request crosses between zones few times, wherever it arrives.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "sim/stage.h"
@@ -66,6 +67,19 @@ TEST_F(FarZones, AWriteLandsOnceIfTheZoneFreezesWithIt) {
     stage_.world.run_for(40s);
     EXPECT_EQ(stage_.search(kFar, town(1)).document.features.size(), before + 1);
   }
+}
+
+using OpenFarZones = FarZones;
+
+TEST_F(OpenFarZones, ASearchWithoutATokenTakesOneRoundTrip) {
+  int64_t most = 0;
+  for (int32_t index = 0; index < 40; ++index) {
+    for (NodeId node = 1; node <= 6; ++node) {
+      const HttpRequest search = check::get(check::items_target({.area = town(index % kTowns)}, 100));
+      most = std::max(most, round_trips(node, search));
+    }
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(most, 1), "most");
 }
 
 }  // namespace

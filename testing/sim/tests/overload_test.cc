@@ -1,5 +1,6 @@
 // Crowds: what they cost while they wait, how much of their work is done, and what bystanders notice.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "shard/protocol/messages.h"
 #include "sim/stage.h"
@@ -191,6 +192,19 @@ TEST_F(Saturated, EverywhereNoNodeIsTakenForDead) {
   EXPECT_GT(statuses_[200], 1000);
   EXPECT_EQ(statuses_[503] + statuses_[504], 0);
   for (NodeId node = 1; node <= kNodes; ++node) EXPECT_EQ(stage_.cluster.node(node).silences(), 0) << node;
+}
+
+using OpenSaturated = Saturated;
+
+TEST_F(OpenSaturated, ALeaderThatSuddenlySlowsIsNotTakenForDead) {
+  gather(20, leader_, search_in(0), 8s);
+  gather(20, leader_, check::post("/transactions", check::transaction_body({}, {river()})), 8s);
+  stage_.world.run_for(2s);
+  stage_.cluster.node(leader_).for_each_env([](SimEnv& env) { env.processor.speed = 0.015; });
+  stage_.world.run_for(6s);
+  uint64_t silences = 0;
+  for (NodeId node = 1; node <= kNodes; ++node) silences += stage_.cluster.node(node).silences();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(silences, 0), "silences");
 }
 
 }  // namespace
