@@ -43,6 +43,11 @@ std::optional<ShardInfo> raised_above_its_tie(ShardInfo routed, const std::vecto
   return routed;
 }
 
+// A later leader is at an earlier epoch only if a split was lost, or the news is from a replica that lags.
+bool seems_lost(const ShardInfo& routed, const ShardInfo& news) {
+  return routed.id == news.id && routed.epoch > news.epoch && routed.term < news.term;
+}
+
 }  // namespace
 
 Router::Router(Rpc& rpc)
@@ -94,6 +99,10 @@ void Router::set_cluster_size(size_t nodes) {
 
 void Router::learn(const ShardInfo& shard) {
   const HostId last_leader = map_.at(shard.keys.begin).shard.leader;
+  // This host alone may know of that split, and is refused by the leader until that has outranked it.
+  if (const ShardInfo& routed = map_.at(shard.keys.begin).shard;
+      shard.leader != kNoHost && shard.leader != rpc_.self() && seems_lost(routed, shard))
+    rpc_.send(shard.leader, Located{{routed}});
   if (!map_.learn(shard)) return;
   wake(shard.keys, [](const ShardInfo& /*shard*/) { return true; });
   const ShardMap::Cell& cell = map_.at(shard.keys.begin);

@@ -1962,18 +1962,21 @@ TEST_F(OpenOverride, KeepsOrRefusesAPinOfAWhollyLostCommit) {
   EXPECT_NONFATAL_FAILURE(EXPECT_THAT(found.document.features, testing::SizeIs(1)), "size");
 }
 
-// A new leader must log an entry, on a majority.
+// A new leader must log an entry, on a majority. Whether that succeeds varies with the election.
 TEST(OpenFullDisks, LeaveAShardReadableWhenItsLeaderDies) {
-  Stage stage;
-  const NodeId leader = stage.shard_of(0).leader, other = leader % 3 + 1;
-  stage.cluster.node(other).for_each_env(
-      [](SimEnv& env) { env.disk().faults.capacity -= env.disk().free_bytes(); });
-  stage.world.run_for(5s);
-  ASSERT_EQ(stage.search(other, town(0)).status, 200);
-  stage.cluster.node(leader).crash(Crash::process);
-  stage.world.run_for(10s);
-  const int status = stage.search(other, town(0)).status;
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status, 200), "503");
+  std::set<int> statuses;
+  for (uint64_t seed = 1; seed <= 12; ++seed) {
+    Stage stage({}, seed);
+    const NodeId leader = stage.shard_of(0).leader, other = leader % 3 + 1;
+    stage.cluster.node(other).for_each_env(
+        [](SimEnv& env) { env.disk().faults.capacity -= env.disk().free_bytes(); });
+    stage.world.run_for(5s);
+    ASSERT_EQ(stage.search(other, town(0)).status, 200);
+    stage.cluster.node(leader).crash(Crash::process);
+    stage.world.run_for(10s);
+    statuses.insert(stage.search(other, town(0)).status);
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(statuses, testing::ElementsAre(200)), "503");
 }
 
 }  // namespace
