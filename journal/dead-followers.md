@@ -22,3 +22,22 @@ We had taken the rebuilding for 40% too slow, by counting shards. Its schedule i
 ## The question for 120 machines
 
 **With those two mended, do 80 machines carry the day while they rebuild the third zone? If not, what breaks next?** It takes machines that are all short of time at once.
+
+**They do not.** One run of each, on different machines whose hosts took 23 and 26% of their time:
+
+| A zone is killed under the day | Before | After |
+| --- | --: | --: |
+| Seconds | 100 | 150 |
+| Operations failed | 645,796 | 2,335 |
+| Sent again, since a connection was refused | 613,329 | 1,857 |
+| ... since a node had too many requests | 329,120 | 944,640 |
+| Search p50; p99, s | 0.3; 88 | 1.9; 39 |
+| Searches served in the last full 10 s or so, thousands a second | 39 | 65 |
+
+What is left is plain overload. All 80 machines were fully used, and served about 65,000 searches a second of the 68,000 that were asked. Searches at followers rose from 8,000 to 20,000, which gains nothing when all hosts are swamped.
+We did not change that, since [villages](villages.md) need it.
+
+## The last questions, for 120 and 450 machines
+
+**Where does the final product stand on each row of the target: the day for 30 minutes, the three failures with real power cuts, a lost zone, and three days on 450? At what load does it break, and what breaks?**
+Three further machines run one node's share of 12 TB, since that needs a disk that nobody else uses.
