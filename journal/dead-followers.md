@@ -32,7 +32,7 @@ We had taken the rebuilding for 40% too slow, by counting shards. Its schedule i
 | Sent again, since a connection was refused | 613,329 | 1,857 |
 | ... since a node had too many requests | 329,120 | 944,640 |
 | Search p50; p99, s | 0.3; 88 | 1.9; 39 |
-| Searches served in the last full 10 s or so, thousands a second | 39 | 65 |
+| Searches at the nodes 80 s after the loss, thousands a second | 35 | 63 |
 
 What is left is plain overload. All 80 machines were fully used, and served about 65,000 searches a second of the 68,000 that were asked. Searches at followers rose from 8,000 to 20,000, which gains nothing when all hosts are swamped.
 We did not change that, since [villages](villages.md) need it.
