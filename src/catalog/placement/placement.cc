@@ -360,6 +360,13 @@ class Planner {
     reassign(shard, std::move(chosen.team), chosen.leader);
   }
 
+  // A node's threads share the disk and the network that make one of them slow, and a copy burdens both.
+  static bool flees_to_its_own_node(const Shard& shard, const Team& team) {
+    return shard.leader->slow && std::ranges::any_of(team, [&](const Seat* seat) {
+             return seat != shard.leader && node_of(seat->id) == node_of(shard.leader->id);
+           });
+  }
+
   // Keeps in `best` the cheapest way to give the shard to `team`, if that is cheaper and the budgets allow
   // it.
   void consider(const Shard& shard, const Team& team, Option& best) const {
@@ -368,6 +375,7 @@ class Planner {
     // Or evening out would fill a small disk again as soon as the shards had left it.
     const bool emigrates = replicas_ == 1 && node_of(team.front()->id) != node_of(shard.leader->id);
     if (improving_ && emigrates && !has_room(*team.front(), shard)) return;
+    if (improving_ && flees_to_its_own_node(shard, team)) return;
     const bool any_open = std::ranges::any_of(team, &Seat::open);
     const bool yields = must_yield(shard.leader, team) || leads_the_catalogue_from_afar(shard, team);
     const bool stays =

@@ -239,6 +239,17 @@ TEST_F(PlacementTest, ASlowHostHandsOverEverythingAtOnceAndMostlyWithoutCopying)
   EXPECT_GE(std::ranges::count(cluster_.groups, slow, &Group::leader), 20);
 }
 
+TEST_F(PlacementTest, ASlowThreadsShardsAreNotCopiedWithinItsNode) {
+  cluster_.replicas = 1;
+  add_nodes(1, 1, 4);
+  add_shards(40);
+  settle();
+  host(host_id(1, 2)).slow = true;
+  copies_ = 0;
+  settle();
+  EXPECT_EQ(copies_, 0);
+}
+
 TEST_F(PlacementTest, ASatedHostIsGivenNothingToLeadUntilItHasRested) {
   add_nodes(30);
   add_shards(900);
