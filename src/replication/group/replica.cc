@@ -225,9 +225,14 @@ void Replica::receive(HostId from, const raft::Message& message) {
   if (is<Leaving>() && !core_.leading()) return;
   if (core_.blank()) heard_at_ = hub_.env.now();
   // A vote in doubt says whether data is known to be lost, and the candidate may be the one who knows.
+  const auto waits_in_doubt = [&] {
+    return !core_.sound() &&
+           (!hub_.peers.has_spoken(from) || (must_listen() && hub_.overrides.heir_of(id_) != from));
+  };
+  // This host may be an image from before the candidate joined, and has then sent it no ping to show that.
+  const auto is_a_stranger = [&] { return !core_.log().members().has(from) && !hub_.peers.has_spoken(from); };
   const bool premature =
-      !core_.sound() && std::holds_alternative<raft::RequestVote>(message.body) &&
-      (!hub_.peers.has_spoken(from) || (must_listen() && hub_.overrides.heir_of(id_) != from));
+      std::holds_alternative<raft::RequestVote>(message.body) && (waits_in_doubt() || is_a_stranger());
   brief_core();
   if (const auto* append = std::get_if<raft::Append>(&message.body)) {
     uint64_t bytes = 0;

@@ -216,5 +216,42 @@ TEST_F(MachineThatStoodStill, BesideADeadNodeNeedsAnOverrideThatLosesNothing) {
   EXPECT_TRUE(cluster_.write()) << cluster_.describe(kGroup);
 }
 
+// Only node 4 remembers node 2, whose image knows nothing of node 4, and so would not ping it.
+TEST(ImagesFromBeforeAMove, ElectNoNewcomerThatLacksACommit) {
+  Cluster cluster(3, 4);
+  ASSERT_TRUE(cluster.write());
+  cluster.world.run_for(2s);
+  ASSERT_EQ(cluster.leader(), 1);
+  cluster.crash(3, sim::Crash::power);
+  cluster.world.run_for(2s);
+  const auto image = sim::MachineImage::of(cluster.env(2));
+  ASSERT_TRUE(cluster.finish(cluster.replicas(1).find(kGroup)->move_to({{host(1), host(2), host(4)}})));
+  cluster.start(3);
+  cluster.world.isolate(3);
+  cluster.world.run_for(5s);
+  // After a rest, node 4 would ping as it votes for itself. Node 1 needs it for this write.
+  cluster.world.cut(1, 2);
+  ASSERT_TRUE(cluster.write());
+  cluster.world.heal();
+  cluster.world.isolate(3);
+  cluster.world.cut(1, 4);
+  ASSERT_TRUE(cluster.write());
+  cluster.crash(2, sim::Crash::power);
+  image.restore(cluster.env(2));
+  cluster.crash(3);
+  cluster.world.heal();
+  cluster.world.isolate(1);
+  for (const NodeId node : {2, 3}) cluster.start(node);
+  cluster.world.run_for(5ms);
+  cluster.world.heal();
+  cluster.crash(1);
+  cluster.world.run_for(20s);
+  EXPECT_FALSE(cluster.write());
+  cluster.start(1);
+  cluster.world.run_for(5s);
+  EXPECT_TRUE(cluster.write()) << cluster.describe(kGroup);
+  for (const NodeId node : {1, 2, 4}) EXPECT_TRUE(cluster.catches_up(node));
+}
+
 }  // namespace
 }  // namespace varde::replica::test
