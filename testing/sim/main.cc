@@ -54,10 +54,11 @@ bool passes(uint64_t seed, const Options& options, Totals& totals) {
   if (seed % options.twice_every == 0 && !options.trace && play(scenario).trace_hash != verdict.trace_hash) {
     verdict.violations.push_back({"replay", "a second run of the seed went differently"});
   }
-  std::erase_if(verdict.violations, [&](const check::Violation& violation) {
-    return options.wrong_answers_only &&
-           (violation.promise == "progress" || violation.promise == "interface");
+  // Of many seeds only the first violation is printed, so a wait must not hide a wrong answer.
+  const auto others = std::ranges::stable_partition(verdict.violations, [](const check::Violation& one) {
+    return one.promise != "progress" && one.promise != "interface";
   });
+  if (options.wrong_answers_only) verdict.violations.erase(others.begin(), others.end());
   const check::History& history = verdict.history;
   totals.requests += history.requests;
   totals.commits += std::ranges::count(history.transactions, check::Transaction::Outcome::committed,
