@@ -6,7 +6,7 @@ namespace varde::replica {
 namespace {
 
 constexpr size_t kFullSize = 10'000;  // Above a jumbo frame.
-constexpr uint32_t kStrikes = 4, kPasses = 4, kRoundsToAStrikeIfSwamped = 4;
+constexpr uint32_t kStrikes = 4, kPasses = 4;
 // In rounds. A connection that loses large packets lets nothing pass until it is dialled again.
 constexpr uint64_t kPatienceWithTheSilent = 4, kPatienceWithTheLiving = 24, kRest = 10, kHelpLasts = 4;
 // So the loss of a zone, or a cluster that is slow throughout, costs a host few packets.
@@ -37,8 +37,8 @@ struct Links::Relayed {
   BytesView frame;
 };
 
-Links::Links(Rpc& rpc, std::function<void()> changed, std::function<bool(HostId)> is_swamped)
-    : rpc_(rpc), changed_(std::move(changed)), is_swamped_(std::move(is_swamped)) {
+Links::Links(Rpc& rpc, std::function<void()> changed, std::function<bool(HostId)> may_lag)
+    : rpc_(rpc), changed_(std::move(changed)), may_lag_(std::move(may_lag)) {
   rpc.on<Probe>([this](HostId from, const Probe& probe) { receive(from, probe); });
   rpc.on<Echo>([this](HostId from, const Echo& echo) { receive(from, echo); });
   rpc.on<Relayed>([this](HostId from, const Relayed& relayed) { receive(from, relayed); });
@@ -70,9 +70,11 @@ void Links::receive(HostId from, const Probe& probe) {
 
 void Links::receive(HostId from, const Echo& echo) {
   const auto found = trials_.find(node_of(from));
-  if (found == trials_.end() || echo.padding.empty()) return;
+  if (found == trials_.end()) return;
   Trial& trial = found->second;
-  if (passed_on_by_ == kNoHost) {
+  if (echo.padding.empty()) {
+    trial.echoed_small |= passed_on_by_ == kNoHost;
+  } else if (passed_on_by_ == kNoHost) {
     trial.echoed = true;
   } else {
     trial.helper = passed_on_by_;
@@ -122,7 +124,7 @@ HostId Links::next_helper(NodeId to) {
 void Links::probe(const Trial& trial, bool lives) {
   Network& network = rpc_.env().network();
   const bool failing = trial.strikes >= kStrikes / 2;
-  if (failing || !lives) network.send(trial.host, rpc_.frame_of(Probe{failing}));
+  if (failing || !lives || may_lag_(trial.host)) network.send(trial.host, rpc_.frame_of(Probe{failing}));
   if (lives) network.send(trial.host, rpc_.frame_of(Probe{failing, padding(true)}));
   const bool may_be_sound = trial.has_lived ? lives && trial.is_heard && !failing : round_ == trial.alive_at;
   if (may_be_sound) return;
@@ -138,9 +140,8 @@ bool Links::judge(Trial& trial) {
   if (lives) trial.alive_at = round_;
   trial.has_lived |= lives;
   trial.passes = echoed ? trial.passes + 1 : 0;
-  const bool may_excuse = round_ % kRoundsToAStrikeIfSwamped != 0;
   const bool is_excused =
-      may_excuse && round_ < trial.direct_until && (is_swamped_(trial.host) || is_swamped_(rpc_.self()));
+      !std::exchange(trial.echoed_small, false) && round_ < trial.direct_until && may_lag_(trial.host);
   trial.strikes = echoed ? 0 : trial.strikes + (lives && !is_excused ? 1 : 0);
   trial.broken |= trial.strikes >= kStrikes;
   if (trial.passes >= (trial.broken ? kPasses : 1)) return false;

@@ -3,7 +3,8 @@
 // A sound link costs no packet. One is tried only when a peer falls silent or leaves a call unanswered. It is
 // broken if the peer keeps showing life, directly or through a third host, while no full-sized probe comes
 // back directly. So a peer that is dead, paused or merely slow breaks no link. Where either end is
-// swamped, an echo may wait behind seconds of other messages, so a peer that is heard directly has longer.
+// swamped, an echo may wait behind seconds of other messages, so a peer that is heard directly is
+// blamed only if it echoes small probes.
 #pragma once
 
 #include <array>
@@ -18,7 +19,7 @@ class Links : Rpc::Paths {
  public:
   static constexpr Duration kRound = 500ms;
 
-  Links(Rpc& rpc, std::function<void()> changed, std::function<bool(HostId)> is_swamped);
+  Links(Rpc& rpc, std::function<void()> changed, std::function<bool(HostId)> may_lag);
   ~Links() override { rpc_.set_paths(nullptr); }
 
   void doubt(HostId peer) override;
@@ -40,6 +41,7 @@ class Links : Rpc::Paths {
     uint32_t strikes = 0, passes = 0;  // Rounds in a row with life and no echo, and with an echo.
     bool broken = false;
     bool lives = false, echoed = false;  // In this round.
+    bool echoed_small = false;           // Likewise.
     bool is_heard = false;               // Its last sign of life came directly.
     uint64_t direct_until = 0;           // Some sign of life has lately done so.
     HostId helper = kNoHost;             // It passed on a full-sized probe at `helped_at`.
@@ -66,7 +68,7 @@ class Links : Rpc::Paths {
 
   Rpc& rpc_;
   std::function<void()> changed_;
-  std::function<bool(HostId)> is_swamped_;
+  std::function<bool(HostId)> may_lag_;
   uint64_t round_ = 0, helpers_tried_ = 0;
   NodeId last_tried_ = 0;
   std::map<NodeId, HostId> doubted_;  // In this round.

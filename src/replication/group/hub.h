@@ -82,7 +82,10 @@ class Hub {
   Lives lives;
   Ceilings ceilings;
   Bulletin bulletin;
-  Links links{rpc, [this] { peers.ping_all(); }, [this](HostId host) { return peers.is_swamped(host); }};
+  Links links{rpc, [this] { peers.ping_all(); },
+              [this](HostId peer) {
+                return peers.alive(peer) && (peers.is_swamped(peer) || peers.is_swamped(self));
+              }};
   Peers peers;
   Survey survey{*this};
   Laggards laggards;

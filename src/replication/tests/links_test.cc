@@ -23,8 +23,8 @@ class SwampedNode : public testing::Test {
 TEST_F(SwampedNode, BreaksNoLinkByFallingSecondsBehindItsMessages) {
   Duration backlog{};
   cluster_.world.distance = [&](NodeId /*from*/, NodeId to) { return to == 3 ? backlog : 0ns; };
-  for (; backlog < 4s; backlog += 100ms) cluster_.world.run_for(200ms);
-  EXPECT_FALSE(comes_to_blame_the_link_within(20s));
+  for (; backlog < 12s; backlog += 100ms) cluster_.world.run_for(200ms);
+  EXPECT_FALSE(comes_to_blame_the_link_within(40s));
 }
 
 TEST_F(SwampedNode, IsNotTakenForDeadForALongTurnWhileItOnlyFollows) {
@@ -42,7 +42,12 @@ TEST_F(SwampedNode, IsNotTakenForDeadForALongTurnWhileItOnlyFollows) {
 
 TEST_F(SwampedNode, StillHasALinkFoundThatLosesLargePackets) {
   cluster_.world.narrow(1, 3);
-  EXPECT_TRUE(comes_to_blame_the_link_within(10s));
+  EXPECT_TRUE(comes_to_blame_the_link_within(4s));
+}
+
+TEST_F(SwampedNode, HasALinkFoundThatIsCutOneWay) {
+  cluster_.world.cut(1, 3);
+  EXPECT_TRUE(comes_to_blame_the_link_within(5s));
 }
 
 TEST_F(SwampedNode, HasALinkThatIsCutFoundAsSoonAsAnyOther) {
