@@ -14,8 +14,9 @@ struct MachineImage {
     return {env.disk().image(), Bytes(env.note().begin(), env.note().end()), env.now()};
   }
 
-  // While it is down.
+  // While it is down, and just before its program starts.
   void restore(SimEnv& env) const {
+    env.restart();  // After a loss of power, that draws a new clock.
     env.disk().restore(disk);
     std::ranges::copy(note, env.note().begin());
     env.set_clock(clock);
