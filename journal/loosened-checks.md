@@ -215,8 +215,14 @@ An independent tester (a model) has since read those three: the corrupt log's te
 
 These were made more permissive with the moved stretch. The race's audit excuses a stretch on which the fix's own editor answered "theirs", and takes no end on another road's inner vertex for a junction.
 For a revert of a spread fix, the checker also accepts a cell's value from before its last change. The benchmark accepts surveys that were inherited within a listed family.
-An independent reviewer (a model) found that the old checks were wrong by the manual, and that the first three changes are sound. It also found these, which are **not mended**:
+An independent reviewer (a model) found that the old checks were wrong by the manual, and that the first three changes are sound. It also found these:
 
 - The benchmark accepted the survey of any member of a family, and trusted the server's families when it judged a refusal. **Since mended:** the member must have been fixed, and share a stretch with the road by the generator's shapes.
-- If a "mine" and a revert share a timestamp, the audit gives each the other's exemptions.
-- Older gaps: the audit misses a fix that is lost whole, or given up and still written. The checker passes a revert that silently undoes a second fix on a joined road.
+- If a "mine" and a revert shared a timestamp, the audit gave each the other's exemptions. **Since mended:** it tells commits apart by their picks.
+- The audit missed a fix that was lost whole, or given up and still written. The checker passed a revert that silently undid a second fix. **Since mended.**
+
+No tester has checked these later changes of the race, each made after the audit had blamed what the manual promises:
+
+- A new road is not drawn if over half of it, or of another, would lie within 5 cm of the other.
+- A fix may miss a stretch that its merge had listed in no piece, if a revert has brought that stretch back after its deletion.
+- `"mine"` may move a sign back to a road that it had referred to, and that the same commit brings back.

@@ -585,7 +585,9 @@ class Network final : public SideShow {
             continue;
           if (keeps_colleagues_value(landed, cell, field)) continue;
           if (is == was && was_left_to_a_colleague(intent, cell, field)) continue;
-          if (is_right ||
+          // Only "mine" replaces a value that the editor has not seen.
+          const bool overwrites = !intent.overrules && wanted != seen && was != seen && is != was;
+          if ((is_right && !overwrites) ||
               (intent.undoes_a_fix && spreads(intent, was, is, field) &&
                (is == wanted || is == value_before_the_last_change(at, intent.track, cell, field))))
             continue;
