@@ -197,6 +197,10 @@ class Duets final : public SideShow {
     }
     const Reply landed = co_await land(user, root, "merge");
     if (landed.status != 200 || !first) co_return;
+    // A road that has its first shape again is just what the fix was drawn on.
+    if (const auto own = roads.find(id);
+        fixes && own != roads.end() && own->second.from == 0 && own->second.to == kCells / 2)
+      std::fill_n(drawn.begin(), kCells / 2, kUsual);
     Cells expected = cells_of(roads);
     for (int cell = 0; cell < kCells; ++cell) expected[cell] = drawn[cell] != 0 ? kFixed : expected[cell];
     if (const auto now = co_await read(user, pieces_); now && cells_of(*now) != expected)
