@@ -13,7 +13,7 @@ from service import Service
 pytest_plugins = ["scheduling"]
 
 CRASH = re.compile(r"^.*(check failed|Sanitizer|runtime error:|terminate called).*$", re.MULTILINE)
-# What `make test` cannot provide: outside data, QGIS, a guest image and PROJ's grids.
+# What `make test` cannot provide: outside data, QGIS, SeaweedFS, a guest image and PROJ's grids.
 FAIR_SKIP = re.compile(r"test data|is missing|make test-qgis|GUEST_IMAGE|PROJ cannot")
 
 

@@ -24,7 +24,7 @@ def weed() -> str:
         fcntl.flock(lock, fcntl.LOCK_EX)
         if not Path(found).exists():
             if not shutil.which("micromamba"):
-                pytest.skip("install SeaweedFS, or micromamba to fetch it")
+                pytest.skip("SeaweedFS is missing, and so is micromamba, which would fetch it")
             fetch = ["micromamba", "create", "-q", "-y", "-p", f"{CACHE}/seaweedfs", "-c", "conda-forge"]
             subprocess.run([*fetch, "seaweedfs"], check=True)
     return str(found)

@@ -13,7 +13,7 @@ import pytest
 def desk(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Callable[..., Any]]:
     """Has a running QGIS do one thing to a file, and save it: see desk.py."""
     if not (prefix := os.environ.get("QGIS_PREFIX_PATH")):
-        pytest.skip("it needs QGIS_PREFIX_PATH")
+        pytest.skip("run it with make test-qgis")
     settings = {
         "QT_QPA_PLATFORM": "offscreen",
         "QGIS_CUSTOM_CONFIG_PATH": str(tmp_path_factory.mktemp("qgis")),
