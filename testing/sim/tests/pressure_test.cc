@@ -1,5 +1,6 @@
 // Requests that are large, or many, or in each other's way.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "shard/protocol/changes.h"
 #include "shard/protocol/messages.h"
@@ -169,6 +170,26 @@ TEST(Searches, OfTheWholeMapShareTheirRounds) {
   const size_t one_each = std::exchange(stamps, 0);
   ASSERT_THAT(ask_together(stage, std::vector(300, request)), testing::Each(200));
   EXPECT_LE(stamps, 3 * one_each);
+}
+
+// The pieces share their parent's unsaved rows, but each counts all of them until its own checkpoint.
+TEST(OpenSplits, InABurstLeaveRoomForOtherWrites) {
+  Stage stage;
+  std::vector<Write> houses;
+  std::vector<Key> keys;
+  for (int32_t x = 0; x < 6; ++x) {
+    for (int32_t y = 0; y < 6; ++y) {
+      houses.insert(houses.end(), 14, house_in({x, y, x, y}));
+      keys.push_back(key_at({x, y}));
+    }
+  }
+  for (int round = 0; round < 40; ++round) ASSERT_EQ(stage.commit(1, houses).status, 200);
+  stage.for_each_env([](SimEnv& env) { env.job_time = 20ms; });
+  Scope scope;
+  const auto split = start(stage.cluster.clients(), scope, stage.cluster.send(0, split_request(keys), 60s));
+  std::set<int> statuses;
+  while (!split.ready()) statuses.insert(stage.commit(1, {house_in(town(kTowns - 1))}).status);
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(statuses, testing::ElementsAre(200)), "429");
 }
 
 }  // namespace
