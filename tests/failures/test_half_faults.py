@@ -2,7 +2,7 @@
 
 import os
 import subprocess
-from contextlib import suppress
+from contextlib import contextmanager, suppress
 
 import requests
 from cluster import VARDE, answers, free_ports, varde, wait_until
@@ -49,28 +49,39 @@ def test_a_node_serves_and_stops_while_nobody_reads_its_log(tmp_path):
             os.close(writing)
 
 
-def test_status_warns_before_data_files_use_up_the_limit(tmp_path):
+@contextmanager
+def node_with_few_files(data, limit):
+    """Gives its URL, and a function that adds a few shards' features over a connection that stays open."""
     port = free_ports(2)
     url = f"http://127.0.0.1:{port}"
-    options = [f"--data={tmp_path}", f"--listen=127.0.0.1:{port}", "--found", "--threads=1"]
-    command = ["prlimit", "--nofile=128", VARDE, "node", *options, "--shard-features=50"]
-    with subprocess.Popen(command) as node:
+    options = [f"--data={data}", f"--listen=127.0.0.1:{port}", "--found", "--threads=1"]
+    command = ["prlimit", f"--nofile={limit}", VARDE, "node", *options, "--shard-features=50"]
+    places = iter(range(10**6))
+    with subprocess.Popen(command) as node, requests.Session() as http:
+
+        def grow():
+            points = (
+                POINT | {"geometry": {"type": "Point", "coordinates": [9 + next(places) / 1e4, 47]}}
+                for _ in range(100)
+            )
+            writes = [{"op": "insert", "collection": "wells", "feature": point} for point in points]
+            return http.post(f"{url}/transactions", json={"writes": writes})
+
         try:
             wait_until(lambda: answers(url))
-            wait_until(lambda: requests.post(f"{url}/collections", json={"id": "wells"}).ok)
-            assert "open files" not in varde("status", "--url", url, check=False).stdout
-            places = iter(range(10**6))
-
-            def grows_and_warns():
-                points = (
-                    POINT | {"geometry": {"type": "Point", "coordinates": [9 + next(places) / 1e4, 47]}}
-                    for _ in range(100)
-                )
-                writes = [{"op": "insert", "collection": "wells", "feature": point} for point in points]
-                requests.post(f"{url}/transactions", json={"writes": writes}).raise_for_status()
-                return "limit of 128 open files" in varde("status", "--url", url, check=False).stdout
-
-            wait_until(grows_and_warns, 60)
-            assert "\nprocess_max_fds 128\n" in requests.get(f"{url}/metrics").text
+            wait_until(lambda: http.post(f"{url}/collections", json={"id": "wells"}).ok)
+            yield url, grow
         finally:
             node.kill()
+
+
+def test_status_warns_before_data_files_use_up_the_limit(tmp_path):
+    with node_with_few_files(tmp_path, 128) as (url, grow):
+        assert "open files" not in varde("status", "--url", url, check=False).stdout
+
+        def grows_and_warns():
+            grow().raise_for_status()
+            return "limit of 128 open files" in varde("status", "--url", url, check=False).stdout
+
+        wait_until(grows_and_warns, 60)
+        assert "\nprocess_max_fds 128\n" in requests.get(f"{url}/metrics").text

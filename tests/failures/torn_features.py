@@ -33,7 +33,11 @@ def searched(url: str) -> dict[str, str]:
 
 
 def tear(
-    make_cluster: Callable[..., Cluster], folder: Path, old: Sequence[str], lost: Callable[[str], None]
+    make_cluster: Callable[..., Cluster],
+    folder: Path,
+    old: Sequence[str],
+    lost: Callable[[str], None],
+    kept: Callable[[str], None] = lambda _url: None,
 ) -> tuple[Node, str]:
     """The node that has set the commits of `lost` aside, and another's URL. `old` are at 10 E, 60 N."""
     for attempt in range(5):
@@ -41,6 +45,7 @@ def tear(
         assert requests.post(f"{cluster.url}/collections", json={"id": "c", "ids": "client"}).ok
         for name in old:
             write(cluster.url, name, "Point", [10, 60], "old")
+        kept(cluster.url)
         if torn := outvote(cluster, folder / f"image-{attempt}", lost):
             return torn
     raise AssertionError("the old image was noticed each time")

@@ -68,3 +68,15 @@ def test_a_search_clashes_only_under_the_version_that_it_saw(own_map, request):
     found = clashes(edit)
     fails_from_here(request, "a workspace does not record that the search came before the patch")
     assert found == []
+
+
+def test_a_receipt_of_many_named_fields_stands_after_another_has_changed(own_map, request):
+    named = {f"a_field_with_a_long_name_{number}": 1 for number in range(40)}
+    [road] = own_map.add("roads", point(1, 1, speed=50, **named))
+    read = own_map.call("GET", f"/collections/roads/items/{road}?properties={','.join(named)}", 200)
+    own_map.commit(update("roads", road, speed=30))
+    own_map.search("paths")  # So that the commit cannot go before that change.
+    reply = own_map.commit(insert("paths", point(1, 1)), reads=[read.headers["Varde-Receipt"]], status=None)
+    assert "commit" in reply or reply["status"] == 409
+    fails_from_here(request, "a header has no room for the names, so the receipt covers every field")
+    assert "commit" in reply

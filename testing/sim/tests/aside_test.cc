@@ -39,13 +39,15 @@ struct Course {
   Crash cut = Crash::power;        // What `loses_power` does.
   bool was_overruled = false;      // Long before.
   bool merges_and_splits = false;  // In the lost time the towns merge, and part again before the second.
+  uint64_t other_seed = 0;
 };
 
 class Outvoted : public testing::TestWithParam<int> {
  protected:
   explicit Outvoted(Course course = {})
       : lanes_(course.lanes),
-        stage_({.lanes = lanes_, .settings = {.repair_after = 24h}}, static_cast<uint64_t>(GetParam()) + 1) {
+        stage_({.lanes = lanes_, .settings = {.repair_after = 24h}},
+               static_cast<uint64_t>(GetParam()) + 1 + course.other_seed) {
     if (course.was_overruled) lose_two_disks();
     if (course.loses_power) change_members();
     if (course.merges_and_splits) crowd_second_town();
@@ -185,6 +187,12 @@ class Outvoted : public testing::TestWithParam<int> {
       }
     }
     return false;
+  }
+  bool keeps_second_town() {
+    const Answered found = stage_.search(2, town(1));
+    EXPECT_EQ(found.status, 200);
+    return found.document.features.size() == kCrowd + 1 || has_set_aside(2, second_town_) ||
+           has_set_aside(3, second_town_);
   }
 
   const uint8_t lanes_;
@@ -485,13 +493,7 @@ class OutvotedMerge : public Outvoted {
 
 INSTANTIATE_TEST_SUITE_P(Commits, OutvotedMerge, testing::Range(0, 5));
 
-TEST_P(OutvotedMerge, LeavesTheTrueShardOrSetsItAside) {
-  const Answered found = stage_.search(2, town(1));
-  ASSERT_EQ(found.status, 200);
-  const bool is_kept = found.document.features.size() == kCrowd + 1 || has_set_aside(2, second_town_) ||
-                       has_set_aside(3, second_town_);
-  EXPECT_TRUE(is_kept);
-}
+TEST_P(OutvotedMerge, LeavesTheTrueShardOrSetsItAside) { EXPECT_TRUE(keeps_second_town()); }
 
 // Known issues.
 class OpenOutvoted : public Outvoted {
@@ -558,11 +560,41 @@ class OpenOutvotedMergeAfterAPowerCut : public Outvoted {
 INSTANTIATE_TEST_SUITE_P(Commits, OpenOutvotedMergeAfterAPowerCut, testing::Values(1));
 
 TEST_P(OpenOutvotedMergeAfterAPowerCut, LeavesTheTrueShardOrSetsItAside) {
-  const Answered found = stage_.search(2, town(1));
-  ASSERT_EQ(found.status, 200);
-  const bool is_kept = found.document.features.size() == kCrowd + 1 || has_set_aside(2, second_town_) ||
-                       has_set_aside(3, second_town_);
+  const bool is_kept = keeps_second_town();
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_kept), "is_kept");
+}
+
+class OpenOutvotedMergeAfterAnOverride : public Outvoted {
+ protected:
+  OpenOutvotedMergeAfterAnOverride()
+      : Outvoted({.lanes = 4, .was_overruled = true, .merges_and_splits = true}) {
+    world_.run_for(60s);
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(Commits, OpenOutvotedMergeAfterAnOverride, testing::Values(1));
+
+TEST_P(OpenOutvotedMergeAfterAnOverride, LeavesTheTrueShardOrSetsItAside) {
+  const bool is_kept = keeps_second_town();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_kept), "is_kept");
+}
+
+using OpenOutvotedMergeInSomeSeed = testing::TestWithParam<int>;
+
+INSTANTIATE_TEST_SUITE_P(Commits, OpenOutvotedMergeInSomeSeed, testing::Values(8));
+
+TEST_P(OpenOutvotedMergeInSomeSeed, StillAnswers) {
+  struct Run final : Outvoted {
+    explicit Run(uint64_t seed) : Outvoted({.lanes = 4, .merges_and_splits = true, .other_seed = seed}) {
+      world_.run_for(60s);
+      status = stage_.search(2, town(1)).status;
+    }
+    void TestBody() override {}
+    int status = 0;
+  };
+  int status = 200;
+  for (uint64_t seed = 0; seed < 150 && status == 200; ++seed) status = Run(seed).status;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status, 200), "503");
 }
 
 using OpenOutrankedByNothing = OutrankedByNothing;

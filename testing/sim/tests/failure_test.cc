@@ -65,6 +65,18 @@ TEST_P(LeaderDeath, WritesUnderWayThroughADistantNodeGoOnSoon) {
 
 INSTANTIATE_TEST_SUITE_P(Crashes, LeaderDeath, testing::Values(Crash::process, Crash::power));
 
+// Saturated hosts bear a longer silence, so that a flood costs no leader.
+TEST(OpenLeaderDeath, AmongSaturatedNodesIsAsShort) {
+  Stage stage;
+  stage.for_each_env([](SimEnv& env) { env.looks_busy = true; });
+  stage.world.run_for(3s);
+  const NodeId dead = stage.shard_of(0).leader;
+  stage.cluster.node(dead).crash(Crash::power);
+  const Duration outage = stage.time_until_writable(after(dead), town(0));
+  ASSERT_LT(outage, 6s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(outage, 1500ms), "outage");
+}
+
 // A machine that boots again resets each connection only when it is next used.
 TEST(Failover, IsNotDelayedWhenOneFollowerNoticesFirst) {
   for (uint64_t seed = 1; seed <= 100; ++seed) {

@@ -1,5 +1,6 @@
 // Searches at followers: when they answer, how old the answer may be, and what it costs when nobody asks.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "shard/protocol/standing_grants.h"
 #include "sim/rolling_upgrade.h"
@@ -379,6 +380,21 @@ TEST_F(FollowersOfAShortWindow, GiveNoSnapshotThatIsHalfExpired) {
   stage_.world.run_for(700ms);
   stage_.world.after(100ms, [&] { stage_.world.heal(); });
   EXPECT_EQ(search(follower_, token_, "here").houses, 1);
+}
+
+using OpenFollowers = Followers;
+
+// A grant that covers its time may be older than the collection's deletion.
+TEST_F(OpenFollowers, AnswerASearchAtASnapshot) {
+  build_as_another();
+  const uint64_t snapshot = fmt::underlying(*stage_.search(follower_, town(0)).document.snapshot);
+  stage_.world.run_for(1s);
+  HttpRequest request =
+      check::get(fmt::format("{}&snapshot={:016x}", check::items_target({.area = town(0)}, 100), snapshot));
+  request.headers.emplace_back("varde-read", "here");
+  searches_at_leader_ = 0;
+  ASSERT_EQ(send(follower_, std::move(request), token_).status, 200);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(searches_at_leader_, 0), "searches_at_leader_");
 }
 
 }  // namespace

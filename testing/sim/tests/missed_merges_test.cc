@@ -1,5 +1,6 @@
 // A node returns after shards have split and merged without it.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "sim/stage.h"
 
@@ -28,7 +29,7 @@ TEST_P(MissedMerges, AmongThreadsSetNothingAside) {
 }
 
 // Each shard of a chain begets the next, and all but the last merge back. Then another node is lost.
-int status_after_a_chain(int32_t splits) {
+int status_after_a_chain(int32_t splits, Key slivers = 0) {
   Stage stage({.settings = {.shard_features = 400, .recent_window = 1min, .repair_after = 24h}});
   const check::Area last = town(kTowns - 1);
   stage.world.run_for(3min);
@@ -36,6 +37,9 @@ int status_after_a_chain(int32_t splits) {
   const size_t shards = stage.cluster.shards(1).size();
   stage.cluster.node(3).pause(true);
   stage.world.run_for(3s);
+  const Key first = key_at({last.west - 16 * (splits - 1), last.south});
+  for (Key before = slivers; before > 0; --before)
+    EXPECT_EQ(stage.ask(1, split_request({first - before})).status, 204);
   for (int32_t before = splits - 1; before >= 0; --before)
     stage.split_at(last.west - 16 * before, last.south);
   stage.world.run_for(3min);
@@ -52,6 +56,14 @@ int status_after_a_chain(int32_t splits) {
 
 TEST(MissedChain, GoesOnWithTwoNodes) {
   for (const int32_t splits : {2, 3, 4}) EXPECT_EQ(status_after_a_chain(splits), 200) << splits << " splits";
+}
+
+TEST(MissedChain, OfTwoHundredGoesOnToo) { EXPECT_EQ(status_after_a_chain(2, /*slivers=*/200), 200); }
+
+// An answer tells of 256 tombstones at most.
+TEST(OpenMissedChain, OfThreeHundredGoesOnToo) {
+  const int status = status_after_a_chain(2, /*slivers=*/300);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status, 200), "503");
 }
 
 }  // namespace

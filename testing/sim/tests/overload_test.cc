@@ -207,5 +207,38 @@ TEST_F(OpenSaturated, ALeaderThatSuddenlySlowsIsNotTakenForDead) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(silences, 0), "silences");
 }
 
+TEST_F(OpenSaturated, AtAFortiethOfTheSpeedEachWriteOfAFloodIsDoneOrRefused) {
+  stage_.for_each_env([](SimEnv& env) { env.processor.speed = 0.025; });
+  for (NodeId node = 1; node <= kNodes; ++node)
+    gather(1000, node, check::post("/transactions", check::transaction_body({}, {river()})), 6s, 20s);
+  stage_.world.run_for(30s);
+  ASSERT_GT(statuses_[429], 0);
+  const size_t in_doubt = statuses_[0] + statuses_[504];
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(in_doubt, 0), "in_doubt");
+}
+
+// Turns are by shard, so these share the crowd's line.
+TEST_F(OpenSaturated, ByOneCornerOfATownItServesTheOtherPromptly) {
+  gather(2000, leader_, check::get(check::items_target({.area = check::Area{0, 0, 2, 2}}, 10)), 8s);
+  stage_.world.run_for(500ms);
+  const Duration slowest = slowest_of([&] { stage_.search(leader_, {4, 4, 6, 6}); });
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(slowest, 1s), "slowest");
+}
+
+TEST_F(OpenSaturated, AllAtOnceASlowNodeKeepsItsPeak) {
+  stage_.for_each_env([](SimEnv& env) { env.processor.speed = 0.2; });
+  const auto answers_to = [&](size_t clients) {
+    stage_.world.run_for(30s);
+    statuses_.clear();
+    gather(clients, stage_.shard_of(0).leader, search_in(0), 6s);
+    stage_.world.run_for(6s);
+    return statuses_[200];
+  };
+  const size_t peak = answers_to(50);
+  ASSERT_GT(peak, 1000);
+  const size_t crowded = answers_to(200);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(crowded, peak / 2), "crowded");
+}
+
 }  // namespace
 }  // namespace varde::sim
