@@ -43,6 +43,15 @@ A split needs no ties: the shortened road's new end leads back to the junction t
 A workspace moved one end off a junction, a colleague deleted that road, and `"mine"` brought it back as an addition, which parts nothing. The simulator found it.
 To keep the old ends in the workspace's edit would have done nothing for a sync. So a deletion notes the ends at the line's home, and an addition under an id that the client gave reads that note. If the junction has moved on since, the note at the place tells.
 
+## A split or a join that is undone
+
+A workspace moved one end off a junction, and a colleague split that road so that the new piece had the junction. `"mine"` then deleted the piece and moved the road's end away from the cut, and each of those is allowed. To undo a join at that junction tore it likewise. The simulator found both.
+
+The commit alone cannot tell this from a deletion beside a reshaping, so following the deleted piece's heirs would refuse honest edits. Instead a split or a join notes the line's ends as a deletion does, and a write reads the first such note since its writer looked, if the line is newer than that.
+A plain move of a junction leaves no such note, since the live map's junction answers for it.
+
+A writer may have seen more than it says, as a second import of one export has. So an old end does not count if the live map has its new place already, or if other lines live on where it leaves.
+
 ## What a sync gives up
 
 A checkout split a road and attached another at the cut. After `"theirs"` it sent only the attachment, at a place that the server had never heard of. A rebase leaves a note for that, but a checkout answers by itself.

@@ -14,7 +14,6 @@ The README lists every open bug that users can meet. This page has what is known
 
 ## Traced, and left
 
-- **`"mine"` against a split can land a tear** (`varde-sim --pieces --joints --seed 68000015` at caed70d2). After the rebase the edit deletes their piece, which has the junction, and moves the road's end away from their cut. Each is allowed by itself, and nothing remembers that the end was drawn from the junction.
 - Seed 68000871 there blames a revert for a value that reached a cell which a join had taken in. That cell's road had the same value in the revert's base, so the manual has it merge. The checker knows only the cell's last value before the join.
 - In seed 68000686 there, a slow deletion under `clear` got a needless 422 for a sign that had come and then gone to another road meanwhile. The cause was not followed further.
 - `varde-sim --seed 32010171` at 6a8d561d: with no fault, a write in a workspace gets 429 because a node is behind on a shard. Its cause was not followed further.

@@ -455,6 +455,58 @@ def test_mine_brings_a_deleted_road_back_with_its_whole_junction(town, me):
     assert town.state() == MOVE
 
 
+OTHER_CUT, FAR = (9.507, 47.1), (9.5002, 47.1002)
+SPLIT = {"e": (CUT, EAST), "e2": (MIDDLE, CUT)}
+RECUTS = {
+    "a split": [SPLIT],
+    "a split that keeps the junction": [{"e": (MIDDLE, CUT), "e2": (CUT, EAST)}],
+    "two splits": [SPLIT, {"e": (OTHER_CUT, EAST), "e3": (CUT, OTHER_CUT)}],
+    "a split and a deletion": [SPLIT, {"e": None}],
+    "a split and a move": [SPLIT, {"w": (WEST, FAR), "n": (FAR, NORTH), "e2": (FAR, CUT)}],
+    "a join into it": [{"n": None, "w": None, "e": (WEST, MIDDLE, EAST)}],
+    "a join of it": [{"n": None, "e": None, "w": (WEST, MIDDLE, EAST)}],
+}
+
+
+@pytest.mark.parametrize("theirs", RECUTS)
+@pytest.mark.parametrize("way", [Workspace, Checkout])
+def test_mine_does_not_land_a_tear_by_undoing_a_split_or_a_join(town, me, theirs):
+    me.edit({"e": (ASIDE, EAST)})
+    for change in RECUTS[theirs]:
+        town.commit(change)
+    before = town.state()
+    assert (refusal := me.overrule()) and "leaves the junction" in refusal
+    assert town.state() == before
+    if refusal := me.overrule("all"):
+        assert not me.overrule(f"all,{token_in(refusal)}")
+    assert town.state()["e"] == (ASIDE, EAST)
+
+
+@pytest.mark.parametrize("theirs", RECUTS)
+@pytest.mark.parametrize("way", [Workspace, Checkout])
+def test_mine_undoes_a_split_or_a_join_with_its_whole_junction(town, me, theirs):
+    me.edit(MOVE)
+    for change in RECUTS[theirs]:
+        town.commit(change)
+    assert not me.overrule()
+    assert town.state() == MOVE
+
+
+@pytest.mark.parametrize(
+    "change",
+    [
+        {"e": (CUT, FAR)},
+        {"e": (FAR, EAST), "e2": (MIDDLE, FAR)},
+        {"e": (OTHER_CUT, EAST), "e3": (CUT, OTHER_CUT)},
+        {"e": (MIDDLE, EAST), "e2": None},
+    ],
+)
+def test_a_writer_may_build_on_a_split_that_is_newer_than_it_says(town, change):
+    seen = town.live.search(town.name)["snapshot"]
+    town.commit(SPLIT)
+    town.commit(change, headers={"Varde-Seen": seen})
+
+
 def bind(town):
     town.live.call("PATCH", f"/collections/{town.name}", 200, json={"joints": [town.name]})
 

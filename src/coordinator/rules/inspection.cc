@@ -78,25 +78,28 @@ Timestamp Inspection::seen_by(const Item& item) const {
 
 Task<Result<std::map<FeatureKey, rules::Ends>>> Inspection::find_revived(std::span<const Item> items,
                                                                          Instant deadline) {
-  std::map<FeatureKey, Timestamp> added;
+  std::map<FeatureKey, Timestamp> behind;
   for (const Item& item : items) {
-    if (item.before || !item.after || item.new_id) continue;
+    if (!item.after || item.new_id) continue;
     const std::shared_ptr<const Ruling> ruling =
         context_.rule_book.of(context_.catalog.view(), item.key.collection);
     if (!ruling || ruling->network.empty()) continue;
     charge(300ns);
-    if (const Timestamp seen = seen_by(item); seen != kNever) added[item.key] = seen;
+    const Timestamp seen = seen_by(item);
+    if (seen != kNever && (!item.before || (item.replaced > seen && moves(item)))) behind[item.key] = seen;
   }
   Reader reader(context_, deadline);
-  co_return co_await Junctions::ends_at_deletion(reader, added, landing_.undone_batch);
+  co_return co_await Junctions::former_ends(reader, behind, landing_.undone_batch);
 }
 
 Task<> Inspection::add_ends(const Item& item, std::shared_ptr<const Ruling> ruling, rules::Ends former) {
   constexpr size_t kMemoryPerEnd = 400;
   Junctions::Line line;
+  rules::Ends before, after;
   if (moves(item)) {
-    const rules::Ends before = co_await Junctions::ends_of(context_.env, item.before);
-    line.ends = rules::EndChange::between(before, co_await Junctions::ends_of(context_.env, item.after));
+    before = co_await Junctions::ends_of(context_.env, item.before);
+    after = co_await Junctions::ends_of(context_.env, item.after);
+    line.ends = rules::EndChange::between(before, after);
   }
   if (const size_t ends = line.ends.lost.size() + line.ends.gained.size(); ends > 0) {
     const Feature feature = item.after ? *item.after : *item.before;
@@ -108,8 +111,9 @@ Task<> Inspection::add_ends(const Item& item, std::shared_ptr<const Ruling> ruli
             seen_by(item),
             item.replaced,
             item.written,
-            size_of(feature.box())};
-    if (!former.empty()) line.revival = rules::EndChange::between(former, line.ends.gained);
+            size_of(feature.box()),
+            std::move(before)};
+    if (!former.empty()) line.revival = rules::EndChange::between(former, after);
     memory_ += kMemoryPerEnd * (ends + former.size());
     if (!neighbourhood_) neighbourhood_ = std::make_unique<Neighbourhood>(context_);
   }

@@ -70,7 +70,7 @@ class Inspection {
   Task<Result<Violations>> look_for_keys(Timestamp at, Leeway leeway);
   [[nodiscard]] Timestamp seen_by(const Item& item) const;
   Task<Result<std::map<FeatureKey, rules::Ends>>> find_revived(std::span<const Item> items, Instant deadline);
-  // `former` are those that it had when a colleague deleted it.
+  // `former` are those that it had when a colleague deleted, split or joined it.
   Task<> add_ends(const Item& item, std::shared_ptr<const Ruling> ruling, rules::Ends former);
   Task<Result<Violations>> look_around(bool fresh, Leeway leeway);
   Task<Status> look_until_current(Leeway leeway);

@@ -22,7 +22,7 @@ uint64_t hash_of(rules::End end) {
   return hash64(encode(std::pair(std::bit_cast<uint64_t>(end.x), std::bit_cast<uint64_t>(end.y))));
 }
 
-FeatureKey note_of_deletion(const FeatureKey& line) {
+FeatureKey note_of_ends(const FeatureKey& line) {
   return {line.collection, {line.id.home, hash64("ends", line.id.tag)}};
 }
 
@@ -57,21 +57,23 @@ Soon<rules::Ends> Junctions::ends_of(Env& env, std::optional<Feature> feature) {
   return rules::ends_of(*feature);
 }
 
-Task<Result<std::map<FeatureKey, rules::Ends>>> Junctions::ends_at_deletion(
+Task<Result<std::map<FeatureKey, rules::Ends>>> Junctions::former_ends(
     Reader& reader, const std::map<FeatureKey, Timestamp>& features, uint64_t batch) {
   std::map<FeatureKey, rules::Ends> all;
   if (features.empty() || !enforced("revived-ends")) co_return all;
   std::vector<FeatureKey> keys;
   keys.reserve(features.size());
-  for (const FeatureKey& key : std::views::keys(features)) keys.push_back(note_of_deletion(key));
+  for (const FeatureKey& key : std::views::keys(features)) keys.push_back(note_of_ends(key));
   const auto notes = CO_TRY(co_await read_pedigrees(reader, keys, reader.context().clock.now()));
   for (const auto& [key, seen] : features) {
     charge(200ns);
-    const auto note = notes.find(note_of_deletion(key));
+    const auto note = notes.find(note_of_ends(key));
     if (note == notes.end()) continue;
-    const Pedigree::Event& event = note->second.events.back();
-    if (event.at <= seen || (batch != 0 && event.batch == batch)) continue;
-    for (const auto& [x, y] : event.ties.ends)
+    const auto event = std::ranges::find_if(note->second.events, [&](const Pedigree::Event& one) {
+      return one.at > seen && (batch == 0 || one.batch != batch);
+    });
+    if (event == note->second.events.end()) continue;
+    for (const auto& [x, y] : event->ties.ends)
       all[key].push_back({std::bit_cast<double>(x), std::bit_cast<double>(y)});
   }
   co_return all;
@@ -207,19 +209,44 @@ Task<> Junctions::see(CollectionId collection, Feature feature, Timestamp versio
   }
 }
 
+// Whether the live map has that end of the line already, or in a junction that lives on and answers for it.
+bool Junctions::is_excused(const Leaver& stray) const {
+  const rules::EndChange& ends = stray.line->second.ends;
+  if (stray.line->second.is_added || stray.destinations().size() != 1) return false;
+  charge(Duration(200ns) + Duration(5ns) * ends.gained.size());
+  const auto gained = std::ranges::find(ends.gained, stray.destinations().front());
+  if (gained == ends.gained.end()) return true;
+  if (ends.lost.size() != ends.gained.size()) return false;
+  const Junction& left = junctions_.at(place_of(stray.line, ends.lost[gained - ends.gained.begin()]));
+  const auto stays = [&](const Leaver& one) { return one.line != stray.line && !one.is_removed(); };
+  return !left.standing.empty() || !left.keepers.empty() || std::ranges::any_of(left.leavers, stays);
+}
+
+// Whether another line takes the place of one of its ends, or is removed there, as in a split or a join.
+bool Junctions::is_recut(Written line) const {
+  return std::ranges::any_of(line->second.ends.lost, [&](rules::End end) {
+    const Junction& left = junctions_.at(place_of(line, end));
+    charge(Duration(200ns) + Duration(5ns) * left.leavers.size());
+    return !left.arrivals.empty() || std::ranges::any_of(left.leavers, &Leaver::is_removed);
+  });
+}
+
 // Whether the ends that it had, and that are not removed, fail to come to one place.
 bool Junctions::is_torn(const Entry& entry) {
   const auto& [place, junction] = entry;
   if (junction.leavers.empty() && junction.strays.empty()) return false;
-  const auto is_removed = [](const Leaver& one) { return one.destinations().empty(); };
+  const auto comes_back = [&](Written line) {
+    return !junction.strays.empty() && std::ranges::count(line->second.revival.kept, place.second) > 0;
+  };
   std::optional<std::set<Place>> common;
   // An end that arrives where another is removed takes its part, as in a join.
   if (!junction.standing.empty() || !junction.keepers.empty() ||
-      (!junction.arrivals.empty() && std::ranges::any_of(junction.leavers, is_removed)))
+      std::ranges::any_of(junction.arrivals, comes_back) ||
+      (!junction.arrivals.empty() && std::ranges::any_of(junction.leavers, &Leaver::is_removed)))
     common = std::set{head_of(place)};
   for (const Leaver& leaver :
        std::array{std::span(junction.leavers), std::span(junction.strays)} | std::views::join) {
-    if (is_removed(leaver)) continue;
+    if (leaver.is_removed() || (leaver.is_revived && is_excused(leaver))) continue;
     std::set<Place> reached;
     for (const rules::End end : leaver.destinations()) {
       charge(200ns);
@@ -309,7 +336,8 @@ Task<Status> Junctions::find_gone(Reader& reader, std::span<const Entry* const> 
       if (event.batch == 0 || event.batch != landing_.undone_batch) last.add(collection, event);
     }
     const auto is_left_behind = [&](const Leaver& stray) {
-      return last.at > stray.line->second.seen && last.has_moved && !stray.destinations().empty() &&
+      return last.at > stray.line->second.seen && last.has_moved && !stray.is_removed() &&
+             !is_excused(stray) &&
              std::ranges::any_of(last.lines, [&](const FeatureKey& key) { return !lines_.contains(key); });
     };
     if (!session_.parts.all_seen && std::ranges::any_of(entry->second.strays, is_left_behind)) {
@@ -440,7 +468,8 @@ Task<Result<Violations>> Junctions::judge(Timestamp at, Leeway leeway) {
   CO_TRY(co_await find_unseen(reader, left));
   CO_TRY(co_await find_gone(reader, empty, at));
   if (violations_.empty()) CO_TRY(co_await find_gone_unnoted(reader, empty));
-  for (Junction* junction : judged) junction->is_sound = violations_.empty();
+  // A stray's excuse rests on another junction.
+  for (Junction* junction : judged) junction->is_sound = violations_.empty() && junction->strays.empty();
   judged_at_ = at;
   co_return std::exchange(violations_, {});
 }
@@ -512,14 +541,15 @@ Task<std::vector<Change>> Junctions::notes() const {
     for (const auto& [collection, ties] : left)
       notes.push_back(change_of(note_of(collection, place.second), ties));
   }
-  for (const auto& [key, line] : lines_) {
+  for (const auto& written : lines_) {
     if (meter.spent()) co_await meter.refill();
-    charge(Duration(50ns) * (1 + line.ends.lost.size()));
-    if (!line.is_deleted) continue;
+    const auto& [key, line] = written;
+    charge(Duration(50ns) * (1 + line.had.size()));
+    if (!line.is_deleted && !is_recut(&written)) continue;
     Ties ties{.sources = {{key.id, ""}}, .is_of_a_place = true};
-    for (const auto& [x, y] : line.ends.lost)
+    for (const auto& [x, y] : line.had)
       ties.ends.emplace_back(std::bit_cast<uint64_t>(x), std::bit_cast<uint64_t>(y));
-    notes.push_back(change_of(note_of_deletion(key), ties));
+    notes.push_back(change_of(note_of_ends(key), ties));
   }
   co_return notes;
 }

@@ -5,8 +5,8 @@
 // commit that takes the last end from a place leaves a note there, in the form of a pedigree. A rebase
 // leaves one in its workspace, for each end that an answer gives up.
 //
-// A deletion also notes the line's ends at its home. An answer that brings the line back is judged as if it
-// had moved them.
+// A deletion, a split or a join also notes the line's ends at its home. An answer that undoes one is judged
+// as if it had moved them.
 #pragma once
 
 #include "coordinator/commit/plan.h"
@@ -27,7 +27,8 @@ class Junctions {
     Timestamp replaced{};      // The version of the live map's.
     Timestamp written{};       // In a workspace.
     double size = 0;           // Of its box.
-    rules::EndChange revival;  // From when it was deleted, if that was after `seen`.
+    rules::Ends had;           // On the live map.
+    rules::EndChange revival;  // From before it was first deleted, split or joined after `seen`.
   };
   struct Spot {
     GridBox box;
@@ -46,8 +47,8 @@ class Junctions {
 
   static FeatureKey note_of(CollectionId collection, rules::End end);
   static Soon<rules::Ends> ends_of(Env& env, std::optional<Feature> feature);
-  // Of those features that have been deleted after their times, other than by that batch.
-  static Task<Result<std::map<FeatureKey, rules::Ends>>> ends_at_deletion(
+  // Of those features that have been deleted, split or joined after their times, other than by that batch.
+  static Task<Result<std::map<FeatureKey, rules::Ends>>> former_ends(
       Reader& reader, const std::map<FeatureKey, Timestamp>& features, uint64_t batch);
   void replace(const FeatureKey& key, Line line);  // One that keeps its ends is like any other feature.
   void set_landing(Landing landing) { landing_ = landing; }
@@ -76,6 +77,7 @@ class Junctions {
     [[nodiscard]] std::span<const rules::End> destinations() const {
       return (is_revived ? line->second.revival : line->second.ends).destinations_of(end);
     }
+    [[nodiscard]] bool is_removed() const { return destinations().empty(); }
   };
   struct Standing {
     Timestamp version{};
@@ -83,7 +85,7 @@ class Junctions {
   };
   struct Junction {
     std::vector<Leaver> leavers;
-    std::vector<Leaver> strays;  // They ended here when they were deleted, and come back elsewhere.
+    std::vector<Leaver> strays;  // They ended here before their `revival`, and come back elsewhere.
     std::vector<Written> arrivals, keepers;
     std::map<FeatureKey, Standing> standing;  // Those of the live map that are no `lines_`.
     bool is_sound = false;                    // It has been judged so, with just those.
@@ -100,6 +102,8 @@ class Junctions {
   [[nodiscard]] static Place place_of(Written line, rules::End end);
   [[nodiscard]] static uint64_t token_of(const Entry& entry);
   Place head_of(Place place);
+  [[nodiscard]] bool is_excused(const Leaver& stray) const;
+  [[nodiscard]] bool is_recut(Written line) const;
   bool is_torn(const Entry& entry);
   Task<Status> find_unseen(Reader& reader, std::span<const Entry* const> left);
   Task<Status> find_gone(Reader& reader, std::span<const Entry* const> empty, Timestamp at);
