@@ -1,6 +1,6 @@
-# Open bugs from the testing of 0.5.0
+# Open bugs
 
-The README lists every open bug that users can meet. This page has what is known of their causes, and the checks that are weaker than they should be.
+[known-issues.md](../docs/reference/known-issues.md) lists every open bug that users can meet. This page has what is known of their causes, and the checks that are weaker than they should be.
 [waits-that-stay.md](waits-that-stay.md), [what-no-node-can-tell.md](what-no-node-can-tell.md) and [clashes-that-stay-inexact.md](clashes-that-stay-inexact.md) argue the cases that were tried and left.
 
 ## Found by independent testers (models)
@@ -24,8 +24,8 @@ The README lists every open bug that users can meet. This page has what is known
 
 ## Seen, and not traced
 
+- A simulated node at a fifth of the speed answers about 320 searches a second from 50 clients. When 200 arrive together and resend at once, it answers next to none for 6 s, and then recovers (`OpenSaturated.AllAtOnceASlowNodeKeepsItsPeak`).
 - One run gave a single 503, "no majority without it", as splits began beside one full disk.
-- A feed over one feature with 60,000 versions took 20 s, before look-ups by time were mended.
 - By reading: a GDAL layer whose types could not be recorded has its later values checked only at the node that opened it. GDAL within QGIS is refused a page with a text id if its ids are FIDs, which leaves a part of the layer.
 - After a lost merge, a returned node still had three replicas to catch up after 40 s.
 - A count with a filter of 15,000 terms over 3,000 features at one place took 13 s, against 4.5 s before piles were counted in parts.
@@ -35,11 +35,12 @@ The README lists every open bug that users can meet. This page has what is known
 - One transaction got 504 after 17.5 s, on 460 shards with read errors at all nodes.
 - By reading: bases that were never finished stay until they expire, and so may fill a tight destination before a later one is finished.
 - While a shard waits for a dead node after missed splits, `varde status` can blame a reboot, and advise `trust-disk`. A node that is cut off may also count its inquiry as made, and not ask again.
-- 128 cheap counts of a pile at once break the simulator's limit of 25 ms a turn, and 32 do not.
-- By reading: `Shard::tick` reads a data file's directory on the loop, so the whole thread stalls if all reads hang.
+- 128 cheap counts of a pile at once break the simulator's limit of 25 ms a turn, and 32 do not. So did 1,200 fixes of one feature that a shard without a majority held up.
+- In two simulated crowds of such fixes, none got the 429 that blames other commits, so that known issue has no test.
 - By reading: a check that ends just before 18 s of a planned stop may leave its commit no time.
 - By reading: once an owner has removed every editor, and no change names one, the map page takes all pieces of a split line for the owner's.
-- `varde-sim --seed 700853` once failed on a restore's progress. It passes at `d93f236f`.
+- A workspace with both an orphan and a torn junction reports only the orphan at first.
+- A lone node of four threads, whose disk was saturated, moved shards of 100 MB between them. Moves for a slow leader no longer do that, but those for saturation may.
 
 ## Checks that are weaker than they should be
 
@@ -47,8 +48,23 @@ The README lists every open bug that users can meet. This page has what is known
 - The gate before a copy is destroyed is not in the model.
 - Ordinary seeds fail no single read of a data file. Only `BadFold.*` does.
 
-## Seen with swamped leaders spared
+## Promises that have weakened
 
-- A sync that inserts an existing id with agreeing fields is merged, which the manual does not say.
-- A workspace with both an orphan and a torn junction reports only the orphan at first.
-- A heavy node with `--memory` of 128 MB was killed in a control group of 256.
+An independent tester (a model) listed those that were stronger at d5404c2c. The last four rows are newer. Each is stated in the manual, and is a known issue where the stronger one could be kept.
+
+| Promise | Could the stronger one be kept? |
+| --- | --- |
+| A planned stop fails no request | Yes, by waiting longer or passing the work on. `OpenLongReview` |
+| Later pages and snapshots at followers | Yes, with grants that carry the collections' deletions. `OpenFollowers` |
+| Exact clashes | For a read by id with many names, yes: `test_a_receipt_of_many_named_fields_stands_after_another_has_changed`. Too intricate a change, and a sync's huge list, meet bounds on work and memory |
+| A cursor's life | Only with a bound other than the number of pins. Listed. `Cursors.*` test the present one |
+| Imports of more GML | Yes: `test_open_gml.py`. The TopoJSON and JSON-FG files that are now refused used to lose features or geometries |
+| `trust-disk` beside an unknown node; dates | Listed, but [no node can tell](what-no-node-can-tell.md) |
+| An answer, or an unkeyed change's outcome, within 10 s | Only by refusing large counts, checks, reviews and reverts that now succeed |
+| A keyed refusal is final; keys for every change | No: a 401 has no account to record it under. A second override or restore undoes nothing |
+| The list for GIS clients without the catalogue | No: after that power cut, the only other answer is a list that lacks a collection |
+| Bodies of 64 MiB; a revert's clashes; an overrun's 504 | These are bounds or more exact rules, and are meant |
+| A dead leader is replaced within 1.5 s | Yes, if a saturated host could always ping in time. `OpenLeaderDeath` |
+| A suspended machine votes at once | No: it looks like [an old image](images-with-memory.md) |
+| With a token, only a follower's answer may be 250 ms old | Yes, at the price of searching a shard on one thread. `Varde-Read: leader` still does that |
+| A request starts within 2 s | Only one that asks for low priority waits longer |
