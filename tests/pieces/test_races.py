@@ -170,6 +170,17 @@ def test_my_split_neither_loses_nor_doubles_a_new_road_that_they_have_joined_to_
         assert track.state() == [(0, 12, 50)]
 
 
+@every_way
+def test_a_fix_does_not_undo_theirs_on_a_road_that_they_have_then_joined(track, them, way, tmp_path):
+    them.split(3, first={"speed": 70})
+    me = way(track, tmp_path)
+    me.fix(3, speed=70)
+    them.fix(0, speed=50)
+    them.join(3, 0)
+    assert me.land() == ["/properties/speed"]
+    assert track.state() == [(0, 8, 50)]
+
+
 @answering_ways
 @pytest.mark.parametrize("fixed", [[0], [3], [0, 3]])
 def test_my_join_takes_only_a_fix_that_all_of_it_has(track, them, way, tmp_path, fixed):

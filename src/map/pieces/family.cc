@@ -268,7 +268,8 @@ class Merger {
                         : merge_changes(base, laid, own);
     std::ranges::move(fields.contested, std::back_inserter(merged.contested));
 
-    // A value that was given to only a part of the piece cannot stand for all of it.
+    // A value that was given to only a part of the piece cannot stand for all of it. Where the rest had it
+    // all along, the shaper has changed it there, and may have meant to.
     FieldSet partial;
     for (const std::string& name : changed_fields(Feature(own), Feature(*fields.feature)).properties) {
       const auto lacks_it = [&](size_t one) {
@@ -278,7 +279,10 @@ class Merger {
       if (all.size() + suspects.size() == 1 || same_field(Feature(own), Feature(*fields.feature), name) ||
           !enforced("joins-keep-fixes"))
         continue;
-      const bool is_partial = std::ranges::any_of(all, lacks_it);
+      const auto was_not_given_it = [&](size_t one) {
+        return lacks_it(one) || same_field(Feature(base_of(one)), Feature(changed), name);
+      };
+      const bool is_partial = std::ranges::any_of(all, was_not_given_it);
       if (is_partial || std::ranges::any_of(suspects, lacks_it))
         merged.contested.push_back(pointer_to_property(name));
       if (is_partial && result_.keeps_my_shapes) partial.properties.insert(name);
