@@ -188,3 +188,32 @@ def test_a_turn_between_two_deleted_roads_of_which_one_returns(cluster, on_delet
     me.place.post("/commit")
     left = [second] if both_return else [None] * (on_delete == "clear")
     assert [one["properties"].get("to") for one in track.live.features(turns)] == left
+
+
+@pytest.mark.parametrize("on_delete", ["cascade", "clear"])
+@pytest.mark.parametrize("then", ["join", "delete"])
+def test_a_sign_returns_though_its_roads_heir_has_gone_too(cluster, then, on_delete):
+    track = Track(cluster, historySeconds=3600)
+    they = Direct(track)
+    they.split(3)
+    they.split(6, start=3)
+    signs, road = Signs(track.live, track.name, on_delete, historySeconds=3600), track.at(6)
+    signs.put_up(road)
+    me = InWorkspace(track)
+    me.split(7, start=6)
+    they.join(3, 6)
+    they.join(0, 3) if then == "join" else they.remove(3)
+    answer(me.place, "mine")
+    me.place.post("/commit")
+    assert signs.roads() == [road["id"]]
+
+
+def test_a_turn_returns_whole_though_it_was_cleared_before_it_was_deleted(cluster):
+    track, turns = with_a_turn(cluster, "clear")
+    [before], me = track.live.features(turns), InWorkspace(track)
+    for start in (3, 0):
+        me.fix(start, speed=30)
+        Direct(track).remove(start)
+    answer(me.place, "mine")
+    me.place.post("/commit")
+    assert [turn["properties"] for turn in track.live.features(turns)] == [before["properties"]]

@@ -24,7 +24,7 @@ class Returner {
         meter_(context.env) {}
 
   Task<Result<bool>> run() {
-    std::map<Timestamp, Wave> by_commit;
+    std::map<Timestamp, Wave, std::greater<>> by_commit;  // The latest is undone first.
     for (const auto& [key, image] : returning_.images) {
       if (meter_.spent()) co_await meter_.refill();
       Wave own;
@@ -100,22 +100,66 @@ class Returner {
     co_return true;
   }
 
+  // A commit that has deleted what a feature referred to, and that feature around it.
+  struct Step {
+    Timestamp commit;
+    Row before;
+    std::optional<Row> after;
+  };
+
+  // The heir that a step gave to a referrer may have gone too. Nothing if not, or if the reference has been
+  // changed by hand since.
+  Task<Result<std::optional<Step>>> step_after(const Step& step, const FeatureKey& key,
+                                               const Referral& referral) {
+    const std::shared_ptr<const Ruling> ruling = ruling_of(key.collection);
+    if (!step.after || !ruling) co_return std::nullopt;
+    const std::optional<Bytes> name =
+        Referable::of(step.after->feature(), key.collection, *ruling).named(referral);
+    if (!name || name->empty()) co_return std::nullopt;
+    std::optional<FeatureId> heir;
+    const auto found = [&](const Bytes& /*name*/, FeatureId id) { heir = id; };
+    CO_TRY(co_await find_targets(reader_, {ReadTime::exactly(step.commit)}, referral, {*name}, found));
+    if (!heir) co_return std::nullopt;
+    const std::optional<Timestamp> commit = CO_TRY(co_await deletion_of({referral.to, *heir}));
+    if (!commit || *commit <= step.commit) co_return std::nullopt;
+    const std::array keys{key};
+    const Lookup before =
+        CO_TRY(co_await reader_.look_up(keys, {ReadTime::exactly(*commit - 1ns)})).found.front();
+    const Lookup after = CO_TRY(co_await reader_.look_up(keys, {ReadTime::exactly(*commit)})).found.front();
+    if (!before.base || after.unknown ||
+        !same_field(step.after->feature(), before.base->feature(), referral.field))
+      co_return std::nullopt;
+    co_return Step{*commit, *before.base, after.base};
+  }
+
   // Undoes what the commit did to a feature's reference, unless somebody has changed that since.
-  Task<Status> undo(const FeatureKey& key, const std::string& field, Feature before,
-                    const std::optional<Row>& after, const std::optional<Row>& live, Wave& wave) {
-    charge(1us + per_kilobyte(2us, before.bytes().size()));
-    if (after && live) {
-      if (same_field(before, after->feature(), field) ||
-          !same_field(after->feature(), live->feature(), field))
-        co_return Done{};
-      Bytes& image = referrers_.try_emplace(key, live, live->bytes).first->second.image;
-      image = lay_over(Feature(image), before, {.properties = {field}});
-    } else if (!after && !live && !referrers_.contains(key)) {
-      const bool is_whole = CO_TRY(co_await has_its_targets(key.collection, before));
-      if (!is_whole) co_return Done{};
-      referrers_[key].image = before.bytes();
-      add(wave, key.collection, before);
+  Task<Status> undo(const FeatureKey& key, const Referral& referral, Step step,
+                    const std::optional<Row>& live, Wave& wave) {
+    const Row first = step.before;
+    const std::string& field = referral.field;
+    charge(1us + per_kilobyte(2us, first.bytes.size()));
+    if (step.after && same_field(first.feature(), step.after->feature(), field)) co_return Done{};
+    const auto undone = referrers_.find(key);
+    const Bytes* const now = undone != referrers_.end() ? &undone->second.image
+                             : live                     ? &live->bytes
+                                                        : nullptr;
+    const auto is_as_left = [&] {
+      return step.after && now ? same_field(step.after->feature(), Feature(*now), field)
+                               : !step.after && !now;
+    };
+    while (!is_as_left()) {
+      std::optional<Step> next = CO_TRY(co_await step_after(step, key, referral));
+      if (!next) co_return Done{};
+      step = *std::move(next);
     }
+    Bytes image =
+        lay_over(now ? Feature(*now) : step.before.feature(), first.feature(), {.properties = {field}});
+    if (!now) {
+      const bool is_whole = CO_TRY(co_await has_its_targets(key.collection, Feature(image)));
+      if (!is_whole) co_return Done{};
+      add(wave, key.collection, Feature(image));
+    }
+    referrers_[key] = {live, std::move(image)};
     co_return Done{};
   }
 
@@ -141,7 +185,7 @@ class Returner {
         const Lookup &before = at[0][i], &after = at[1][i], &live = at[2][i], &own = at[3][i];
         if (!before.base || after.unknown || live.unknown || own.edit) continue;
         bytes_ += kBytesPerReferrer + 2 * before.base->bytes.size();
-        CO_TRY(co_await undo(batch[i], referral.field, before.base->feature(), after.base, live.base, wave));
+        CO_TRY(co_await undo(batch[i], referral, {commit, *before.base, after.base}, live.base, wave));
       }
       CO_TRY(co_await session_.hold(Session::Need::kept, bytes_, reader_.deadline()));
       co_return true;

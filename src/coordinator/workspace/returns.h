@@ -1,6 +1,6 @@
 // A rebase may bring back a feature that a colleague has deleted, or joined to another. What their commit did
-// to the features that referred to it is then undone too, through any number of cascades. Only history tells
-// that from their other work, so nothing is undone without it.
+// to the features that referred to it is then undone too, through any number of cascades and heirs. Only
+// history tells that from their other work, so nothing is undone without it.
 #pragma once
 
 #include "coordinator/workspace/draft.h"
