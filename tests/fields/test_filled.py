@@ -267,6 +267,16 @@ def test_a_field_that_a_colleague_has_cleared_gets_no_default_in_my_piece(cluste
     assert track.state() == [(0, 3, None), (3, 8, None)]
 
 
+@pytest.mark.parametrize("way", [InWorkspace, InCheckout])
+def test_the_same_split_twice_leaves_the_default_in_the_piece(cluster, tmp_path, way):
+    track = Track(cluster, schema={"properties": {"speed": {"default": 80}}})
+    me = way(track, tmp_path)
+    for editor in (me, Direct(track)):
+        editor.split(3, second={"speed": None})
+    assert not me.land()
+    assert track.state() == [(0, 3, 50), (3, 8, 80)]
+
+
 def test_a_default_is_no_value_that_a_house_has_in_common_with_a_wood(live):
     def square(low, high):
         ring = [[low, low], [high, low], [high, high], [low, high], [low, low]]

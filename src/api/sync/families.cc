@@ -22,6 +22,11 @@ Relative relative_of(const Step& step, FeatureId id) {
     std::tie(one.base, one.mine) = edit.sides_beside(Feature(*step.theirs));
   } else if (edit.base) {
     one.is_unseen = !edit.base_geometry;
+  } else if (edit.mine) {
+    // As it would be stored. Or an empty field would clear that of their piece of the same shape.
+    one.mine = edit.filler->with_defaults(Feature(*edit.mine));
+    const FieldSet filled = changed_fields(Feature(*edit.mine), Feature(*one.mine));
+    one.defaults.insert(filled.properties.begin(), filled.properties.end());
   }
   for (std::optional<Bytes>* side : {&one.base, &one.mine}) {
     const bool has_name = id == id_for_name(name_of_client_id(edit.id));
