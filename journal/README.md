@@ -194,6 +194,7 @@ One file for each key decision: the problem, the options with their figures, and
 - [What the fixes of 0.5.0 cost on the mix](cost-of-0.5.0.md)
 - [What outside input could do to a node](outside-input.md)
 - [The seeds of 0.4.0, and the last wrong answers](last-seeds.md)
+- [The seeds of 0.6.0](seeds-of-0.6.0.md)
 - [Open bugs, and the promises that have weakened](open-bugs.md)
 - [Past runs of the tests](past-test-runs.md)
 - [Figures of earlier versions](past-figures.md)
