@@ -12,20 +12,6 @@
   QGIS's own cache takes a failed download for a finished one.
   Test: `test_a_layer_that_lost_a_page_is_saved_whole_or_not_at_all`.
 
-## Found by seeds
-
-All are waits or refusals. Seeds from 70,000,000 to 72,999,999 replay with the source of `783d1f08`, and the earlier ones were played before it.
-
-| Seeds | What happens |
-| --- | --- |
-| `--zones` 70000913, 70000915, 71000910, and others: about one such seed in 100 | A pin takes over 5 s after a zone is lost, or gets 429. The nodes have 128 KiB or 1 MiB, and their disks cannot keep up. Followers have dropped their short logs, so a survivor that is one entry behind needs a snapshot, and dozens of shards do at once. Most of these seeds have the side shows of joints. Three of four also fail without the leader's two seconds of patience |
-| `--zones` 61004521, 70000908 | Replicas have not spread after two minutes. In the first, a zone's only node had to hold all 31 shards in 128 KiB. Each snapshot took seconds, and its leader had by then dropped what followed |
-| `--rules` 71000707 | A founder's whole machine returned from its days alone, and split a shard by itself. When it had met its peers, that shard stayed in the routes, and searches got 503 until the seed ended. Why it was not given up is not traced |
-| `--joints` 63001040 | After a burst of splits, 20 pieces each counted their parent's megabyte of unsaved rows, so a write got 429 with no fault. Test: `OpenSplits.*` |
-| `--rules` 65000728 | A page of a restore was unanswered after 10 s. By reading, the wait for the catalogue and the writing each have a deadline of their own |
-| `--joints` 66001005 | A count was unanswered after 10 s, under many faults. Not traced |
-| `--joints` 61007013 | The turn that applied a merge took over the simulator's 25 ms. A merge is applied whole, and may have 8 MB on a quiet host |
-
 ## Traced, and left
 
 - Seed 68000871 there blames a revert for a value that reached a cell which a join had taken in. That cell's road had the same value in the revert's base, so the manual has it merge. The checker knows only the cell's last value before the join.
@@ -35,6 +21,20 @@ All are waits or refusals. Seeds from 70,000,000 to 72,999,999 replay with the s
 - A revert of 2,500 features under a brownout took over 10 s in one seed. It was making progress, which the manual allows and the checker does not.
 - A single replica used 46 MB of disk after 8,000 small commits. By reading, each lone commit is followed by a 4 KB block of the log, which has a fixed size.
 - The limit on long lists of grants admits 9,900 groups of 16 KB. A node then took 1 GB, and fixes stalled for about a second.
+
+## Found by seeds
+
+All are waits or refusals. Seeds from 70,000,000 to 72,999,999 replay with the source of `783d1f08`, and the earlier ones were played before it.
+
+| Seeds | What happens |
+| --- | --- |
+| `--zones` 70000913, 70000915, 71000910, and others: about one such seed in 100 | A pin takes over 5 s after a zone is lost, or gets 429. The nodes have 128 KiB or 1 MiB, and their disks cannot keep up. Dozens of snapshots are under way. In 63002119, which was traced furthest, new leaders had dropped their logs, so a survivor that was one entry behind needed one. Most of these seeds have the side shows of joints. Three of four also fail without the leader's two seconds of patience |
+| `--zones` 61004521, 70000908 | Replicas have not spread after two minutes. In the first, a zone's only node had to hold all 31 shards in 128 KiB. Each snapshot took seconds, and its leader had by then dropped what followed |
+| `--rules` 71000707 | A founder's whole machine returned from its days alone, and split a shard by itself. When it had met its peers, that shard stayed in the routes, and searches got 503 until the seed ended. Why it was not given up is not traced |
+| `--joints` 63001040 | After a burst of splits, 20 pieces each counted their parent's megabyte of unsaved rows, so a write got 429 with no fault. Test: `OpenSplits.*` |
+| `--rules` 65000728 | A page of a restore was unanswered after 10 s. By reading, the wait for the catalogue and the writing each have a deadline of their own |
+| `--joints` 66001005 | A count was unanswered after 10 s, under many faults. Not traced |
+| `--joints` 61007013 | The turn that applied a merge took over the simulator's 25 ms. A merge is applied whole, and may have 8 MB on a quiet host |
 
 ## Seen, and not traced
 
