@@ -52,6 +52,12 @@ A plain move of a junction leaves no such note, since the live map's junction an
 
 A writer may have seen more than it says, as a second import of one export has. So an old end does not count if the live map has its new place already, or if other lines live on where it leaves.
 
+## A join that keeps neither road
+
+To delete two roads at a side road and add one in their place moved no end, so it landed. An independent tester (a model) found it.
+Now the check follows the deleted lines away from a junction at which ends stay. It is torn if new lines, or a moved end, connect what it reaches by two different ways.
+Looking for the junction among the new line's vertices would miss a join that drops the vertex, which is refused if it keeps an id. The price is that a bypass which replaces two roads needs a token.
+
 ## What a sync gives up
 
 A checkout split a road and attached another at the cut. After `"theirs"` it sent only the attachment, at a place that the server had never heard of. A rebase leaves a note for that, but a checkout answers by itself.

@@ -27,6 +27,9 @@ struct Road {
   bool operator==(const Road&) const = default;
 
   [[nodiscard]] std::array<Point, 2> ends() const { return {points.front(), points.back()}; }
+  [[nodiscard]] bool passes(double node) const {
+    return std::ranges::count(std::span(points).subspan(1, points.size() - 2), node, &Point::first) > 0;
+  }
   void lead_from(double node) {
     if (points.front().first != node) std::ranges::reverse(points);
   }
@@ -177,12 +180,16 @@ class Joints final : public SideShow {
       intent.what = "an attachment";
       intent.writes[new_name(random, static_cast<int>(random.below(kCollections)))] =
           Road{{road.points.front(), new_node(random)}};
-    } else if (kind == 1 && names.size() == 2 && names.begin()->first == names.rbegin()->first &&
+    } else if (kind == 1 && names.size() >= 2 && names.begin()->first == names.rbegin()->first &&
                road.points.back() != other.points.back()) {
-      intent.what = "a join";
+      const bool replaces_both = random.chance(0.5);
+      intent.tears = names.size() > 2;
+      intent.what = fmt::format("a join{}{}", replaces_both ? " under a new id" : "",
+                                intent.tears ? " at a side road" : "");
       std::ranges::reverse(road.points);
       road.points.insert(road.points.end(), other.points.begin() + 1, other.points.end());
-      intent.writes = {{*names.begin(), road}, {*names.rbegin(), std::nullopt}};
+      intent.writes = {{*names.begin(), std::nullopt}, {*names.rbegin(), std::nullopt}};
+      intent.writes[replaces_both ? new_name(random, names.begin()->first) : *names.begin()] = road;
     } else if (kind == 2) {
       intent.parts = random.chance(0.5);
       intent.tears = !intent.parts && names.size() > 1;
@@ -384,6 +391,15 @@ class Joints final : public SideShow {
       const std::set<Name>& had = before.at(node);
       if (names != had && std::ranges::includes(had, names) && std::ranges::none_of(names, is_known))
         return {{node, "detached a road that it had not seen"}};
+      const auto left = std::ranges::count_if(had, [&](const Name& own) { return !names.contains(own); });
+      const auto is_joined_here = [&](const auto& entry) {
+        const auto old = landed.before->roads.find(entry.first);
+        return entry.second.passes(node) &&
+               (old == landed.before->roads.end() || !old->second.passes(node)) &&
+               (left > 1 || had.contains(entry.first));
+      };
+      if (std::ranges::any_of(landed.after->roads, is_joined_here))
+        return {{node, "joined two roads where a third one ends"}};
     }
     return {};
   }

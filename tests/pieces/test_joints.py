@@ -195,6 +195,10 @@ def test_a_move_a_split_and_attachments_that_race_nobody_land_first_time(town, m
         {"w": ((*WEST, 5), (*MIDDLE, 7))},
         {"w": None},
         {"n": None, "e": None, "w": (WEST, MIDDLE, EAST)},
+        {"w": None, "e": None},
+        {"w": None, "e": None, "x": (WEST, SOUTH)},
+        {"w": None, "n": None, "e": None, "x": (WEST, MIDDLE, EAST)},
+        {"w": None, "e": None, "x": (WEST, MIDDLE), "y": (MIDDLE, EAST)},
         {"e": None, "e1": (MIDDLE, CUT), "e2": (CUT, EAST)},
         {"e": (CUT, (9.507, 47.1)), "e1": (MIDDLE, CUT), "e2": ((9.507, 47.1), EAST)},
     ],
@@ -211,6 +215,9 @@ def test_what_keeps_the_network_whole_needs_no_word(town, change):
         MOVE | {"e": ((9.5001, 47.10011), EAST)},
         {"e": (CUT, EAST)},
         {"e": None, "w": (WEST, MIDDLE, EAST)},
+        {"e": None, "w": None, "x": (WEST, MIDDLE, EAST)},
+        {"e": None, "w": None, "x": (WEST, EAST)},
+        {"e": None, "w": None, "x": (WEST, MIDDLE, CUT), "y": (CUT, EAST)},
         {"n": None, "e": None, "e2": (MIDDLE, EAST), "w": (WEST, ASIDE)},
     ],
 )
@@ -505,6 +512,22 @@ def test_a_writer_may_build_on_a_split_that_is_newer_than_it_says(town, change):
     seen = town.live.search(town.name)["snapshot"]
     town.commit(SPLIT)
     town.commit(change, headers={"Varde-Seen": seen})
+
+
+@pytest.mark.parametrize("survivor", ["e", "x"])
+def test_a_join_of_three_roads_does_not_pass_a_side_road(town, survivor):
+    town.commit(SPLIT)
+    join = dict.fromkeys(["w", "e2", "e"]) | {survivor: (WEST, MIDDLE, CUT, EAST)}
+    assert [at for _, _, at in rules_broken(town.commit(join, status=422))] == [MIDDLE]
+
+
+@pytest.mark.parametrize("way", [Workspace, Checkout])
+def test_mine_does_not_land_a_join_at_a_side_road_after_a_split(town, me):
+    me.edit({"w": None, "e": (WEST, MIDDLE, EAST)})
+    town.commit(SPLIT)
+    assert (refusal := me.overrule()) and 'feature "n"' in refusal
+    assert not me.overrule(token_in(refusal))
+    assert town.state() == {"n": (MIDDLE, NORTH), "e": (WEST, MIDDLE, EAST)}
 
 
 def bind(town):

@@ -259,6 +259,46 @@ bool Junctions::is_torn(const Entry& entry) {
   return false;
 }
 
+// Whether ends stay here, while deleted lines that led through it have a successor that does not end here.
+bool Junctions::is_bridged(const Entry& entry) {
+  constexpr size_t kMostFollowed = 256;
+  const auto& [place, junction] = entry;
+  if (junction.leavers.size() < 2 || !junction.arrivals.empty() ||
+      (junction.standing.empty() && junction.keepers.empty()))
+    return false;
+  struct Way {
+    Place to;
+    const Leaver* first = nullptr;  // By which it has left this junction.
+  };
+  std::vector<Way> ways;
+  std::set<Place> reached{place};
+  const auto follow = [&](const Junction& from, const Leaver* first) {
+    for (const Leaver& one : from.leavers | std::views::take(kMostFollowed)) {
+      charge(200ns);
+      if (!one.line->second.is_deleted || ways.size() == kMostFollowed) continue;
+      const Place to = place_of(one.line, one.line->second.ends.lost[one.end ^ 1U]);
+      if (reached.insert(to).second) ways.push_back({to, first != nullptr ? first : &one});
+    }
+  };
+  follow(junction, nullptr);
+  std::map<Place, const Leaver*> successors;  // By the head of their new lines.
+  for (size_t next = 0; next < ways.size(); ++next) {
+    const Way way = ways[next];
+    const Junction& there = junctions_.at(way.to);
+    std::vector<Place> heads;
+    if (!there.arrivals.empty()) heads.push_back(head_of(way.to));
+    for (const Leaver& one : there.leavers | std::views::take(kMostFollowed)) {
+      charge(200ns);
+      if (one.destinations().size() == 1) heads.push_back(head_of({place.first, one.destinations()[0]}));
+    }
+    if (heads.empty()) follow(there, way.first);
+    for (const Place& head : heads) {
+      if (successors.try_emplace(head, way.first).first->second != way.first) return true;
+    }
+  }
+  return false;
+}
+
 // At these, all that stay have been written since the leavers were drawn. They may have ended there before.
 Task<Status> Junctions::find_unseen(Reader& reader, std::span<const Entry* const> left) {
   std::map<Timestamp, std::vector<std::pair<FeatureKey, const Entry*>>> by_time;
@@ -450,7 +490,8 @@ Task<Result<Violations>> Junctions::judge(Timestamp at, Leeway leeway) {
     if (junction.is_sound) continue;
     judged.push_back(&junction);
     if (!session_.parts.junctions.empty() && session_.parts.junctions.contains(token_of(entry))) continue;
-    if (!session_.parts.all_seen && is_torn(entry) && enforced("whole-junctions")) {
+    if (!session_.parts.all_seen && ((is_torn(entry) && enforced("whole-junctions")) ||
+                                     (is_bridged(entry) && enforced("bridged-junctions")))) {
       report(entry, Fault::torn);
     } else if (junction.leavers.empty()) {
       if (!junction.standing.empty() || !junction.keepers.empty() || !enforced("snapped-ends")) continue;

@@ -105,6 +105,7 @@ class Junctions {
   [[nodiscard]] bool is_excused(const Leaver& stray) const;
   [[nodiscard]] bool is_recut(Written line) const;
   bool is_torn(const Entry& entry);
+  bool is_bridged(const Entry& entry);
   Task<Status> find_unseen(Reader& reader, std::span<const Entry* const> left);
   Task<Status> find_gone(Reader& reader, std::span<const Entry* const> empty, Timestamp at);
   [[nodiscard]] Timestamp noted_since(const Ruling& ruling) const;
