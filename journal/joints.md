@@ -58,6 +58,10 @@ To delete two roads at a side road and add one in their place moved no end, so i
 Now the check follows the deleted lines away from a junction at which ends stay. It is torn if new lines, or a moved end, connect what it reaches by two different ways.
 Looking for the junction among the new line's vertices would miss a join that drops the vertex, which is refused if it keeps an id. The price is that a bypass which replaces two roads needs a token.
 
+The first model objected to any end on another road's inner vertex. That also blamed a commit that deleted one road and added one, beside which a revert had brought back the other. No ends part there, so the model now judges each commit. The doubled road is a known issue.
+
+The simulator draws such joins only in seeds that also race pieces, so that the others play as they did. With them, `--zones --seed 45` met [the wait of small nodes after a zone's loss](open-bugs.md#found-by-seeds), which is still open.
+
 ## What a sync gives up
 
 A checkout split a road and attached another at the cut. After `"theirs"` it sent only the attachment, at a place that the server had never heard of. A rebase leaves a note for that, but a checkout answers by itself.

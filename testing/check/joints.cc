@@ -79,7 +79,8 @@ const auto& one_of(Random& random, const Range& range) {
 
 class Joints final : public SideShow {
  public:
-  using SideShow::SideShow;
+  Joints(Gateway& gateway, const WorkloadOptions& options, bool joins_freely)
+      : SideShow(gateway, options), joins_freely_(joins_freely) {}
 
  private:
   static std::string name(int collection) { return fmt::format("{}joints{}", kSidePrefix, collection); }
@@ -180,9 +181,9 @@ class Joints final : public SideShow {
       intent.what = "an attachment";
       intent.writes[new_name(random, static_cast<int>(random.below(kCollections)))] =
           Road{{road.points.front(), new_node(random)}};
-    } else if (kind == 1 && names.size() >= 2 && names.begin()->first == names.rbegin()->first &&
-               road.points.back() != other.points.back()) {
-      const bool replaces_both = random.chance(0.5);
+    } else if (kind == 1 && (joins_freely_ ? names.size() >= 2 : names.size() == 2) &&
+               names.begin()->first == names.rbegin()->first && road.points.back() != other.points.back()) {
+      const bool replaces_both = joins_freely_ && random.chance(0.5);
       intent.tears = names.size() > 2;
       intent.what = fmt::format("a join{}{}", replaces_both ? " under a new id" : "",
                                 intent.tears ? " at a side road" : "");
@@ -428,6 +429,7 @@ class Joints final : public SideShow {
     return {};
   }
 
+  bool joins_freely_;  // Also at side roads, and under new ids.
   bool opened_ = false;
   std::multimap<Timestamp, Landed> landed_;
   std::vector<Refused> refused_;
@@ -436,9 +438,9 @@ class Joints final : public SideShow {
 
 }  // namespace
 
-std::unique_ptr<SideShow> make_joints(Gateway& gateway, WorkloadOptions options) {
+std::unique_ptr<SideShow> make_joints(Gateway& gateway, WorkloadOptions options, bool joins_freely) {
   options.seed = Random(options.seed ^ 0x6a6f69).next();  // Or it would have another side show's retry keys.
-  return std::make_unique<Joints>(gateway, options);
+  return std::make_unique<Joints>(gateway, options, joins_freely);
 }
 
 }  // namespace varde::check

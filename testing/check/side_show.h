@@ -63,7 +63,7 @@ std::unique_ptr<SideShow> make_network(Gateway& gateway, WorkloadOptions options
 // stale or clash, and no reference may be orphaned. It needs format 6.
 std::unique_ptr<SideShow> make_signage(Gateway& gateway, WorkloadOptions options);
 // Junctions are moved, and roads attached and deleted, under the rule of joints. It needs format 6.
-std::unique_ptr<SideShow> make_joints(Gateway& gateway, WorkloadOptions options);
+std::unique_ptr<SideShow> make_joints(Gateway& gateway, WorkloadOptions options, bool joins_freely);
 // A workspace meets a known chain of a colleague's edits, which has one right outcome. It needs format 6.
 std::unique_ptr<SideShow> make_duets(Gateway& gateway, WorkloadOptions options);
 // A collection is deleted and made anew under its writers. Nothing may cross from one to the next.

@@ -251,7 +251,8 @@ Verdict play(const Scenario& scenario) {
   if (scenario.indexes) side_shows.push_back(check::make_register(cluster, options));
   if (scenario.pieces && !upgrades) side_shows.push_back(check::make_signage(cluster, options));
   if (scenario.pieces && !upgrades) side_shows.push_back(check::make_network(cluster, options));
-  if (scenario.joints && !upgrades) side_shows.push_back(check::make_joints(cluster, options));
+  if (scenario.joints && !upgrades)
+    side_shows.push_back(check::make_joints(cluster, options, scenario.pieces));
   if (scenario.joints && !upgrades) side_shows.push_back(check::make_duets(cluster, options));
   if (scenario.projection) side_shows.push_back(check::make_projection(cluster, options));
   if (scenario.revival) side_shows.push_back(make_revival(cluster, options));
