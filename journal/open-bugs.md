@@ -14,6 +14,8 @@
 
 ## Traced, and left
 
+- **`"mine"` after a colleague's parting of the same end needs no token** (`varde-sim --pieces --joints --seed 71002258`, one in 600). No ends that meet on the live map come apart. It is mended by noting a line's ends at a parting too, in `Junctions::is_recut`. Those further writes make `--zones --seed 45` meet [the wait after a zone's loss](#found-by-seeds), so that has to be mended first.
+- In seed 71002585 there, a transaction got 504 with no fault, while its shard waited for a snapshot. The cause was not followed further.
 - Seed 68000871 there blames a revert for a value that reached a cell which a join had taken in. That cell's road had the same value in the revert's base, so the manual has it merge. The checker knows only the cell's last value before the join.
 - In seed 68000686 there, a slow deletion under `clear` got a needless 422 for a sign that had come and then gone to another road meanwhile. The cause was not followed further.
 - `varde-sim --seed 32010171` at 6a8d561d: with no fault, a write in a workspace gets 429 because a node is behind on a shard. Its cause was not followed further.
