@@ -9,7 +9,6 @@ import random
 import re
 import sys
 import time
-from dataclasses import replace
 from urllib.parse import urlsplit
 
 import requests
@@ -21,9 +20,12 @@ ROUNDS = 10
 TABLETS = 4096  # That ask at once, at most.
 
 
-def districts(cluster: Slowed, features: int) -> list[str]:
+def present(cluster: Slowed) -> str:
+    return str(cluster.call("GET", "/changes?collections=nordkart&since=now")["resume"])
+
+
+def districts(cluster: Slowed, features: int, since: str) -> list[str]:
     """The syncs of some tablets that hold about so many features, and lack nothing."""
-    since = cluster.call("GET", "/changes?collections=nordkart&since=now")["resume"]
     boxes = [
         shard["bbox"] for shard in cluster.status()["shards"] if shard["bbox"] and shard["features"] > 500
     ]
@@ -60,26 +62,31 @@ def main() -> None:
     given = parser.parse_args()
 
     with slowed.slowed(given) as cluster:
-        targets = districts(cluster, given.district)
+        targets = districts(cluster, given.district, synced_at := present(cluster))
         first = milliseconds_each(cluster, targets)
         cost = milliseconds_each(cluster, targets * ROUNDS)
         boxes = [re.findall("bbox=[^&]+", target)[0] for target in targets] * ROUNDS
-        since = cluster.call("GET", "/changes?collections=nordkart&since=now")["resume"]
+        since = present(cluster)
         poll = milliseconds_each(cluster, [f"/changes?collections=nordkart&since={since}&{b}" for b in boxes])
         search = milliseconds_each(cluster, [f"/collections/nordkart/items?limit=100&{b}" for b in boxes])
 
-        syncs = [f"GET {target} HTTP/1.1\r\nHost: 127.0.0.1\r\n\r\n".encode() for target in targets]
-        ports = [urlsplit(node["url"]).port or 0 for node in cluster.listing()]
-        few = Crowd(ports, lambda: random.choice(syncs), 2 * given.nodes, given.seconds)
+        def tablets(connections: int, rate: float = math.inf) -> Crowd:
+            """Each run starts up to date, since a sync costs more the more of the day's fixes it lacks."""
+            now = present(cluster)
+            fresh = [target.removesuffix(synced_at) + now for target in targets]
+            syncs = [f"GET {target} HTTP/1.1\r\nHost: 127.0.0.1\r\n\r\n".encode() for target in fresh]
+            ports = [urlsplit(node["url"]).port or 0 for node in cluster.listing()]
+            return Crowd(ports, lambda: random.choice(syncs), connections, given.seconds, rate)
+
         cores, seconds = sorted(os.sched_getaffinity(0))[-1:], range(given.seconds)
 
         start = math.ceil(time.time()) + 12
         rush = range(start + given.seconds + 2, start + 2 * given.seconds + 2)
         day = cluster.offer(start, rush.stop - start, *STEADY, "--rate", given.day * given.nodes, warm_up=10)
         cluster.tune(4 * slowed.DAY_OF_A_NODE / given.day, until=start)
-        peak = offer(few, cores).count(200, seconds)
+        peak = offer(tablets(2 * given.nodes), cores).count(200, seconds)
         time.sleep(max(rush.start - 0.5 - time.time(), 0))
-        crowd = replace(few, connections=TABLETS, rate=given.times * peak / given.seconds)
+        crowd = tablets(TABLETS, rate=given.times * peak / given.seconds)
         done = offer(crowd, cores).count(200, seconds)
         bad = len(bad_seconds(day.result(), rush))
         cluster.check_answers()
