@@ -116,6 +116,7 @@ One file for each key decision: the problem, the options with their figures, and
 - [An overloaded place, and its neighbours on the same host](fair-shares.md)
 - [Links that half work](broken-links.md)
 - [A slow host, and a flooded one](slow-hosts.md)
+- [The limits, checked on the last commit](final-checks-limits.md)
 
 ## Features and clients
 

@@ -46,3 +46,9 @@ A trace in the simulator showed six round trips even inside the zone. Three conf
 and the vote checks that. Two released the workspace's pins one after the other. In the simulator a landing now takes three round trips in the zone and four from outside. A third run on real nodes, whose forwarded landings always release both pins at once, still had a p99 of 164 ms. We did not find that fifth round trip.
 
 **What gained nothing:** sending a fresh read by way of a follower in the reader's own zone, without gathering. The first run with forwarding has it, and the second does not. We did not trace the plain searches that take two round trips.
+
+## The second round trip of a plain search
+
+The simulator shows it on idle nodes, in about one search of twenty, nearly all at two far nodes (`OpenFarZones`). By the code, such a node may send its read by way of a follower in the third zone.
+The hedge leaves 8 ms later, arrives first, and has no witness. That makes 8 ms and two round trips, and real nodes had a p99 of 63 to 69 ms. The follower is then shunned for only a second.
+Choosing one in the reader's zone had gained nothing on real nodes, so there may be a second cause.

@@ -39,3 +39,24 @@ Three more runs gave 13 to 16 ms for a first sync, 2.2 to 2.9 for a later one, a
 
 **Overload is not solved.** When three times the peak asked, 65, 86 and 70% of it was done, with 3, 3 and 9 bad seconds of the day. The old code did 101% of a peak that was 16 to 28 times lower.
 With two syncs at a time on a thread in place of four it was 32%, and no bad second. The peak itself moved between 240 and 690 a second within one run. We suspect that saturated hosts move their leaders, which then lack the sums.
+
+## A new leader lacks the sums
+
+The suspicion was right. In some seconds 5 syncs finished on nodes that were 60% busy, and nearly all slow ones waited for one or two large shards whose leader had just changed. Each sync made its own pass there, in a tenth of the loop.
+They filled every host's window, and the passes made the new leader look saturated, so the shard moved again.
+
+| `--seconds 10`, each run | Of the peak | Syncs done | Bad seconds of the day |
+| --- | --- | --- | --- |
+| Before | 86, 163% | 4,800; 4,600 | 9, 10 |
+| Two syncs on a thread | 27% | 2,000 | 0 |
+| Syncs of one district share a pass | 57% | 2,000 | 1 |
+| A shard makes one pass at a time | 57% | 1,900 | 10 |
+| That, with two new syncs on a thread and four in all, and a slice of the pass in every turn | 118% | 8,000 | 2 |
+| **The same, but that slice only while four wait** | 249, 82% | 6,000; 2,800 | 0, 2 |
+
+No step gained by itself, and a share over 100% means that the peak had stalled too. In the simulator, 18 first syncs of a district now take 15 ms of work, and took 182.
+The stalls remain. A leader would have to give its sums to its heir, which is not built.
+
+**The script was wrong too.** Its tablets kept one resume token, so each sync carried all the day's fixes since the start. Within the peak's 30 s the rate fell from 900 a second to 450, and the overload went on from there.
+By that script the old build did 51, 39 and 36%, and the new one 34, 44 and 46%. Now both runs begin up to date. The old build then did 115% of 10,578 syncs with 19 bad seconds, in one run,
+and the new one 108, 109 and 96% of 24,742, 15,761 and 16,020, with 0, 4 and 16.

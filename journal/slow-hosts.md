@@ -78,3 +78,23 @@ Effort is a rough measure: it fell 10 to 60 times, since clients' searches, whic
 
 In the simulated day on six nodes a slump costs about what a freeze does, and not always less. The slowest operation of three seeds took 1.3, 0.9 and 0.7 s at a tenth of the speed, 1.2, 1.2 and 3.4 s at a twentieth, and 1.0, 1.0 and 1.9 s
 when frozen. So only the detector has a test.
+
+## Taken for dead
+
+A profile of the slow node showed no one costly thing. It spent 64 to 94% of its time on its peers' messages, of which a turn took all that had come, and sent nothing until the turn ended. Turns grew to 1.2, 1.9, 2.9 and 5.8 s.
+Each silence then brought it probes and questions about leaders.
+
+`slow_node.py --times 10 10`, or three such spells from the third row on, on eight quiet cores. Each row adds to the one before.
+
+| | Taken for dead | Sound links blamed |
+| --- | --- | --- |
+| Before | 78 under a profiler; with three spells 4, 47 | 0 in the first |
+| After 50 ms of a turn, each link gets 5 ms | 9, by the slow node, which was behind on its peers' pings | 28 |
+| After 200 ms, 10 ms | 1 | 8 |
+| Clients' input and applying are bounded in time too. A host that has slumped bears 4 s, and a swamped link has 8 s | 34 | 2 |
+| 5 ms, and a swamped peer has 4 s with those that it leads nothing for | 3 | 0 |
+| It pings after each long turn; two variants of the links' patience | 41, 5 | 17, 6 |
+| **A swamped link is blamed only if small probes come back** | 11 | 2 |
+
+**The runs vary more than most steps gain.** What is sure is that the longest turn fell to about 1.3 s. With the script's own two spells of 30 s, the last build had one silence in each of three runs.
+The price is new: the host now falls behind on its messages while it shows life, and a sound link is sometimes called broken for some seconds.
