@@ -23,7 +23,10 @@ The planner does not use teams evenly. These are the largest share of any host i
 | **A cost for a leader and a follower** | Under 20% |
 
 Those shares assume that a shard's two followers win equally often, on a map that has been tidied. Real processes do worse. With 24 nodes and 1,180 shards, killing four nodes in turn from ten seconds after a load,
-the largest heir took 45, 37, 42 and 31% on crowded cores, and 22, 36, 27 and 33% on eight cores of their own. The aim of a quarter is missed. Which of the two assumptions fails was not measured.
+the largest heir took 45, 37, 42 and 31% on crowded cores, and 22, 36, 27 and 33% on eight cores of their own.
+
+The order among rival candidates ignored the group, so one host won every shard whose logs were equally long. It now differs by group. In three such runs the largest heir then took 19 to 34%, with medians of 22, 27 and 24%.
+So the aim of a quarter is only just met, and not in every run.
 
 Naming each shard's heir in advance would also remove the chance of elections. It needs a new message, and was not built.
 
