@@ -17,13 +17,13 @@ class SwampedNode : public testing::Test {
     return cluster_.world.run_until([&] { return !cluster_.replicas(1).reach().broken.empty(); }, time);
   }
 
+  Duration backlog_{};  // The world reads it until the cluster has gone.
   Cluster cluster_;
 };
 
 TEST_F(SwampedNode, BreaksNoLinkByFallingSecondsBehindItsMessages) {
-  Duration backlog{};
-  cluster_.world.distance = [&](NodeId /*from*/, NodeId to) { return to == 3 ? backlog : 0ns; };
-  for (; backlog < 12s; backlog += 100ms) cluster_.world.run_for(200ms);
+  cluster_.world.distance = [&](NodeId /*from*/, NodeId to) { return to == 3 ? backlog_ : 0ns; };
+  for (; backlog_ < 12s; backlog_ += 100ms) cluster_.world.run_for(200ms);
   EXPECT_FALSE(comes_to_blame_the_link_within(40s));
 }
 
