@@ -199,6 +199,7 @@ One file for each key decision: the problem, the options with their figures, and
 - [Open bugs, and the promises that have weakened](open-bugs.md)
 - [Past runs of the tests](past-test-runs.md)
 - [The testers' scripts on 0.6.0](final-checks-bugs.md)
+- [A new user's start, and the last features](final-checks-start.md)
 - [Figures of earlier versions](past-figures.md)
 - [A quick, steady CI](quick-ci.md)
 
