@@ -28,3 +28,12 @@ The simulator reproduces the 503 with a slow disk. The excess reading and the bl
 
 A costly filter gains too: 1,800 terms over 25,000 points took 18 s and were answered. Two cases still cannot end a request early, and so still get 503: very many rows on one key, and a sweep.
 Counting the waits of a filter whose every row goes to another thread was tried and dropped. Such a count of 6,000 points had not ended after 50 s.
+
+## Thirty minutes on machines of their own
+
+`783d1f08`; [sizing.md](../docs/operating/sizing.md#eight-times-the-memory) has the table. The lean node kept the gates for the first time, so its earlier 2 s were the shared disk's or have been mended since.
+The heavy nodes did worse over 30 minutes than in runs of 25 s, with a search p99 of 69 and 28 ms against 8 to 15. What stands in the way:
+
+- **The median second misses too,** at 13 and 15 ms, where a server that only reads and sends has 7 and 5. A search of about 700 features takes 4 and 9 ms by itself, and is about the slowest hundredth.
+- **A few spells of several seconds decide the whole run's p99.** In the worst, the four loops were 3 s busy in a second against 0.5, the log's thread 2.3 s against 0.1, and the node wrote 14 to 54 MB against 3 or 4. They may be long edits or moves between threads, of which there were 17 and 2. We did not trace them.
+- **Rebuilding** went at 150 MB/s (400 is asked) and filling at 254 (150). Three nodes and the generator shared eight cores, and hosts copy only in their spare time.
