@@ -189,6 +189,7 @@ One file for each key decision: the problem, the options with their figures, and
 - [The real QGIS in CI](ci-with-qgis.md)
 - [Checks that had been loosened](loosened-checks.md)
 - [Checking the promises from outside](independent-check.md)
+- [The last check of the promises from outside](final-checks-record.md)
 - [The last known losses and wrong answers](remaining-rows.md)
 - [What the fixes of 0.3.0 cost on the mix](cost-of-the-fixes.md)
 - [What 0.4.0 costs, and what a fault costs it](cost-of-0.4.0.md)
