@@ -138,6 +138,7 @@ The long searches have gone: the longest took 29 ms, against 582.
 The tuned `783d1f08` failed at 20,000, 18,700 and 16,400 a second, one after the other on one cluster. An operation cost 145 to 153 µs, against 105 to 109 without TLS, so 20,000 is all that three cores can do.
 That does not explain 16,400, where 22 seconds were outside the gates and the first was the worst. The generator ran 1.3 to 9.8 s late, which a backlog also causes. Its [handshakes at a start](handshakes.md#a-clients-own-handshakes) are a suspect, but it was not sampled.
 PostGIS also failed at 3,200 there, while the host took 3% of the time.
+A new cluster at 16,400, beside overloaded neighbours, had p99s of 38 and 50 ms at 141 µs. Its generator was on time, and its 49 slow seconds lay all over the run. So handshakes at the start are not the whole cause.
 
 A search for the limit without TLS on a machine with overloaded neighbours was stopped after 50 s. By then both systems were far outside the gates, at 22,000 and 3,400.
 
