@@ -1,6 +1,22 @@
 # The seeds of 0.4.0, and the last wrong answers
 
-**Problem.** No large set of seeds had been played since 0.3.0, and the README listed seven wrong answers, six without a test. [testing.md](../docs/internals/testing.md#seeds-played) has the counts.
+**Problem.** No large set of seeds had been played since 0.3.0, and the README listed seven wrong answers, six without a test. These were played up to 0.5.0, from 7,000,001 on:
+
+| Commit | Seeds | Requests | Wrong answers | Waits and refusals |
+| --- | --: | --: | --: | --: |
+| `798afb31` | 47,802 | 41 million | 3 | 19 |
+| Four in between | 34,735 | 30 million | 0 | 15 |
+| `b81a2411` | 12,863 | 11 million | 0 | 3 |
+| `e34c56c0` | 5,121 | 4 million | 0 | 0 |
+| `f963bcd2` | 4,133 | 3.6 million | 0 | 1 |
+| `c3665388` | 1,781 | 1.6 million | 0 | 1 |
+| `a0d2430a` | 21,279 | 19 million | 0 | 23 |
+| `51eec3c5` | 17,978 | 16 million | 0 | 3 |
+| `0924bfea` | 27,679 | 25 million | 1 | 6 |
+| Two in between | 24,461 | 22 million | 0 | 3 |
+| `7c4f574f` | 17,101 | 15 million | 0 | 2 |
+| `c25d4730` | 21,911 | 20 million | 0 | 2 |
+| `6a8d561d` | 16,542 | 15 million | 0 | 0 |
 
 ## What the seeds found
 

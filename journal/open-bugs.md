@@ -36,6 +36,8 @@ All are waits or refusals. Seeds from 70,000,000 to 72,999,999 replay with the s
 | `--joints` 63001040 | After a burst of splits, 20 pieces each counted their parent's megabyte of unsaved rows, so a write got 429 with no fault. Test: `OpenSplits.*` |
 | `--rules` 65000728 | A page of a restore was unanswered after 10 s. By reading, the wait for the catalogue and the writing each have a deadline of their own |
 | `--joints` 66001005 | A count was unanswered after 10 s, under many faults. Not traced |
+| `--pieces` 73006512 and `--joints` 73012816, at `acba105b` | With 128 KiB and slow disks, landings, a rebase and pages of a backup were unanswered after 10 s. Not traced further |
+| `--joints` 73013812 at `acba105b` | Beside a slow processor, a node with 128 KiB refused a pin with 429 for too long. That is the symptom of seed 1326, after its fix. Whether kept logs are again the cause is not traced |
 | `--joints` 61007013 | The turn that applied a merge took over the simulator's 25 ms. A merge is applied whole, and may have 8 MB on a quiet host |
 
 ## Seen, and not traced

@@ -29,4 +29,4 @@ No second tester has checked these changes. Seven rules of pieces were broken af
 
 `UnequalLags` and `OpenFullDisks` rested on a lucky placement and a lucky election. The first now seeks its seed, and the second plays twelve.
 
-Of many seeds, `varde-sim` printed each one's first violation, and so reported the loss above as a wait. It now prints wrong answers first.
+Of many seeds, `varde-sim` printed each one's first violation, and so reported the loss above as a wait. It now prints wrong answers first. Of the waits from before that, `--zones` 63002119, 68004545 and 68004549 and `--joints` 63001040 were not searched for other violations.
