@@ -226,3 +226,6 @@ No tester has checked these later changes of the race, each made after the audit
 - A new road is not drawn if over half of it, or of another, would lie within 5 cm of the other.
 - A fix may miss a stretch that its merge had listed in no piece, if a revert has brought that stretch back after its deletion.
 - `"mine"` may move a sign back to a road that it had referred to, and that the same commit brings back.
+
+A join of two roads with different values, beside a fix that gives the first the second's value, used to merge by itself. It is now contested, since the joiner may have meant to change the second.
+So one case of `test_their_value_does_not_spread_over_my_join_unasked` expects a clash in place of a save, with the same result after `"mine"`. The fix's author changed it, and nobody else has checked that.

@@ -100,16 +100,13 @@ def test_their_value_does_not_spread_over_my_join_unasked(cluster):
     for limit_of_b, whose, result in (
         (50, "mine", [("a", 30, WHOLE)]),  # No answer undoes their fix of the feature that stays.
         (50, "theirs", [("a", 30, A), ("b", 50, B)]),
-        (30, None, [("a", 30, WHOLE)]),
+        (30, "mine", [("a", 30, WHOLE)]),  # I may have meant to change b's stretch to 50.
     ):
         roads, layer, numbers = begin(cluster, limit_of_b)
         layer.changeGeometry(numbers["a"], shape(*WHOLE))
         layer.deleteFeature(numbers["b"])
         roads.change("a", limit=30)
-        if whose:
-            assert "both changed limit" in keep(layer, whose)
-        else:
-            save(layer)
+        assert "both changed limit" in keep(layer, whose)
         assert roads.stored("limit") == result
 
 
