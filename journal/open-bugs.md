@@ -24,6 +24,18 @@
 - A single replica used 46 MB of disk after 8,000 small commits. By reading, each lone commit is followed by a 4 KB block of the log, which has a fixed size.
 - The limit on long lists of grants admits 9,900 groups of 16 KB. A node then took 1 GB, and fixes stalled for about a second.
 
+## Wrong answers found by seeds
+
+They replay with the source of `32f02f1b`. None was traced, so the checker may be at fault in some. Each has a workspace's `"mine"` or a revert after a chain of edits of the same roads.
+
+| Seed | What the checker says |
+| --- | --- |
+| `--archive` 80300848 | A road was split, and a neighbour then took a cell from the new piece. `"mine"` gave the road its whole length back and left the neighbour as it was, so that cell is doubled. That is surely the product's |
+| `--archive` 80301199 | `"mine"` undid a colleague's change, after a sync had joined two roads of which it made other pieces |
+| `--pieces --joints` 80200909 | A road's border moved twice, and `"mine"` did not give its value to the cells that had passed to the neighbour |
+| `--pieces --joints` 80200490 | A revert left the value that a later `"mine"` had spread over a joined road |
+| `--pieces --joints` 80200397 | `"mine"` tore a junction after a parting and a split. It looks like the known case of a parting |
+
 ## Found by seeds
 
 All are waits or refusals. Seeds from 70,000,000 to 72,999,999 replay with the source of `783d1f08`, and the earlier ones were played before it.
@@ -38,6 +50,8 @@ All are waits or refusals. Seeds from 70,000,000 to 72,999,999 replay with the s
 | `--joints` 66001005 | A count was unanswered after 10 s, under many faults. Not traced |
 | `--pieces` 73006512 and `--joints` 73012816, at `acba105b` | With 128 KiB and slow disks, landings, a rebase and pages of a backup were unanswered after 10 s. Not traced further |
 | `--joints` 73013812 at `acba105b` | Beside a slow processor, a node with 128 KiB refused a pin with 429 for too long. That is the symptom of seed 1326, after its fix. Whether kept logs are again the cause is not traced |
+| 80103158, 80105503, `--pieces --joints` 80201457 and `--indexes` 80401461, at `32f02f1b` | Two commits were unanswered after 10 s. With no fault, a lone catalogue gave 503, and a write got 429. Not traced |
+| `--projection` 80601329 and `--pieces --joints` 80201811, there | A turn took more than the simulator allows. Not traced |
 | `--joints` 61007013 | The turn that applied a merge took over the simulator's 25 ms. A merge is applied whole, and may have 8 MB on a quiet host |
 
 ## Seen, and not traced

@@ -274,3 +274,78 @@ The map loaded in 103 s, of which 75 went to spreading the empty shards. Half of
   The second run began in that state too, and took 35 s to leave it.
 
 **What stands in the way** is the median machine's sending: 45% of it against the floor's 27, with about 75% to be had. Spreading cannot mend that. The next thing to try is fewer crossing searches and shared rounds, at the price of some spreading.
+
+## 0.6.0 on 120 machines
+
+`783d1f08`, the plain build. Five later fixes concern only the merging of roads, references and joints. 120 one-core machines, and 18 four-core generators after seven starved ones were dropped. 200 million lean features.
+One run of each, in this order. The first floor's generators were on time, so its gates of 55 and 137 ms apply, and **every run misses them.** A floor after the day had late generators, and a p99 of 83 ms. None of 500,806 checked answers was wrong. The visit cost about 250 core-hours.
+
+| | Floor | The day, with the office | The three failures | 1.5 days | 2 days | A zone lost |
+| --- | --: | --: | --: | --: | --: | --: |
+| Seconds | 30 | 1,800 | 90 | 40 | 40 | 520 |
+| Search p50; p99, ms | 1.6; 27 | 2.9; **203** | 10; 186 | 4.4; 61 | 44; **4,391** | 17; 786 |
+| ... p99 of the best generator; the median; the worst | 12; 14; 72 | 31; 41; 9,044 | 121; 125; 4,588 | 53; 55; 90 | 3,375; 3,965; 5,571 | 688; 737; 1,180 |
+| Fix p50; p99, ms | 3.2; 50 | 17; 328 | 47; 332 | 32; 137 | 133; 2,949 | 73; 1,130 |
+| Requests sent again | 0 | 2,957 | 7,827 | 1,385 | 430,003 | 378,421 |
+| Computing, % of the median machine | 1 | 17 | 24 | 22 | 24 | 24 |
+| Sending | 25 | 38 | 47 | 46 | 49 | 48 |
+| Disk | 0 | 2 | 1 | 1 | 1 | 1 |
+| Taken by its host: the median; 90% | 3; 11 | 5; 9 | 15; 18 | 8; 12 | 23; 27 | 18; 20 |
+| Idle, waiting for requests | 70 | 37 | 12 | 22 | 3 | 9 |
+| Machine time for an operation, µs | 462, **the limit** | 986 | 931 | 808 | 644 | 856 |
+| Mean search at its node, ms: the median machine; 90%; the last | | 1.1; 1.4; 2.5 | 7.5; 12; 209 | 2.7; 4.1; 7.5 | 28; 50; 81 | 15; 23; 34 |
+| Mean write, likewise | | 13; 15; 17 | 31; 41; 113 | 25; 27; 35 | 92; 142; 187 | 58; 81; 133 |
+
+The map loaded in 87 s. Half of the machines were done after 84 s, and 90% after 85.
+
+- **The day is at 2.1 times the limit. Its last were generators.** No server's mean search took over 2.5 ms, and 0.4% of the median one's took over 25. The generator whose host took a third of its time saw a p99 of 9 s, and the median one 41 ms.
+  One and a half days, when no generator was starved, missed the gates by only 6 ms and under 1. We infer that the day would pass from sound generators, but no run shows it.
+- **It breaks between one and a half days and two,** everywhere at once: 69 to 105 machines were saturated, and the most asked had under twice the mean. Of a full machine, half goes to sending and a quarter to its host. Nothing failed, and no node was taken for dead.
+- **The three failures** leave the median machine 12% idle, and every generator then sees over twice the gate. What stands in the way is that machine's sending, as under two days.
+- **A lost zone** asks one and a half days of each machine that is left, and the copies besides. Most seconds had a search p99 of 100 to 400 ms, and some spells 2 to 10 s. The rebuilding kept its schedule: 49% of the features were whole 151 s after the loss, 78% after 289 and 99% after 519, of which 20 were the grace.
+- **The office** had a p99 of 195 to 926 ms, by request, and missed its 250 in seven of nine. A schema waits for every host.
+
+## 0.6.0 on 450 machines
+
+`783d1f08`, the tuned build, with 31 of 48 six-core generators. A request for over 500 machines had been refused earlier, so we did not ask for 1,000. One run of each, in this order, with standing readers in place.
+The floor's generators were 9 s late, so **no run here passes or misses the gates.** None of 123,634 checked answers was wrong. The visit cost about 225 core-hours.
+
+| | Floor, 3 days | Three days | Five days | Three days, villages |
+| --- | --: | --: | --: | --: |
+| Seconds | 20 | 125 | 45 | 60 |
+| Search p50; p99, ms | 3.2; 10,486 | 3.4; 487 | † | 3.6; 356 |
+| ... p99 of the best generator; the median; the worst | 12; 20; 14,156 | 26; 60; 7,799 | † | 41; 45; 6,685 |
+| Fix p50; p99, ms | 6.1; 11,141 | 14; 901 | † | 17; 836 |
+| Operations failed | | 0 | **Thousands** † | 0 |
+| Requests sent again | | 13,687 | **Over 1.4 million** | 8,020 |
+| Computing, % of the median machine | 1 | 12 | 17 | 13 |
+| Sending | 22 | 37 | 53 | 40 |
+| Disk | 0 | 2 | 1 | 2 |
+| Taken by its host: the median; 90% | 2; 17 | 3; 10 | 22; 25 | 3; 10 |
+| Idle, waiting for requests | 74 | 44 | 7 | 41 |
+| Machine time for an operation, µs | 502, **the limit** | 1,107 | 935 | 1,194 |
+| Mean search at its node, ms: the median machine; 90%; the last | | 1.0; 1.6; 9.6 | 62; 260; 3,296 | 1.7; 4.7; 24 |
+| Mean write, likewise | | 9; 14; 23 | 154; 461; 5,789 | 13; 24; 89 |
+| The most asked machine over the mean | | 2.1 to 2.7 | 1.8 to 2.2 | 1.9 to 3.5 |
+| Machines saturated, in every fifth second | | 0 to 5 | 57 to 287 | 0 to 4 |
+
+† Those lines of the report were cut off before we read them, and were not kept. 7,697 writes had an unknown outcome.
+
+The map loaded in about 110 s. Half of the machines were done after 103 s, and 90% after 107.
+
+- **Three days are at 2.2 times the limit,** with 0.05% of requests sent again. Most of those were connections that timed out. The last were generators, and then slower machines: the hosts of the slowest tenth took 11% of their time, against 3.
+- **The villages' seed no longer collapsed the cluster.** We do not know which difference did it. These hosts took less, the readers had been placed before the runs, the five days had split 500 more shards, and [the planner and the choice of copies](dead-followers.md) have changed.
+- **Five days use up the median machine.** Most of the failures that we read named one team, whose shards were left without a leader, some of them in the middle of a move.
+- **What stands in the way of twice the limit** is 15 points of sending beyond the floor's and 11 of computing, in a flat profile. What stands in the way of a verdict on the gates is a generator that no host starves.
+
+## Five days on 1,000 simulated nodes
+
+`varde-scale day --nodes 1000 --rate 340000 --seconds 5 --shift-seconds 3` at `783d1f08`, with two seeds where five are asked, since each takes 40 minutes. The second stored a quarter as many features.
+The load begins at once, no standing readers had been placed, and no answer is checked. **Both miss the target** of no backlog, and of 2.1 times the mean at the most asked node.
+
+| The first busiest town | Search p50; p99, ms | Fix p50; p99, ms | Failed | Median machine busy, % | Machines saturated | The most asked over the mean, by the second |
+| --- | --- | --- | --: | --- | --- | --- |
+| The 646th by size, on 57 nodes | 1.8; 4,981 | 8; 12,452 | 495 | 42 to 51 | 35 to 100 | 5.2, 6.1, 6.9, 8.5, 10.4 |
+| The 27th, on 413 nodes | 2.0; 901 | 15; 3,113 | 311 | 56 to 62 | 13 to 52 | 3.6, 4.5, 3.6, 2.4, 2.0 |
+
+The median machine has room, so a few busy hosts still decide at this size.
