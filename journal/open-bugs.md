@@ -14,7 +14,7 @@
 
 ## Traced, and left
 
-- **`"mine"` after a colleague's parting of the same end needs no token** (`varde-sim --pieces --joints --seed 71002258`, one in 600). No ends that meet on the live map come apart. It is mended by noting a line's ends at a parting too, in `Junctions::is_recut`. Those further writes make `--zones --seed 45` meet [the wait after a zone's loss](#found-by-seeds), so that has to be mended first.
+- **`"mine"` after a colleague's parting of the same end needs no token** (`varde-sim --pieces --joints --seed 71002258`, one in 600). No ends that meet on the live map come apart. It is mended by noting a line's ends at a parting too, in `Junctions::is_recut` ([the patch](joints-parting.patch)). Those further writes make `--zones --seed 45` meet [the wait after a zone's loss](#found-by-seeds), so that has to be mended first.
 - In seed 71002585 there, a transaction got 504 with no fault, while its shard waited for a snapshot. The cause was not followed further.
 - Seed 68000871 there blames a revert for a value that reached a cell which a join had taken in. That cell's road had the same value in the revert's base, so the manual has it merge. The checker knows only the cell's last value before the join.
 - In seed 68000686 there, a slow deletion under `clear` got a needless 422 for a sign that had come and then gone to another road meanwhile. The cause was not followed further.
@@ -26,7 +26,7 @@
 
 ## Wrong answers found by seeds
 
-They replay with the source of `32f02f1b`. None was traced, so the checker may be at fault in some. Each has a workspace's `"mine"` or a revert after a chain of edits of the same roads.
+They replay with the source of `32f02f1b`. None was traced, so the checker may be at fault in some. All but the last have a workspace's `"mine"` or a revert after a chain of edits of the same roads.
 
 | Seed | What the checker says |
 | --- | --- |
@@ -35,6 +35,7 @@ They replay with the source of `32f02f1b`. None was traced, so the checker may b
 | `--pieces --joints` 80200909 | A road's border moved twice, and `"mine"` did not give its value to the cells that had passed to the neighbour |
 | `--pieces --joints` 80200490 | A revert left the value that a later `"mine"` had spread over a joined road |
 | `--pieces --joints` 80200397 | `"mine"` tore a junction after a parting and a split. It looks like the known case of a parting |
+| `--pieces --joints` 80201892 | A fix in a workspace attached a road to a junction that had gone |
 
 ## Found by seeds
 
@@ -51,7 +52,9 @@ All are waits or refusals. Seeds from 70,000,000 to 72,999,999 replay with the s
 | `--pieces` 73006512 and `--joints` 73012816, at `acba105b` | With 128 KiB and slow disks, landings, a rebase and pages of a backup were unanswered after 10 s. Not traced further |
 | `--joints` 73013812 at `acba105b` | Beside a slow processor, a node with 128 KiB refused a pin with 429 for too long. That is the symptom of seed 1326, after its fix. Whether kept logs are again the cause is not traced |
 | 80103158, 80105503, `--pieces --joints` 80201457 and `--indexes` 80401461, at `32f02f1b` | Two commits were unanswered after 10 s. With no fault, a lone catalogue gave 503, and a write got 429. Not traced |
-| `--projection` 80601329 and `--pieces --joints` 80201811, there | A turn took more than the simulator allows. Not traced |
+| `--projection` 80601329 and `--pieces --joints` 80201811 and 80203111, there | A turn took more than the simulator allows. Not traced |
+| `--pieces --joints` 80201986 and 80202852, and `--rules` 80501829, there | Beside slow processors, a pin got 429 or no answer. Not traced |
+| `--zones` 80900111, 80900137 and 80900179, there | A request timed out without a zone, like those of the first row |
 | `--joints` 61007013 | The turn that applied a merge took over the simulator's 25 ms. A merge is applied whole, and may have 8 MB on a quiet host |
 
 ## Seen, and not traced
