@@ -229,3 +229,9 @@ No tester has checked these later changes of the race, each made after the audit
 
 A join of two roads with different values, beside a fix that gives the first the second's value, used to merge by itself. It is now contested, since the joiner may have meant to change the second.
 So one case of `test_their_value_does_not_spread_over_my_join_unasked` expects a clash in place of a save, with the same result after `"mine"`. The fix's author changed it, and nobody else has checked that.
+
+Two tests failed in a fresh clone's `make test`, and were changed without a second reader:
+
+- `test_a_heap_of_areas_is_not_divided_into_tiles_that_each_has_them_all` now has a cluster of its own. After the other tests of its file, its load got 429 for 13 to 29 s in 20 crowded runs side by side, and three of them failed even with 45 s of patience.
+  Alone, 22 such runs took 1.2 s each. We infer that every shard that the others had left stores the whole heap. The product is unchanged, so thousands of areas that each cover many shards are still that slow to write.
+- `test_links_are_merged_and_then_expire` waited in vain for one link to be the only one of its span. By reading, that link can be merged again first, so a longer one now counts too. The failure was not reproduced.

@@ -348,4 +348,5 @@ The load begins at once, no standing readers had been placed, and no answer is c
 | The 646th by size, on 57 nodes | 1.8; 4,981 | 8; 12,452 | 495 | 42 to 51 | 35 to 100 | 5.2, 6.1, 6.9, 8.5, 10.4 |
 | The 27th, on 413 nodes | 2.0; 901 | 15; 3,113 | 311 | 56 to 62 | 13 to 52 | 3.6, 4.5, 3.6, 2.4, 2.0 |
 
+With 76,000 standing readers placed first (`--settle 150`), the first seed had a search p99 of 1,688 ms over four seconds, 23 to 49 saturated machines and 545 failures.
 The median machine has room, so a few busy hosts still decide at this size.

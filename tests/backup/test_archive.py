@@ -171,7 +171,8 @@ def test_links_are_merged_and_then_expire(own_map, tmp_path):
 
     wait_until(has_merged)
     since, until = max(links(), key=lambda link: link[1] - link[0])
-    wait_until(lambda: [link for link in links() if since <= link[0] < until] == [[since, until]])
+    # It may itself be merged into a longer one meanwhile.
+    wait_until(lambda: [a <= since and until <= b for a, b in links() if a < until and since < b] == [True])
     middle = next(n for n, commit in enumerate(commits) if int(commit, 16) > (since + until) // 2)
     assert (
         f"{roads}: {middle + 1} features" in varde("backup", "verify", folder, "--at", commits[middle]).stdout
