@@ -62,7 +62,7 @@ steady: test-programs test-packages
 
 # Builds the release before from the repository's history.
 releases:
-	@scripts/build-release 0.5.0
+	@scripts/build-release 0.6.0
 
 # Upgrades clusters of it under load.
 test-upgrade: build releases test-packages

@@ -7,7 +7,7 @@
 namespace varde {
 
 inline constexpr const char* kNeedsEveryNodeUpgraded =
-    "this version of Varde cannot run beside nodes that are older than 0.5.0. Upgrade those through 0.5.0, "
+    "this version of Varde cannot run beside nodes that are older than 0.6.0. Upgrade those through 0.6.0, "
     "or stop all nodes and start them on this version. It serves once every node has reported, or has been "
     "removed: see `varde status`";
 

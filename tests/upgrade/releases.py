@@ -8,7 +8,7 @@ import pytest
 from cluster import ROOT, varde
 
 FORMAT = max(int(path.stem) for path in (ROOT / "tests/formats").glob("[0-9]*.txt"))
-LAST_VERSION, LAST_FORMAT = "0.5.0", 5
+LAST_VERSION, LAST_FORMAT = "0.6.0", 6
 
 
 @contextmanager

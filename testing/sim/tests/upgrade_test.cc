@@ -97,7 +97,7 @@ TEST_P(EarlyUpgrade, OfOneNodeIsRefusedByBothSidesAndHarmsNobody) {
   stage_.world.run_for(1min);
   const Answered refused = stage_.search(1, kValley);
   EXPECT_EQ(refused.status, 503);
-  EXPECT_THAT(refused.body, HasSubstr("through 0.5.0, or stop all nodes"));
+  EXPECT_THAT(refused.body, HasSubstr("through 0.6.0, or stop all nodes"));
   const Versions seen = stage_.cluster.run(ask_versions(stage_.cluster, 2))->value();
   EXPECT_EQ(seen.nodes.at(1).format, GetParam()) << "its report has been heard";
   ASSERT_EQ(stage_.commit(2, {river()}).status, 200);
