@@ -53,7 +53,24 @@ function warning(clash, onTakeValues) {
   ];
 }
 
+const nameOf = ({ collection, id }) => `${collection} ${idText(id)}`;
+
+// What references add: the other clashes that its result hangs on, and the features that come back with it.
+function references({ dependsOn, merged, mergedOtherwise, theirs, related = [], moreRelated }) {
+  const notes = [];
+  if (dependsOn) {
+    const fate = same(mergedOtherwise, theirs)
+      ? "is as they have it, whatever you answer here"
+      : `${merged ? "refers to that again" : "is not deleted"}, and your answer here is for your other changes to it`;
+    notes.push(`If you keep theirs for ${dependsOn.map(nameOf).join(", ") || "what it refers to"}, this one ${fate}.`);
+  }
+  const names = [...related.map(nameOf), ...(moreRelated ? [`${moreRelated} more`] : [])];
+  if (names.length) notes.push(`Keep mine also undoes what their commit did to ${names.join(", ")}.`);
+  return notes.map((note) => element("p", {}, note));
+}
+
 function advice(clash) {
+  if (clash.dependsOn && !clash.contested.length) return "It follows the feature that it refers to.";
   if (membersOf(clash).every(({ merged, theirs }) => same(merged, theirs))) return "Both answers give the same result.";
   return clash.contested.length ? "You both changed what is red." : "Your changes and theirs fit together.";
 }
@@ -106,6 +123,7 @@ export class ClashCard {
       ),
       element("table", {}, element("tr", {}, element("th", {}), ...heads), ...rows),
       element("p", {}, advice(clash)),
+      ...references(clash),
       ...warning(clash, onTakeValues),
       this.#chooser,
     );

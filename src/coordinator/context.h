@@ -28,6 +28,7 @@ struct Context {
   mutable size_t pages_to_start_wide = 0;  // See PageRoom.
   mutable RuleBook rule_book;
   mutable Recent<std::vector<Finding>> listings;  // Their clashes.
+  mutable Recent<std::map<FeatureName, Outlook>> outlooks;
   mutable Recent<ChangeRun> feeds;
   mutable SharedRound fresh_everywhere{env}, settled_everywhere{env};
   mutable AreaTurns area_turns{env};

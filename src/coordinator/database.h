@@ -8,6 +8,7 @@
 #include "catalog/catalog.h"
 #include "catalog/routing/router.h"
 #include "coordinator/commit/transaction.h"
+#include "coordinator/outlook.h"
 #include "map/feature/predicate.h"
 #include "map/feature/sketch.h"
 #include "map/feature/traits.h"
@@ -116,6 +117,7 @@ struct Conflict {
   };
   std::vector<Piece> pieces;
   std::optional<Ties> ties;  // In a listing of a workspace's changes.
+  Outlook outlook;
   static constexpr std::tuple kAdded{Added{4, &Conflict::authors}, Added{6, &Conflict::pieces}};
 };
 

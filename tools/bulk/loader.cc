@@ -239,7 +239,7 @@ Async<Status> Loader::merge_with_present(std::span<const LoadRecord> edits, int 
     const EditOrigin& origin = *record.origin;
     const bool may_have_pieces =
         origin.feature && moves_ground(Feature(*origin.feature), std::optional<Feature>(theirs->feature));
-    if (may_have_pieces && (merged || (!theirs->feature && !is_in_doubt(origin)))) {
+    if (may_have_pieces && (merged || !is_in_doubt(origin))) {
       const Result<bool> is_done = co_await merge_with_pieces({&record, 1});
       if (CO_TRY(is_done)) continue;
     }
@@ -283,14 +283,20 @@ Status Loader::refuse_all(std::span<const LoadRecord> records, const Error& reas
 // False if it is one record, and clashes by itself.
 Async<Result<bool>> Loader::merge_with_pieces(std::span<const LoadRecord> records) {
   SyncedEdits edits(collection_, records);
+  std::set<std::string> deleted;
   for (int merges = 0;; ++merges) {
     const Result<HttpResponse> reply = co_await sync(edits, records);
     if (!reply) co_return reply.error();
-    if (reply->status == 200) co_return true;
+    if (reply->status == 200) {
+      for (const std::string& id : deleted)
+        print_note(fmt::format("--overwrite deletes {}, a piece that is not in the file", id));
+      co_return true;
+    }
     Error reason = error_of(*reply);
     if (reply->status == 409) {
       const SyncedEdits::Clashes clashes =
           CO_TRY(edits.overrule(reply->body, mode_.edits != nullptr ? mode_.edits->base() : nullptr));
+      deleted.insert(clashes.deleted.begin(), clashes.deleted.end());
       if (!clashes.has_pieces && records.size() == 1 && merges == 0) co_return false;
       if (mode_.on_clash == OnClash::overwrite && clashes.is_answered && merges < kMostMerges) continue;
       const auto named = std::ranges::find_if(

@@ -124,6 +124,8 @@ Result<SyncedEdits::Clashes> SyncedEdits::overrule(BytesView refusal, const Expo
     for (const simdjson::dom::element piece : clash["pieces"]) {
       members.push_back(piece);
       if (piece["theirs"].is_object()) pieces.insert(simdjson::minify(piece["id"]));
+      if (piece["theirs"].is_object() && piece["merged"].is_null())
+        clashes.deleted.insert(simdjson::minify(piece["id"]));
     }
   }
   const auto is_merged = [](simdjson::dom::element member) {
@@ -158,6 +160,8 @@ Result<SyncedEdits::Clashes> SyncedEdits::overrule(BytesView refusal, const Expo
       fmt::format("both the file and the map have changed {} since the export", fmt::join(places, ", "));
   if (!pieces.empty())
     clashes.description += fmt::format(", in it or in its pieces {}", fmt::join(pieces, ", "));
+  if (!clashes.deleted.empty() && clashes.is_answered)
+    clashes.description += fmt::format(". --overwrite would delete {}", fmt::join(clashes.deleted, ", "));
   if (!clashes.is_answered)
     clashes.description +=
         ". It has been joined with a feature that the export lacks, so --overwrite cannot help: export again";

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "client/client.h"
 #include "map/pieces/ground.h"
@@ -35,6 +36,7 @@ class SyncedEdits {
     bool has_pieces = false;
     bool is_answered = true;  // False if "mine" would need a feature that neither side knows.
     std::string description;
+    std::set<std::string> deleted;  // What colleagues have on the map, and "mine" takes from it.
   };
   // Reads a 409, and answers all its clashes with "mine".
   Result<Clashes> overrule(BytesView refusal, const ExportBase* base);

@@ -70,8 +70,26 @@ void explain_contest(simdjson::dom::element clash) {
   fmt::print(stderr, "{}: both sides changed {}\n", describe(clash), fmt::join(places, ", "));
 }
 
-// What each answer makes of the other features that a split or a join ties to the clash.
+void list_references(simdjson::dom::element clash) {
+  const auto name_of = [](simdjson::dom::element one) {
+    return fmt::format("{}/{}", text(one["collection"]), simdjson::minify(one["id"]));
+  };
+  if (clash["dependsOn"].is_array()) {
+    for (const simdjson::dom::element cause : clash["dependsOn"])
+      fmt::print("  what becomes of it depends on the answer for {}\n", name_of(cause));
+  }
+  if (clash["related"].is_array()) {
+    for (const simdjson::dom::element one : clash["related"])
+      fmt::print("  with mine, {} {}\n", name_of(one),
+                 one["theirs"].is_null() ? "comes back" : "refers to it again");
+  }
+  if (clash["moreRelated"].is_number())
+    fmt::print("  with mine, {} more features follow it\n", uint64_t{clash["moreRelated"]});
+}
+
+// What each answer makes of the other features that a split, a join or a reference ties to the clash.
 void list_pieces(simdjson::dom::element clash) {
+  list_references(clash);
   if (!clash["pieces"].is_array()) return;
   for (const simdjson::dom::element piece : clash["pieces"]) {
     const simdjson::dom::element own = piece["mine"].is_null() ? piece["theirs"] : piece["mine"];

@@ -278,19 +278,30 @@ class Clash:
     merged: Feature | None = None  # What "merge" and "mine" produce.
     contested: tuple[str, ...] = ()  # JSON Pointers to what both sides changed differently.
     # The other features that splits or joins tie to it. They take its answer, and add to `contested`.
+    # Last come those that references tie to it, with only `theirs` and `merged`, and `is_related`.
     pieces: tuple[Clash, ...] = ()
+    is_related: bool = False
+    more_related: int = 0  # That are not listed.
+    # The collections and ids of other clashes. If those are answered "theirs", the result is the last.
+    depends_on: tuple[tuple[str, FeatureId], ...] = ()
+    merged_otherwise: Feature | None = None
 
     @staticmethod
-    def parse(json: Json) -> Clash:
-        base, mine, theirs, merged = (
+    def parse(json: Json, is_related: bool = False) -> Clash:
+        base, mine, theirs, merged, otherwise = (
             Feature.parse(json[name]) if json.get(name) else None
-            for name in ("base", "mine", "theirs", "merged")
+            for name in ("base", "mine", "theirs", "merged", "mergedOtherwise")
         )
         contested = tuple(json.get("contested", ()))
         collection = json["collection"]
         change = json.get("change", "deleted" if not theirs else "updated" if base else "inserted")
         pieces = tuple(Clash.parse(one | {"collection": collection}) for one in json.get("pieces", ()))
-        return Clash(collection, json["id"], change, base, mine, theirs, merged, contested, pieces)
+        pieces += tuple(Clash.parse(one, is_related=True) for one in json.get("related", ()))
+        causes = tuple((one["collection"], one["id"]) for one in json.get("dependsOn", ()))
+        references = is_related, json.get("moreRelated", 0), causes, otherwise
+        return Clash(
+            collection, json["id"], change, base, mine, theirs, merged, contested, pieces, *references
+        )
 
 
 @dataclass(frozen=True)

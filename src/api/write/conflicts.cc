@@ -35,7 +35,59 @@ Result<JsonText> describe(const Conflict::Piece& piece, const Conversion& conver
   return JsonText::object(members);
 }
 
-Result<JsonText> describe(const Conflict& conflict, const Collection& collection, Crs crs, Features shown) {
+using Collections = std::map<CollectionId, Collection>;  // Those that the caller may read.
+
+Result<Conversion> conversion_for(const Collection& collection, Crs crs) {
+  return Conversion::between(Dataset::of(collection).storage.as_stored(), crs);
+}
+
+Status add_related(std::vector<JsonText::Member>& members, const Related& related,
+                   const Collections& collections, Crs crs) {
+  std::vector<JsonText> list;
+  for (const auto& [in, id, row, merged] : related.listed) {
+    const auto collection = collections.find(in);
+    if (collection == collections.end()) continue;
+    const std::optional<Bytes> theirs = row ? std::optional(row->bytes) : std::nullopt;
+    std::vector<JsonText::Member> own{{"collection", collection->second.name},
+                                      {"id", id_json(id, Feature(theirs ? *theirs : *merged).client_id())}};
+    TRY(add_versions(own, {{"theirs", &theirs}, {"merged", &merged}},
+                     TRY(conversion_for(collection->second, crs))));
+    list.push_back(JsonText::object(own));
+  }
+  if (related.count > list.size()) members.emplace_back("moreRelated", related.count - list.size());
+  if (!list.empty()) members.emplace_back("related", list);
+  return Done{};
+}
+
+std::vector<JsonText> list_causes(const Outlook::Dependence& dependence, const Collections& collections) {
+  std::vector<JsonText> list;
+  for (const auto& [in, id, client_id] : dependence.causes) {
+    if (const auto collection = collections.find(in); collection != collections.end())
+      list.push_back(
+          JsonText::object({{"collection", collection->second.name}, {"id", id_json(id, client_id)}}));
+  }
+  return list;
+}
+
+Merged result_of(const Conflict& conflict, const Collection& collection) {
+  if (!conflict.pieces.empty()) return {conflict.pieces[0].merged, conflict.pieces[0].contested};
+  if (const auto& dependence = conflict.outlook.dependence)
+    return {dependence->merged, {dependence->contested.begin(), dependence->contested.end()}};
+  return filler_of(collection)->merge(conflict.base, conflict.mine, conflict.theirs);
+}
+
+std::vector<CollectionId> collections_in(const Conflict& conflict) {
+  std::vector<CollectionId> collections{conflict.collection};
+  for (const Related::One& one : conflict.outlook.related.listed) collections.push_back(one.collection);
+  if (const auto& dependence = conflict.outlook.dependence) {
+    for (const Outlook::Dependence::Cause& cause : dependence->causes)
+      collections.push_back(cause.collection);
+  }
+  return collections;
+}
+
+Result<JsonText> describe(const Conflict& conflict, const Collections& collections, Crs crs, Features shown) {
+  const Collection& collection = collections.at(conflict.collection);
   constexpr std::array<std::string_view, 3> kChanges{"inserted", "updated", "deleted"};
   charge(1us);
   std::vector<JsonText::Member> members{{"collection", collection.name},
@@ -44,12 +96,10 @@ Result<JsonText> describe(const Conflict& conflict, const Collection& collection
   if (!conflict.authors.empty()) members.emplace_back("authors", conflict.authors);
   if (conflict.ties) describe_ties(*conflict.ties, members);
   if (shown == Features::none) return JsonText::object(members);
-  const Conversion conversion = TRY(Conversion::between(Dataset::of(collection).storage.as_stored(), crs));
+  const Conversion conversion = TRY(conversion_for(collection, crs));
   Merged merged;
   if (shown == Features::all) {
-    merged = conflict.pieces.empty()
-                 ? filler_of(collection)->merge(conflict.base, conflict.mine, conflict.theirs)
-                 : Merged{conflict.pieces[0].merged, conflict.pieces[0].contested};
+    merged = result_of(conflict, collection);
     members.emplace_back("contested", merged.contested);
   }
   TRY(add_versions(members, {{"base", &conflict.base}, {"mine", &conflict.mine}}, conversion));
@@ -59,18 +109,26 @@ Result<JsonText> describe(const Conflict& conflict, const Collection& collection
   for (size_t i = 1; i < conflict.pieces.size(); ++i)
     pieces.push_back(TRY(describe(conflict.pieces[i], conversion)));
   if (!pieces.empty()) members.emplace_back("pieces", pieces);
+  if (const auto& dependence = conflict.outlook.dependence;
+      dependence && dependence->merged != dependence->otherwise) {
+    members.emplace_back("dependsOn", list_causes(*dependence, collections));
+    TRY(add_versions(members, {{"mergedOtherwise", &dependence->otherwise}}, conversion));
+  }
+  TRY(add_related(members, conflict.outlook.related, collections, crs));
   return JsonText::object(members);
 }
 
 Task<Result<std::vector<JsonText>>> describe(Call& call, std::span<const Conflict> conflicts,
                                              Features shown) {
-  std::map<CollectionId, Collection> collections;
+  Collections collections;
   std::set<CollectionId> seen;
   for (const Conflict& conflict : conflicts) {
-    if (!seen.insert(conflict.collection).second || is_hidden(call, conflict.collection)) continue;
-    const auto find = [&] { return find_collection(call, conflict.collection); };
-    Result<Collection> found = co_await look_up(call, find);
-    if (!is_hidden(call, conflict.collection)) collections[conflict.collection] = CO_TRY(std::move(found));
+    for (const CollectionId id : collections_in(conflict)) {
+      if (!seen.insert(id).second || is_hidden(call, id)) continue;
+      const auto find = [&] { return find_collection(call, id); };
+      Result<Collection> found = co_await look_up(call, find);
+      if (!is_hidden(call, id)) collections[id] = CO_TRY(std::move(found));
+    }
   }
   const Crs crs = CO_TRY(crs_of_conflicts(call));
   std::vector<JsonText> list;
@@ -79,15 +137,14 @@ Task<Result<std::vector<JsonText>>> describe(Call& call, std::span<const Conflic
   for (const Conflict& conflict : conflicts) {
     co_await meter.pace();
     if (!collections.contains(conflict.collection)) continue;
-    const Collection& collection = collections.at(conflict.collection);
-    size_t bytes = encoded_size(conflict.pieces);
+    size_t bytes = encoded_size(conflict.pieces) + conflict.outlook.bytes();
     for (const auto* image : {&conflict.base, &conflict.mine, &conflict.theirs})
       bytes += *image ? (*image)->size() : 0;
     if (is_too_long(call.env, per_kilobyte(50us, bytes))) {  // To merge, convert and write them.
       large.emplace_back(list.size(), conflict);
       list.emplace_back();
     } else {
-      list.push_back(CO_TRY(describe(conflict, collection, crs, shown)));
+      list.push_back(CO_TRY(describe(conflict, collections, crs, shown)));
     }
   }
   if (large.empty()) co_return list;
@@ -96,7 +153,7 @@ Task<Result<std::vector<JsonText>>> describe(Call& call, std::span<const Conflic
               shown]() mutable -> Result<std::vector<JsonText>> {
     for (; !large.empty(); large.pop_back()) {
       const auto& [place, conflict] = large.back();
-      list[place] = TRY(describe(conflict, collections.at(conflict.collection), crs, shown));
+      list[place] = TRY(describe(conflict, collections, crs, shown));
     }
     return std::move(list);
   };

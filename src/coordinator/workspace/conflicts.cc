@@ -90,7 +90,8 @@ Task<Status> Lander::compare(const Draft& draft, Timestamp up_to, std::span<cons
 }
 
 Task<Result<Conflicts>> Lander::describe(const Draft& draft, Timestamp up_to,
-                                         std::span<const Finding> clashes, uint32_t limit) {
+                                         std::span<const Finding> clashes, uint32_t limit,
+                                         const Outlooks& outlooks) {
   const auto listed = clashes.first(std::min<size_t>(limit, clashes.size()));
   const Kindred kindred = CO_TRY(co_await kindred_of(draft, up_to, listed));
   PageRoom room(context_, session_, kCopiesOfConflicts);
@@ -105,6 +106,8 @@ Task<Result<Conflicts>> Lander::describe(const Draft& draft, Timestamp up_to,
         for (Edit::Writer& writer : decode_trusted<Edit>(mine.edit->feature().payload()).writers)
           conflict.authors.push_back(std::move(writer.account));
       }
+      if (const auto outlook = outlooks.find({clash.collection, clash.id}); outlook != outlooks.end())
+        bytes += (conflict.outlook = outlook->second).bytes();
       if (kin != nullptr) bytes += encoded_size(conflict.pieces);
       for (const auto* image : {&conflict.mine, &conflict.base, &conflict.theirs})
         bytes += *image ? (*image)->size() : 0;
@@ -160,7 +163,12 @@ Task<Result<Conflicts>> Lander::list(Listing listing, uint32_t limit, bool pin) 
     if (clashes->size() > limit) context_.listings.keep(id_, listing.up_to, clashes);
   }
   const auto first = listing.from ? std::ranges::lower_bound(*clashes, *listing.from) : clashes->begin();
-  co_return co_await describe(draft, listing.up_to, {first, clashes->end()}, limit);
+  Recent<Outlooks>::Kept outlooks = context_.outlooks.find(id_, listing.up_to);
+  if (!outlooks) {
+    outlooks = std::make_shared<Outlooks>(CO_TRY(co_await outlooks_of(draft, listing.up_to, *clashes)));
+    if (clashes->size() > limit) context_.outlooks.keep(id_, listing.up_to, outlooks);
+  }
+  co_return co_await describe(draft, listing.up_to, {first, clashes->end()}, limit, *outlooks);
 }
 
 // Without the pin, the listing is still good for as long as recent versions are kept.

@@ -3,6 +3,7 @@
 
 #include "coordinator/rules/inspection.h"
 #include "coordinator/tokens.h"
+#include "coordinator/workspace/aftermath.h"
 #include "coordinator/workspace/kindred.h"
 #include "coordinator/workspace/review.h"
 #include "coordinator/workspace/workspaces.h"
@@ -60,18 +61,26 @@ class Lander {
   Task<Status> compare(const Draft& draft, Timestamp up_to, std::span<const Finding> findings, Visit visit);
   Task<Result<Conflicts>> list(Listing listing, uint32_t limit, bool pin);
   Task<Result<Conflicts>> describe(const Draft& draft, Timestamp up_to, std::span<const Finding> clashes,
-                                   uint32_t limit);
+                                   uint32_t limit, const Outlooks& outlooks);
   Task<Status> pin_review(Draft draft, Timestamp up_to, const Findings& findings, const Kindred& kindred);
 
   // kindred.cc
   Task<Result<Kindred>> kindred_of(const Draft& draft, Timestamp up_to, std::span<const Finding> findings);
   Task<Status> check_may_answer(const Kin& kin, bool give_up);
 
+  // aftermath.cc
+  Task<Findings> clashes_under_references(std::span<const Finding> findings);
+  // If those clashes are answered "theirs", and all the others "mine".
+  Task<Result<Aftermath>> aftermath_of(const Draft& draft, Timestamp up_to, std::span<const Finding> findings,
+                                       const Kindred& kindred, const std::set<FeatureKey>& given_up);
+  Task<Result<Outlooks>> outlooks_of(const Draft& draft, Timestamp up_to, std::span<const Finding> findings);
+  Task<Status> name_causes(const Draft& draft, Timestamp up_to, Outlooks& outlooks);
+
   // rebase.cc
   Task<Result<Findings>> needing_work(const Draft& draft, Findings findings);
   // Moves the draft's base, laying its edits over each finding except those that it gives up.
   Task<Status> move_base(Draft& draft, Timestamp up_to, const Findings& findings, const Kindred& kindred,
-                         const std::set<FeatureKey>& given_up);
+                         const std::set<FeatureKey>& given_up, Aftermath aftermath);
   Task<Status> note_given_up_ends(Draft& draft, const std::map<FeatureKey, Bytes>& images);
   // Applies the answers, or else sets `refused` and fails.
   Task<Status> check_may_answer(const Draft& draft, Timestamp up_to, Findings answered);

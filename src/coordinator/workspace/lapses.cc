@@ -17,13 +17,12 @@ using Effect = Provenance::Effect;
 struct Referrer {
   std::optional<Bytes> base;
   Restored now;
-  bool is_restored = false;
 };
 
 // Only a field's first effect lapses, and with it the later ones, which rested on it. The cause of a later
 // one returns without the ground that had been joined to it.
 void undo(Referrer& referrer, const FeatureKey& cause) {
-  auto& [image, provenance] = referrer.now;
+  auto& [image, provenance, causes] = referrer.now;
   std::map<std::string, Effect> lapsed;
   std::vector<Effect> kept;
   std::set<std::string> fields;
@@ -48,7 +47,7 @@ void undo(Referrer& referrer, const FeatureKey& cause) {
   }
   provenance.erased.reset();
   (std::ranges::any_of(provenance.effects, &Effect::erases) ? provenance.erased : image) = std::move(feature);
-  referrer.is_restored = true;
+  causes.insert(cause);
 }
 
 // The edits that have effects.
@@ -176,7 +175,7 @@ Task<Result<std::vector<Claim>>> claims_on_the_deleted(const std::map<FeatureKey
       for (const auto& [key, one] : referrers) {
         if (meter.spent()) co_await meter.refill();
         charge(50ns);
-        if (key.collection != collection || !one.is_restored || !one.now.image) continue;
+        if (key.collection != collection || one.now.causes.empty() || !one.now.image) continue;
         const auto name = Referable::of(Feature(*one.now.image), collection, *ruling).named(referral);
         if (name && !name->empty()) by_name[*name].push_back(key);
       }
@@ -225,7 +224,7 @@ Task<Status> follow_other_deletions(std::set<FeatureKey> spared, std::map<Featur
       if (meter.spent()) co_await meter.refill();
       const Referral& referral = entry.mapped()->referral;
       Referrer& referrer = referrers.at(entry.mapped()->referrer);
-      auto& [image, provenance] = referrer.now;
+      auto& [image, provenance, causes] = referrer.now;
       if (!image) continue;
       charge(1us + per_kilobyte(2us, image->size()));
       const bool erases = referral.on_delete == Reference::OnDelete::cascade;
@@ -281,7 +280,7 @@ Task<Result<std::map<FeatureKey, Restored>>> without_effects_of(std::set<Feature
   for (auto& [key, referrer] : referrers) {
     if (meter.spent()) co_await meter.refill();
     charge(100ns);
-    if (referrer.is_restored) restored.emplace_hint(restored.end(), key, std::move(referrer.now));
+    if (!referrer.now.causes.empty()) restored.emplace_hint(restored.end(), key, std::move(referrer.now));
   }
   co_return restored;
 }

@@ -10,6 +10,7 @@ namespace varde {
 struct Restored {
   std::optional<Bytes> image;
   Provenance provenance;
+  std::set<FeatureKey> causes;  // Whose deletions no longer affect it.
 };
 
 Task<Result<std::map<FeatureKey, Restored>>> without_effects_of(std::set<FeatureKey> lapsed,

@@ -6,9 +6,7 @@
 #include "coordinator/rights.h"
 #include "coordinator/workspace/given_up_ends.h"
 #include "coordinator/workspace/landing.h"
-#include "coordinator/workspace/lapses.h"
 #include "coordinator/workspace/merging.h"
-#include "coordinator/workspace/returns.h"
 #include "shard/protocol/pins.h"
 
 namespace varde {
@@ -44,47 +42,32 @@ std::set<std::string> contested_in(const rules::Filler& filler, const Kindred& k
   return {places.begin(), places.end()};
 }
 
-// Lays the draft's edit of a feature, if it has one, over the new base.
-Status carry_over(Draft& draft, const rules::Filler& filler, const FeatureKey& key, const Lookup& mine,
-                  const Lookup& theirs, bool give_up, const Restored* restored) {
-  if (theirs.base) draft.keep_history_of(key.id, theirs.base);
-  if (!mine.edit) return Done{};
-  if (theirs.unknown) return listing_too_old();
+// Lays the draft's edit of a feature over the new base, and gives what the workspace then has of it.
+Result<std::optional<Bytes>> carry_over(Draft& draft, const rules::Filler& filler, const FeatureKey& key,
+                                        const Lookup& mine, const Lookup& theirs,
+                                        const Aftermath& aftermath) {
   Edit edit = decode_trusted<Edit>(mine.edit->feature().payload());
-  auto [image, provenance] =
-      restored != nullptr ? *restored : Restored{bytes_of(mine.image), std::move(edit.provenance)};
-  bool is_left = !give_up && (image || (mine.base && theirs.base) || (provenance.erased && !mine.base));
-  for (std::optional<Bytes>* own : {&image, &provenance.erased}) {
-    if (is_left && *own) *own = filler.merge(bytes_of(mine.base), *own, bytes_of(theirs.base)).feature;
-    if (is_left) TRY(check_merged_size(*own));
-  }
-  if (restored != nullptr && image && theirs.base && provenance.effects.empty())
+  std::optional<Bytes> image = aftermath.merge(filler, key, mine, theirs).feature;
+  const auto restored = aftermath.restored.find(key);
+  const bool is_restored = restored != aftermath.restored.end();
+  Provenance provenance = is_restored ? restored->second.provenance : std::move(edit.provenance);
+  const bool has_own = is_restored ? restored->second.image.has_value() : mine.image.has_value();
+  // What it has added, and a cascade has taken, is remembered only while nobody else has that id.
+  bool is_left = has_own || (mine.base ? theirs.base.has_value() : provenance.erased && !theirs.base);
+  if (is_restored && image && theirs.base && provenance.effects.empty())
     is_left &= !filler.differ_only_in_generated(theirs.base->feature(), Feature(*image));
   if (!is_left) {
     draft.unwrite(key, mine);
-    return Done{};
+    return bytes_of(theirs.base);
   }
+  if (std::optional<Bytes>& erased = provenance.erased)
+    erased = filler.merge(bytes_of(mine.base), erased, bytes_of(theirs.base)).feature;
+  TRY(check_merged_size(image));
+  TRY(check_merged_size(provenance.erased));
   if (image && !theirs.base) draft.revive(key.collection, box_of(key.id.home));
-  draft.write(key, mine, theirs.base, std::move(image), theirs.base ? edit.fields : FieldSet{.all = true},
-              false, {}, {}, std::move(provenance));
-  return Done{};
-}
-
-// The workspace's deletion of any of these lapses: it is back after the rebase, or its heir gives way to
-// theirs.
-std::set<FeatureKey> lapsing(const Kindred& kindred, const std::set<FeatureKey>& given_up) {
-  std::set<FeatureKey> features = given_up;
-  for (const auto& [head, kin] : kindred.by_head()) {
-    charge(Duration(200ns) * kin.rows.size());
-    for (size_t i = 0; i < kin.rows.size(); ++i) {
-      const Relative& one = (*kin.family)[i];
-      const bool stays = kin.merge.members[i].feature.has_value();
-      if (given_up.contains(head) || (!one.mine && stays)) features.insert(kin.key_of(i));
-      if (stays) continue;
-      for (const FeatureId source : one.my_sources) features.insert({kin.collection, source});
-    }
-  }
-  return features;
+  draft.write(key, mine, theirs.base, image, theirs.base ? edit.fields : FieldSet{.all = true}, false, {}, {},
+              std::move(provenance));
+  return image;
 }
 
 }  // namespace
@@ -127,7 +110,8 @@ Task<Status> Lander::note_given_up_ends(Draft& draft, const std::map<FeatureKey,
 }
 
 Task<Status> Lander::move_base(Draft& draft, Timestamp up_to, const Findings& findings,
-                               const Kindred& kindred, const std::set<FeatureKey>& given_up) {
+                               const Kindred& kindred, const std::set<FeatureKey>& given_up,
+                               Aftermath aftermath) {
   // Without a list of its collections, a deletion counts only while the base is before it.
   if (!draft.record.written_is_whole && draft.record.content() > 0)
     CO_TRY(harmless(co_await context_.catalog.refresh(deadline_)));
@@ -139,49 +123,43 @@ Task<Status> Lander::move_base(Draft& draft, Timestamp up_to, const Findings& fi
   const auto drop = [&](const FeatureKey& key, const Lookup& own) {
     if (own.image && is_in_a_network(context_, key.collection)) dropped[key] = own.image->bytes;
   };
-  std::map<FeatureKey, Restored> restored;
-  if (!draft.record.referring.empty()) {
-    restored =
-        CO_TRY(co_await without_effects_of(lapsing(kindred, given_up), context_, draft, session_, leeway()));
-  }
-  Returning returning{.base = up_to, .answered = given_up};
   const auto carry = [&](const Finding& finding, const Lookup& mine, const Lookup& theirs) -> Result<bool> {
-    if (kindred.members().contains(key_of(finding))) return true;
-    const auto own = restored.extract(key_of(finding));
-    if (given_up.contains(key_of(finding))) {
-      drop(key_of(finding), mine);
-    } else if (mine.base && mine.image && !theirs.base) {
-      if (auto image = merge_of(*filler_of(finding.collection), mine, theirs).feature)
-        returning.images[key_of(finding)] = *std::move(image);
+    const FeatureKey key = key_of(finding);
+    if (kindred.members().contains(key)) return true;
+    if (theirs.base) draft.keep_history_of(key.id, theirs.base);
+    if (!mine.edit) return true;
+    if (theirs.unknown) return listing_too_old();
+    std::optional<Bytes> result = bytes_of(theirs.base);
+    if (given_up.contains(key)) {
+      drop(key, mine);
+      draft.unwrite(key, mine);
+    } else {
+      result = TRY(carry_over(draft, *filler_of(key.collection), key, mine, theirs, aftermath));
     }
-    TRY(carry_over(draft, *filler_of(finding.collection), key_of(finding), mine, theirs,
-                   given_up.contains(key_of(finding)), own ? &own.mapped() : nullptr));
-    // A write that changed nothing becomes their version, and so stays unlisted.
-    idle &= !own && (!mine.edit || bytes_of(mine.base) == bytes_of(mine.image));
+    aftermath.restored.erase(key);
+    // An approval outlives the rebase only if the feature is among the changes neither before nor after it.
+    idle &= bytes_of(mine.base) == bytes_of(mine.image) && result == bytes_of(theirs.base);
     return true;
   };
   const Findings needed = CO_TRY(co_await needing_work(draft, findings));
   CO_TRY(co_await compare(draft, up_to, needed, carry));
   Findings unlisted;
-  for (const FeatureKey& key : std::views::keys(restored)) unlisted.push_back({key.collection, key.id});
+  for (const FeatureKey& key : std::views::keys(aftermath.restored))
+    unlisted.push_back({key.collection, key.id});
   CO_TRY(co_await compare(draft, up_to, unlisted, carry));
+  idle &= kindred.by_head().empty() && aftermath.returned.empty();
   Meter meter(context_.env);
   for (const auto& [head, kin] : kindred.by_head()) {
     co_await meter.pace();
     for (const Kin::Rows& one : kin.rows) draft.date_back(since_of(one.own));
     CO_TRY(carry_over(draft, kin, given_up.contains(head)));
-    for (size_t i = 0; i < kin.rows.size(); ++i) {
-      const Relative& one = (*kin.family)[i];
-      returning.answered.insert(kin.key_of(i));
-      if (given_up.contains(head)) {
-        drop(kin.key_of(i), kin.rows[i].own);
-      } else if (const auto& image = kin.merge.members[i].feature; one.base && image && !one.theirs) {
-        returning.images[kin.key_of(i)] = *image;
-      }
-    }
-    idle = false;
+    for (size_t i = 0; i < kin.rows.size() && given_up.contains(head); ++i)
+      drop(kin.key_of(i), kin.rows[i].own);
   }
-  idle &= !CO_TRY(co_await return_referrers(returning, context_, draft, session_, leeway()));
+  for (auto& [key, one] : aftermath.returned) {
+    if (meter.spent()) co_await meter.refill();
+    CO_TRY(co_await write_returned(key, std::move(one), context_, draft, session_));
+  }
   if (!dropped.empty() && enforced("given-up-ends")) CO_TRY(co_await note_given_up_ends(draft, dropped));
   draft.record.about.base = up_to;
   draft.record.stale_pieces.clear();
@@ -300,14 +278,19 @@ Task<Status> Lander::answer(Draft& draft, Timestamp up_to, const Rebase& rebase,
     if (keep == theirs) given_up.insert(key_of(finding));
     if (keep == merge || (keep && then)) conditional.push_back(finding);
   }
+  Aftermath aftermath;
+  if (!unseen) aftermath = CO_TRY(co_await aftermath_of(draft, up_to, findings, kindred, given_up));
   const auto check = [&](const Finding& clash, const Own& own, const Lookup& live) -> Result<bool> {
     const Kin* kin = kindred.headed_by(clash);
     const bool is_new =
         kin != nullptr ? kin->was_written_after(up_to) : own.edit && own.edit->version > up_to;
     if (answer_to(clash) == theirs || rebase.exact) unseen |= is_new;
     if (answer_to(clash) == mine && is_new) rewritten.push_back(clash);
-    if (answer_to(clash) == merge &&
-        !contested_in(*filler_of(clash.collection), kindred, clash, own, live).empty())
+    if (answer_to(clash) != merge) return !unseen;
+    const std::shared_ptr<const rules::Filler> filler = filler_of(clash.collection);
+    if (!contested_in(*filler, kindred, clash, own, live).empty() ||
+        (kin == nullptr && aftermath.restored.contains(key_of(clash)) &&
+         !aftermath.merge(*filler, key_of(clash), own, live).contested.empty()))
       unanswered.push_back(clash);
     return !unseen;
   };
@@ -322,11 +305,12 @@ Task<Status> Lander::answer(Draft& draft, Timestamp up_to, const Rebase& rebase,
     for (const auto& [head, kin] : kindred.by_head()) {
       if (session_.rights) CO_TRY(co_await check_may_answer(kin, given_up.contains(head)));
     }
-    co_return co_await move_base(draft, up_to, findings, kindred, given_up);
+    co_return co_await move_base(draft, up_to, findings, kindred, given_up, std::move(aftermath));
   }
 
   std::ranges::sort(unanswered);
-  refused = CO_TRY(co_await describe(draft, up_to, unanswered, kConflictsInRefusal));
+  const Outlooks outlooks = CO_TRY(co_await outlooks_of(draft, up_to, findings));
+  refused = CO_TRY(co_await describe(draft, up_to, unanswered, kConflictsInRefusal, outlooks));
   co_return Error{Errc::conflict};
 }
 

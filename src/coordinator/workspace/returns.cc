@@ -14,7 +14,7 @@ constexpr size_t kBytesPerReferrer = 512;
 
 class Returner {
  public:
-  Returner(const Returning& returning, const Context& context, Draft& draft, const Session& session,
+  Returner(const Returning& returning, const Context& context, const Draft& draft, const Session& session,
            Leeway leeway)
       : returning_(returning),
         context_(context),
@@ -23,15 +23,15 @@ class Returner {
         reader_(context, leeway),
         meter_(context.env) {}
 
-  Task<Result<bool>> run() {
+  Task<Result<std::map<FeatureKey, Returned>>> run() {
     std::map<Timestamp, Wave, std::greater<>> by_commit;  // The latest is undone first.
     for (const auto& [key, image] : returning_.images) {
       if (meter_.spent()) co_await meter_.refill();
       Wave own;
-      add(own, key.collection, Feature(image));
+      add(own, key, Feature(image));
       if (own.empty()) continue;
       if (const std::optional<Timestamp> commit = CO_TRY(co_await deletion_of(key)))
-        add(by_commit[*commit], key.collection, Feature(image));
+        add(by_commit[*commit], key, Feature(image));
     }
     for (auto& [commit, wave] : by_commit) {
       while (!wave.empty()) {
@@ -40,24 +40,23 @@ class Returner {
         if (!followed && !followed.is(Errc::history_gone)) co_return followed.error();
       }
     }
-    for (auto& [key, one] : referrers_) CO_TRY(co_await write(key, std::move(one)));
-    co_return !referrers_.empty();
+    for (auto& [key, one] : referrers_) {
+      if (meter_.spent()) co_await meter_.refill();
+      one.causes = targets_that_are_back(key.collection, Feature(one.image));
+    }
+    co_return std::move(referrers_);
   }
 
  private:
   using Field = std::pair<CollectionId, std::string>;                  // That refers.
   using Wave = std::map<Field, std::pair<Referral, std::set<Bytes>>>;  // With names that are back.
 
-  struct Referrer {
-    std::optional<Row> live;
-    Bytes image;
-  };
-
   [[nodiscard]] std::shared_ptr<const Ruling> ruling_of(CollectionId collection) const {
     return context_.rule_book.of(context_.catalog.view(), collection);
   }
 
-  void add(Wave& wave, CollectionId collection, Feature target) {
+  void add(Wave& wave, const FeatureKey& key, Feature target) {
+    const CollectionId collection = key.collection;
     charge(100ns);
     const std::shared_ptr<const Ruling> ruling = ruling_of(collection);
     if (!ruling) return;
@@ -67,8 +66,22 @@ class Returner {
       if (name.empty()) continue;
       const Field field{referral.from, referral.field};
       wave.try_emplace(field, referral, std::set<Bytes>()).first->second.second.insert(name);
-      back_[field].insert(name);
+      back_[field].emplace(name, key);
     }
+  }
+
+  std::set<FeatureKey> targets_that_are_back(CollectionId collection, Feature feature) {
+    std::set<FeatureKey> targets;
+    const std::shared_ptr<const Ruling> ruling = ruling_of(collection);
+    if (!ruling) return targets;
+    const Referable names = Referable::of(feature, collection, *ruling);
+    for (const Referral& referral : ruling->referrals) {
+      if (referral.from != collection) continue;
+      const std::map<Bytes, FeatureKey>& back = back_[{collection, referral.field}];
+      if (const auto found = back.find(names.named(referral).value_or("")); found != back.end())
+        targets.insert(found->second);
+    }
+    return targets;
   }
 
   Task<Result<std::optional<Timestamp>>> deletion_of(const FeatureKey& key) {
@@ -157,7 +170,7 @@ class Returner {
     if (!now) {
       const bool is_whole = CO_TRY(co_await has_its_targets(key.collection, Feature(image)));
       if (!is_whole) co_return Done{};
-      add(wave, key.collection, Feature(image));
+      add(wave, key, Feature(image));
     }
     referrers_[key] = {live, std::move(image)};
     co_return Done{};
@@ -193,47 +206,47 @@ class Returner {
     co_return co_await reader_.in_batches(keys.size(), take);
   }
 
-  // It is an edit of whoever has answered.
-  Task<Status> write(const FeatureKey& key, Referrer one) {
-    if (meter_.spent()) co_await meter_.refill();
-    const SharedFiller filler = context_.rule_book.filler(context_.catalog.view(), key.collection);
-    const Lookup was{one.live};
-    if (!filler->generated().empty()) {
-      one.image = CO_TRY(
-          co_await fill_without_stalling(context_.env, filler, was, std::move(one.image),
-                                         occasion_of(context_, session_, context_.env.random().next())));
-    }
-    charge(2us + per_kilobyte(2us, one.image.size()));
-    const auto live = one.live ? std::optional(one.live->feature()) : std::nullopt;
-    if (session_.rights)
-      CO_TRY(co_await check_write(context_.env, context_.catalog, session_, key.collection, live,
-                                  Feature(one.image)));
-    const FieldSet fields = live ? changed_fields(*live, Feature(one.image)) : FieldSet{.all = true};
-    const Authorship authorship(draft_.record, session_.user, was, one.image, filler.get());
-    if (!authorship.writers().empty()) draft_.record.about.authors.insert(session_.user);
-    if (!live) draft_.revive(key.collection, box_of(key.id.home));
-    draft_.write(key, was, one.live, std::move(one.image), fields, false, authorship.writers(),
-                 generated_in(filler.get(), fields));
-    co_return Done{};
-  }
-
   const Returning& returning_;
   const Context& context_;
-  Draft& draft_;
+  const Draft& draft_;
   const Session& session_;
   Reader reader_;
   Meter meter_;
-  std::map<Field, std::set<Bytes>> back_;
-  std::map<FeatureKey, Referrer> referrers_;
+  std::map<Field, std::map<Bytes, FeatureKey>> back_;
+  std::map<FeatureKey, Returned> referrers_;
   size_t bytes_ = 0;
 };
 
 }  // namespace
 
-Task<Result<bool>> return_referrers(const Returning& returning, const Context& context, Draft& draft,
-                                    const Session& session, Leeway leeway) {
-  if (returning.images.empty() || !enforced("referrers-return")) co_return false;
+Task<Result<std::map<FeatureKey, Returned>>> find_returning(const Returning& returning,
+                                                            const Context& context, const Draft& draft,
+                                                            const Session& session, Leeway leeway) {
+  if (returning.images.empty() || !enforced("referrers-return")) co_return std::map<FeatureKey, Returned>();
   co_return co_await Returner(returning, context, draft, session, leeway).run();
+}
+
+Task<Status> write_returned(const FeatureKey& key, Returned one, const Context& context, Draft& draft,
+                            const Session& session) {
+  const SharedFiller filler = context.rule_book.filler(context.catalog.view(), key.collection);
+  const Lookup was{one.live};
+  if (!filler->generated().empty()) {
+    one.image =
+        CO_TRY(co_await fill_without_stalling(context.env, filler, was, std::move(one.image),
+                                              occasion_of(context, session, context.env.random().next())));
+  }
+  charge(2us + per_kilobyte(2us, one.image.size()));
+  const auto live = one.live ? std::optional(one.live->feature()) : std::nullopt;
+  if (session.rights)
+    CO_TRY(co_await check_write(context.env, context.catalog, session, key.collection, live,
+                                Feature(one.image)));
+  const FieldSet fields = live ? changed_fields(*live, Feature(one.image)) : FieldSet{.all = true};
+  const Authorship authorship(draft.record, session.user, was, one.image, filler.get());
+  if (!authorship.writers().empty()) draft.record.about.authors.insert(session.user);
+  if (!live) draft.revive(key.collection, box_of(key.id.home));
+  draft.write(key, was, one.live, std::move(one.image), fields, false, authorship.writers(),
+              generated_in(filler.get(), fields));
+  co_return Done{};
 }
 
 }  // namespace varde

@@ -13,8 +13,18 @@ struct Returning {
   std::set<FeatureKey> answered;       // Their own clashes have decided what becomes of these.
 };
 
-// Before the draft's base moves. It leaves the features that the workspace has edited. True if it writes any.
-Task<Result<bool>> return_referrers(const Returning& returning, const Context& context, Draft& draft,
-                                    const Session& session, Leeway leeway);
+struct Returned {
+  std::optional<Row> live;  // In the new base.
+  Bytes image;
+  std::set<FeatureKey> causes;  // What it refers to, and comes back with.
+};
+
+// Before the draft's base moves. It leaves the features that the workspace has edited.
+Task<Result<std::map<FeatureKey, Returned>>> find_returning(const Returning& returning,
+                                                            const Context& context, const Draft& draft,
+                                                            const Session& session, Leeway leeway);
+// It is an edit of whoever has answered.
+Task<Status> write_returned(const FeatureKey& key, Returned one, const Context& context, Draft& draft,
+                            const Session& session);
 
 }  // namespace varde

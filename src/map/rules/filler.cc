@@ -285,7 +285,7 @@ Bytes Filler::restore(Feature merged, std::optional<Feature> mine, std::optional
 
 Merged Filler::merge(const std::optional<Bytes>& base, const std::optional<Bytes>& mine,
                      const std::optional<Bytes>& theirs) const {
-  if (generated_.empty() || theirs == base) return merge_changes(base, mine, theirs);
+  if (generated_.empty() || theirs == base || mine == base) return merge_changes(base, mine, theirs);
   const auto bare = [&](const std::optional<Bytes>& side) {
     return side ? std::optional(without_generated(Feature(*side))) : std::nullopt;
   };
