@@ -27,7 +27,7 @@ void Shard::apply(BytesView command) { apply(decode(command)); }
 
 std::optional<Task<Status>> Shard::try_apply(BytesView command) {
   const Command decoded = decode(command);
-  if (!state_.prepare_for(decoded)) return state_.store().fetched();
+  if (!state_.prepare_for(decoded, command_reads_)) return next_slice(context_.env, command_reads_);
   apply(decoded);
   return std::nullopt;
 }
@@ -77,8 +77,10 @@ bool Shard::has_unreported_override() const {
 }
 
 std::optional<Task<Status>> Shard::prepare_to_lead() {
-  if (state_.store().has_at_hand([&] { state_.rehearse_prepared(); })) return std::nullopt;
-  return state_.store().fetched();
+  if (!term_reads_.has_at_hand(state_.store(), [&] { state_.rehearse_prepared(); }))
+    return next_slice(context_.env, term_reads_);
+  term_reads_.release();
+  return std::nullopt;
 }
 
 void Shard::lead() {
@@ -145,6 +147,7 @@ Task<> Shard::go_if_replaced() {
 
 void Shard::tick(Timestamp long_ago) {
   keep_log_for_readers();
+  if (group_.leader() != context_.rpc.self()) term_reads_.release();
   if (group_.is_dismissed() && going_.size() == 0) going_.spawn(go_if_replaced());
   if ((leader_ ? leader_->superseded() : group_.leader() == kNoHost) && going_.size() == 0) {
     const ShardInfo& owner = context_.router.map().at(ledger().keys.begin).shard;
@@ -181,16 +184,16 @@ void Shard::tick_leader(Timestamp long_ago) {
 bool Shard::may_rest() const {
   constexpr double kNoLoad = 2e-5;
   if (group_.leader() == kNoHost || group_.is_dismissed() || !group_.overrides().empty() ||
-      state_.store().is_fetching())
+      state_.store().awaits_upkeep())
     return false;
   return !leader_ ||
          (!leader_->superseded() && ledger().prepared.empty() && leader_->demand().estimate() < kNoLoad);
 }
 
 bool Shard::fold_some() {
-  if (!folding() || state_.store().is_fetching() || !group_.has_room(/*bulky=*/true)) return false;
+  if (!folding() || fold_reads_.is_fetching() || !group_.has_room(/*bulky=*/true)) return false;
   try {
-    state_.fold_some();
+    state_.fold_some(fold_reads_);
   } catch (const Damaged& damage) {
     damaged_ = true;
     group_.report_damage(damage.what());

@@ -43,6 +43,7 @@ class Shard : public Machine, Follower::Source {
   [[nodiscard]] bool may_rest() const;   // Nothing that tick() would do is urgent.
   [[nodiscard]] bool folding() const { return state_.folding() && !damaged_; }
   bool fold_some();  // False if there was nothing to fold, no memory for that, or it waits for the disk.
+  PatientRead& fold_reads() { return fold_reads_; }
   [[nodiscard]] const ShardState& state() const { return state_; }
   [[nodiscard]] const Ledger& ledger() const { return state_.ledger(); }
   [[nodiscard]] const Membership& members() const { return group_.members(); }
@@ -72,6 +73,8 @@ class Shard : public Machine, Follower::Source {
   Group& group_;
   GroupId id_ = group_.id();
   ShardState state_;
+  // For the next command, for the start of a term, and for folding in the background.
+  PatientRead command_reads_{context_.env}, term_reads_{context_.env}, fold_reads_{context_.env};
   std::shared_ptr<Leader> leader_;
   std::shared_ptr<Follower> follower_;
   LogKeeper log_keeper_;

@@ -310,13 +310,10 @@ void Shards::fold_soon() {
 
 Task<> Shards::fold() {
   for (bool folded = true; folded || std::ranges::any_of(replicas_, &Shard::folding);) {
-    const auto fetches = [](const Shard* shard) {
-      return shard->folding() && shard->state().store().is_fetching();
-    };
+    const auto fetches = [](Shard* shard) { return shard->folding() && shard->fold_reads().is_fetching(); };
     if (const auto waiting = folded ? replicas_.end() : std::ranges::find_if(replicas_, fetches);
         waiting != replicas_.end()) {
-      std::ignore =
-          co_await within(context_.env, kWaitForRoom, (*waiting)->state().store().fetched(), Done{});
+      std::ignore = co_await within(context_.env, kWaitForRoom, (*waiting)->fold_reads().fetched(), Done{});
     } else {
       co_await (folded ? give_way(context_.env) : sleep(context_.env, kWaitForRoom));
     }
@@ -325,6 +322,7 @@ Task<> Shards::fold() {
     // Folding fills spare time, and is no reason to take the host's shards for hot.
     vitals_.discount(context_.env.busy_time() - before);
   }
+  for (Shard* shard : replicas_) shard->fold_reads().release();
 }
 
 template <class Request>

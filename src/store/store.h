@@ -134,11 +134,9 @@ class Store {
   ~Store();
 
   // Runs `read`, in which reads leave out whatever only the disk has. False if they did: its findings are
-  // then void, and the blocks are on their way. Within another attempt, it is part of that one.
+  // then void, and the blocks are on their way. Within another attempt, it is part of that one. It holds
+  // nothing, so whoever must get to an end needs a PatientRead.
   [[nodiscard]] bool has_at_hand(FunctionRef<void()> read) const;
-  [[nodiscard]] bool is_fetching() const;
-  // Waits until they have come, or if none is, lets other work go first. The store need not outlive the task.
-  [[nodiscard]] Task<Status> fetched() const;
   // These read what changes will. Without the first, any change of a restored store may block.
   void open_files() const;
   void rehearse(Layer layer, FeatureId id,
@@ -217,6 +215,7 @@ class Store {
   // Starts a background merge or clean-up if one is worth its cost. Cheap otherwise: called every second
   // or so. `retention` is only called when needed. Damage found in the background throws from a later call.
   void maintain(FunctionRef<Retention()> retention);
+  [[nodiscard]] bool awaits_upkeep() const;  // The last call waits for the disk, and the next will go on.
   // True if a new checkpoint would free enough replaced files, or pack a memtable that has stopped
   // growing and is large or much searched.
   [[nodiscard]] bool wants_checkpoint() const;

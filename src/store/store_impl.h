@@ -80,8 +80,7 @@ struct Store::Impl : std::enable_shared_from_this<Impl> {
   storage::Cleaned cleaned;
   storage::FileUsage::Claims claims;
   bool files_are_open = false;
-  PatientRead errands{context.env, SIZE_MAX};  // For has_at_hand().
-  Timer end_of_errands{context.env};
+  PatientRead upkeep{context.env};  // From one call of maintain() to the next.
   std::shared_ptr<const WantedIndexes> wanted_indexes;
 
   bool checkpointing = false;

@@ -81,10 +81,8 @@ class Leader {
   Task<Result<Timestamp>> serve(const OldestPreparedRequest& request);
 
   template <class Request>
-    requires requires(Reshaper& reshaper, const Request& request) { reshaper.serve(request); }
-  auto serve(const Request& request) {
-    return reshaper_.serve(request);
-  }
+  requires requires(Reshaper& reshaper, const Request& request) { reshaper.serve(request); }
+  auto serve(const Request& request) { return reshaper_.serve(request); }
   [[nodiscard]] bool superseded() const { return reshaper_.superseded(); }
   Task<> prepare_handover() { return reshaper_.prepare_handover(); }
 
@@ -114,7 +112,8 @@ class Leader {
   Timestamp take_time(ReadTime time);
   // Errc::stale if a commit that has been acknowledged may lie above `at`.
   Task<Status> check_guess(Key key, Timestamp at, Blocks blocks, std::optional<Witness> witness);
-  Soon<Status> admit(Key key, Timestamp at, const Blocks& blocks, FunctionRef<bool()> fold);
+  using Fold = FunctionRef<bool(PatientRead&)>;  // A slice of what a read needs folded. True if that was all.
+  Soon<Status> admit(Key key, Timestamp at, const Blocks& blocks, Fold fold);
   struct Entrant;
   std::optional<Task<Status>> hindrance(Entrant& read);
   Task<Status> admit_after(Task<Status> wait, Entrant read);
@@ -137,7 +136,7 @@ class Leader {
 
   // leader_votes.cc
   [[nodiscard]] std::optional<Vote> recorded_vote(const VoteKey& key);
-  bool fold_for(const Part& part);
+  bool fold_for(const Part& part, PatientRead& reads);
   // A vote that may be told once its entry has been applied, if it has a new one.
   struct Cast {
     Vote vote;

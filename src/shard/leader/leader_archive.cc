@@ -35,10 +35,12 @@ Task<Result<ArchiveRequest::Reply>> Leader::serve(const ArchiveRequest& request)
   const uint64_t epoch = ledger().epoch;
   concurrency_.lock_all(request.at);
   const auto any = [](const Pending& /*pending*/) { return true; };
-  CO_TRY(co_await admit(request.key, request.at, any, [&] { return state_.fold_some(); }));
+  CO_TRY(co_await admit(request.key, request.at, any,
+                        [&](PatientRead& reads) { return state_.fold_some(reads); }));
   LongRetention longer;
   const auto look = [&] { longer = long_retention_for(catalog_.view(), state_.store()); };
-  while (!request.since && !state_.store().has_at_hand(look)) CO_TRY(co_await tenure_.pause(request.key));
+  for (PatientRead reads(env_); !request.since && !reads.has_at_hand(state_.store(), look);)
+    CO_TRY(co_await tenure_.pause(request.key, reads));
 
   const Instant enough = env_.now() + kPageTime;
   ArchiveRequest rest = request;
@@ -50,6 +52,7 @@ Task<Result<ArchiveRequest::Reply>> Leader::serve(const ArchiveRequest& request)
     const auto read = [&] { slice = archive_page(state_.store(), ledger().keys, rest, pinned, longer); };
     const Instant began = env_.now();
     if (evaluator.attempt(state_.store(), read)) {
+      evaluator.advance();
       joined.add(slice.versions);
       if (!slice.next || joined.bytes() >= kPageBytes || env_.now() >= enough) break;
       rest.from = *slice.next;

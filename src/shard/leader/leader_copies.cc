@@ -17,7 +17,7 @@ bool is_only_in(KeyRange keys, Feature feature) {
 Task<Result<InventoryRequest::Reply>> Leader::serve(const InventoryRequest& request) {
   const auto any = [](const Pending& /*pending*/) { return true; };
   const Timestamp at = CO_TRY(co_await choose_time(request.key, {ReadTime::Mode::fresh}, any));
-  CO_TRY(co_await admit(request.key, at, any, [&] { return state_.fold_some(); }));
+  CO_TRY(co_await admit(request.key, at, any, [&](PatientRead& reads) { return state_.fold_some(reads); }));
   InventoryRequest::Reply reply{
       .begin = ledger().keys.begin, .end = ledger().keys.end, .lost = ledger().lost, .at = at};
   reply.newest = ledger().newest;
@@ -35,7 +35,7 @@ Task<Status> Leader::admit_to_layer(Key key, Layer layer, Timestamp at) {
     return layer.space == kLiveMap ? pending.writes_in(all) : pending.writes_to(layer.space);
   };
   concurrency_.lock(all, at);
-  co_return co_await admit(key, at, writes_it, [&] { return state_.fold_some(); });
+  co_return co_await admit(key, at, writes_it, [&](PatientRead& reads) { return state_.fold_some(reads); });
 }
 
 Status Leader::check_layer(uint64_t epoch, Layer layer, Timestamp at) {

@@ -16,7 +16,7 @@ Task<Result<EditsRequest::Reply>> Leader::serve(const EditsRequest& request) {
   clock_.observe(request.at);
   const Blocks writes_overlay(request.space);
   CO_TRY(co_await admit(request.key, request.at, writes_overlay,
-                        [&] { return state_.deliver_some(request.space); }));
+                        [&](PatientRead& reads) { return state_.deliver_some(request.space, reads); }));
 
   const uint64_t epoch = ledger().epoch;
   const auto check = [&]() -> Status {

@@ -15,7 +15,7 @@ Task<Result<FenceRequest::Reply>> Leader::serve(const FenceRequest& request) {
   const auto older = [&](const Pending& pending) {
     return pending.part->revision < request.definitions.revision;
   };
-  CO_TRY(co_await admit(request.key, kForever, older, [] { return true; }));
+  CO_TRY(co_await admit(request.key, kForever, older, [](PatientRead& /*reads*/) { return true; }));
   co_return FenceRequest::Reply{ledger().keys.end};
 }
 

@@ -17,7 +17,8 @@ Task<Result<VersionsRequest::Reply>> Leader::serve(const VersionsRequest& reques
   const Blocks writes_it(Region::of(row));
   const Timestamp at = CO_TRY(co_await choose_time(request.key, request.time, writes_it));
   concurrency_.lock(Region::of(row), at);
-  CO_TRY(co_await admit(request.key, at, writes_it, [&] { return state_.try_to_fold(row); }));
+  CO_TRY(co_await admit(request.key, at, writes_it,
+                        [&](PatientRead& reads) { return state_.try_to_fold(row, reads); }));
 
   VersionList list(request, std::min(request.before, at + 1ns));
   list.reply.at = at;
@@ -40,7 +41,8 @@ Task<Result<CommitRequest::Reply>> Leader::serve(const CommitRequest& request) {
   clock_.observe(request.at);
   concurrency_.lock_all(request.at);
   const auto any = [](const Pending& /*pending*/) { return true; };
-  CO_TRY(co_await admit(request.key, request.at, any, [&] { return state_.fold_some(); }));
+  CO_TRY(co_await admit(request.key, request.at, any,
+                        [&](PatientRead& reads) { return state_.fold_some(reads); }));
 
   Evaluator evaluator(env_, SIZE_MAX);
   if (catalog_.view().edition < ledger().restored_edition)

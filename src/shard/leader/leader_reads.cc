@@ -26,7 +26,7 @@ Error history_gone() {
 
 Task<Status> give_up(std::string why) { co_return Error{Errc::outcome_unknown, std::move(why)}; }
 
-constexpr auto kNothingToFold = [] { return true; };
+constexpr auto kNothingToFold = [](PatientRead& /*reads*/) { return true; };
 
 // The newest time up to `at` at which no pending part can write in the region, if none of those can have been
 // acknowledged, and otherwise `at`. A part that is alone is applied here before anybody hears its outcome.
@@ -82,15 +82,17 @@ struct Leader::Entrant {
   Key key;
   Timestamp at;
   Blocks blocks;
-  FunctionRef<bool()> fold;
-  std::optional<Instant> deadline;  // From when it was first hindered.
+  Fold fold;
+  std::optional<Instant> deadline;     // From when it was first hindered.
+  std::unique_ptr<PatientRead> reads;  // From when it first met something unfolded.
 };
 
 // Waits until a read at `at` can go ahead. kForever waits for the blocking parts whatever their windows.
-Soon<Status> Leader::admit(Key key, Timestamp at, const Blocks& blocks, FunctionRef<bool()> fold) {
+Soon<Status> Leader::admit(Key key, Timestamp at, const Blocks& blocks, Fold fold) {
   TRY(tenure_.owns(key));
   Entrant read{key, at, blocks, fold};
-  if (std::optional<Task<Status>> wait = hindrance(read)) return admit_after(*std::move(wait), read);
+  if (std::optional<Task<Status>> wait = hindrance(read))
+    return admit_after(*std::move(wait), std::move(read));
   return Done{};
 }
 
@@ -104,9 +106,11 @@ std::optional<Task<Status>> Leader::hindrance(Entrant& read) {
   const Pending* blocker = concurrency_.blocker(read.at, read.blocks);
   const bool covered = read.at >= kLatest || tenure_.under_ceiling(read.at);
   const bool clear = blocker == nullptr && covered;
-  if (clear && (!state_.folding() || read.fold())) return std::nullopt;
+  if (clear && !state_.folding()) return std::nullopt;
+  if (clear && !read.reads) read.reads = std::make_unique<PatientRead>(env_);
+  if (clear && read.fold(*read.reads)) return std::nullopt;
   if (!read.deadline) read.deadline = env_.now() + kReadPatience;
-  if (clear) return tenure_.pause(read.key);
+  if (clear) return tenure_.pause(read.key, *read.reads);
   if (env_.now() < read.deadline)
     return tenure_.wait(read.key, covered ? outcome_of(*blocker) : kProgress, *read.deadline);
   return give_up(covered ? describe(*blocker) : "a majority of its replicas does not answer");
@@ -160,7 +164,8 @@ Task<Result<SearchReply>> Leader::serve(const SearchRequest& request) {
     concurrency_.lock(map, base);
     CO_TRY(co_await admit(request.key, base, writes_map, kNothingToFold));
     at = CO_TRY(co_await choose_time(request.key, request.time, writes_overlay, request.witness));
-    CO_TRY(co_await admit(request.key, at, writes_overlay, [&] { return state_.deliver_some(space); }));
+    CO_TRY(co_await admit(request.key, at, writes_overlay,
+                          [&](PatientRead& reads) { return state_.deliver_some(space, reads); }));
   } else {
     if (request.time.is_a_guess)
       CO_TRY(co_await check_guess(request.key, request.time.at, writes_map, request.witness));
@@ -228,7 +233,7 @@ Task<Result<FetchRequest::Reply>> Leader::serve(const FetchRequest& request) {
   size_t bytes = 0;
   reply.found.reserve(wanted.size());
   Evaluator evaluator(env_, SIZE_MAX);
-  while (reply.found.size() < wanted.size()) {
+  for (PatientRead fold_reads(env_); reply.found.size() < wanted.size();) {
     const auto rest = wanted.subspan(reply.found.size());
     const Wanted& one = rest.front();
     if (evaluator.meter().spent()) CO_TRY(co_await next_slice(request.key, evaluator));
@@ -236,8 +241,8 @@ Task<Result<FetchRequest::Reply>> Leader::serve(const FetchRequest& request) {
     const Timestamp at = one.at.value_or(reply.at);
     CO_TRY(check_open(one.row.layer.space));
     if (at != kLatest) CO_TRY(check_history(at, std::nullopt, one.row.layer));
-    if (!state_.try_to_fold(one.row)) {
-      CO_TRY(co_await tenure_.pause(request.key));
+    if (!state_.try_to_fold(one.row, fold_reads)) {
+      CO_TRY(co_await tenure_.pause(request.key, fold_reads));
       continue;
     }
     std::optional<Version> version;
@@ -256,6 +261,8 @@ Task<Result<FetchRequest::Reply>> Leader::serve(const FetchRequest& request) {
       reply.withheld = version->feature.bytes().size();
       break;
     }
+    evaluator.advance();
+    fold_reads.advance();
     FetchRequest::Found& found = reply.found.emplace_back();
     if (version && version->feature.is_stub()) {
       found.unknown = true;  // A merge has brought it home after the whole version was cleaned away.
@@ -292,7 +299,8 @@ Task<Result<ReviewRequest::Reply>> Leader::serve(const ReviewRequest& request) {
   clock_.observe(newest);
   concurrency_.lock_all(request.up_to);
   const auto any = [](const Pending& /*pending*/) { return true; };
-  CO_TRY(co_await admit(request.key, newest, any, [&] { return state_.fold_some(); }));
+  CO_TRY(
+      co_await admit(request.key, newest, any, [&](PatientRead& reads) { return state_.fold_some(reads); }));
 
   if (!knows_conversions(catalog_.view(), state_.store(), request.space) ||
       (request.search && !knows_conversions(catalog_.view(), *request.search)))
@@ -326,7 +334,7 @@ Task<Result<DependenciesRequest::Reply>> Leader::serve(const DependenciesRequest
   clock_.observe(request.at);
   const Blocks writes_overlay(request.space);
   CO_TRY(co_await admit(request.key, request.at, writes_overlay,
-                        [&] { return state_.deliver_some(request.space); }));
+                        [&](PatientRead& reads) { return state_.deliver_some(request.space, reads); }));
   for (Evaluator evaluator(env_, SIZE_MAX, SIZE_MAX);;) {
     CO_TRY(check_history_of(request.space, request.at));
     DependenciesRequest::Reply reply{.end = ledger().keys.end};
@@ -364,7 +372,7 @@ Task<Result<ChangesRequest::Reply>> Leader::serve(const ChangesRequest& request)
       CO_TRY(tenure_.owns(request.key));
       const Region map = Region::of(live_layer(collection), read);
       const Blocks writes_map(map);
-      const auto fold = [&] { return state_.fold_some(collection, read.area()); };
+      const auto fold = [&](PatientRead& reads) { return state_.fold_some(collection, read.area(), reads); };
       concurrency_.lock(map, request.until);
       CO_TRY(co_await admit(request.key, request.until, writes_map, fold));
       for (Walk walk(read.area());;) {
@@ -422,8 +430,8 @@ Task<Result<SurveyRequest::Reply>> Leader::serve(const SurveyRequest& request) {
     const Blocks writes_overlay(space);
     clock_.observe(std::max(view.base.at, request.at));
     CO_TRY(co_await admit(request.key, view.base.at, writes_map, kNothingToFold));
-    CO_TRY(
-        co_await admit(request.key, request.at, writes_overlay, [&] { return state_.deliver_some(space); }));
+    CO_TRY(co_await admit(request.key, request.at, writes_overlay,
+                          [&](PatientRead& reads) { return state_.deliver_some(space, reads); }));
   } else if (request.at != kNever) {
     CO_TRY(co_await admit(request.key, request.at, writes_map, kNothingToFold));
   } else {
@@ -440,7 +448,7 @@ Task<Result<SurveyRequest::Reply>> Leader::serve(const SurveyRequest& request) {
     surveying_ = false;
     surveyed_.notify();
   });
-  const auto fold = [&] { return state_.fold_some(collection, kEverywhere); };
+  const auto fold = [&](PatientRead& reads) { return state_.fold_some(collection, kEverywhere, reads); };
   CO_TRY(co_await admit(request.key, kLatest, Blocks::nothing(), fold));
   if (request.overlay) {
     CO_TRY(check_open(space));

@@ -40,8 +40,9 @@ Task<Result<AreaSum>> Leader::sum_up(const SumsRequest& request, const Predicate
     CO_TRY(co_await check_guess(request.key, request.time.at, writes_map, request.witness));
   const Timestamp at = take_time(request.time);
   concurrency_.lock(map, at);
-  CO_TRY(
-      co_await admit(request.key, at, writes_map, [&] { return state_.fold_some(collection, read.area()); }));
+  CO_TRY(co_await admit(request.key, at, writes_map, [&](PatientRead& reads) {
+    return state_.fold_some(collection, read.area(), reads);
+  }));
 
   const uint64_t edition = kept_sums_.edition();
   const auto find_usable = [&] {

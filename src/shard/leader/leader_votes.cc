@@ -84,6 +84,7 @@ Task<Result<Leader::Cast>> Leader::deliberate(const VoteRequest& request, Instan
     CO_TRY(tenure_.owns(key.key));
   }
   Evaluator evaluator(env_);
+  PatientRead fold_reads(env_);
   Validation validation = concurrency_.validate(request.part, evaluator);
   Concurrency::Impacts impacts;
   const auto can_judge = [&](const auto& hold) {
@@ -119,8 +120,9 @@ Task<Result<Leader::Cast>> Leader::deliberate(const VoteRequest& request, Instan
       co_return refuse(key, {overloaded, {}, "a shard has too many commits in progress"});
     } else if (env_.now() < arrived + kRoomWait && !group_.has_room(/*bulky=*/false)) {
       until = env_.now() + kRoomWait / 100;
-    } else if (!fold_for(*request.part)) {
-      until = env_.now();
+    } else if (!fold_for(*request.part, fold_reads)) {
+      CO_TRY(co_await tenure_.pause(key.key, fold_reads));
+      continue;
     } else {
       const std::optional<Duration> held = concurrency_.time_held(*request.part, impacts, evaluator);
       std::optional<Concurrency::Obstacle> obstacle;
@@ -172,15 +174,15 @@ std::optional<Vote> Leader::recorded_vote(const VoteKey& key) {
   return vote;
 }
 
-bool Leader::fold_for(const Part& part) {
+bool Leader::fold_for(const Part& part, PatientRead& reads) {
   if (!state_.folding()) return true;
-  if (part.landing) return state_.fold_some();
+  if (part.landing) return state_.fold_some(reads);
   bool folded = true;
-  for (const RowWrite& write : part.writes) folded &= state_.try_to_fold(write.row);
+  for (const RowWrite& write : part.writes) folded &= state_.try_to_fold(write.row, reads);
   return folded && std::ranges::all_of(part.premises, [&](const Premise& premise) {
            const Query& query = premise.query;
-           if (!query.id) return state_.fold_some(query.collection, Predicate::area_of(query));
-           return state_.try_to_fold({live_layer(query.collection), *query.id});
+           if (!query.id) return state_.fold_some(query.collection, Predicate::area_of(query), reads);
+           return state_.try_to_fold({live_layer(query.collection), *query.id}, reads);
          });
 }
 
@@ -270,7 +272,8 @@ Task<Result<bool>> Leader::serve(const ClearanceRequest& request) {
   const Instant until = env_.now() + kLongestWait;
   Evaluator evaluator(env_);
   Concurrency::Impacts impacts;
-  while (request.part && request.part->keys == ledger().keys && fold_for(*request.part)) {
+  PatientRead fold_reads(env_);
+  while (request.part && request.part->keys == ledger().keys && fold_for(*request.part, fold_reads)) {
     const std::optional<Duration> left = concurrency_.time_held(*request.part, impacts, evaluator);
     if (left == 0ns) break;
     if (env_.now() >= until) co_return left == std::nullopt;  // The vote has more time to find out.

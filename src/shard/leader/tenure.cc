@@ -60,7 +60,13 @@ Task<Status> Tenure::wait(Key key, Awaited awaited, Instant until) {
 
 Task<Status> Tenure::pause(Key key) {
   CO_TRY(owns(key));
-  CO_TRY(co_await state_.store().fetched());
+  co_await give_way(env_);
+  co_return owns(key);
+}
+
+Task<Status> Tenure::pause(Key key, PatientRead& reads) {
+  CO_TRY(owns(key));
+  CO_TRY(co_await next_slice(env_, reads));
   co_return owns(key);
 }
 

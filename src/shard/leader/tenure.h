@@ -39,6 +39,7 @@ class Tenure {
   WaitQueue& waiters() { return waiters_; }
   Task<Status> wait(Key key, Awaited awaited, Instant until);  // Timing out is not an error.
   Task<Status> pause(Key key);                                 // Between slices.
+  Task<Status> pause(Key key, PatientRead& reads);             // Likewise, or for the disk.
   Task<Status> await(Future<Status> future);                   // Of the group.
 
   [[nodiscard]] Bytes entry_for(const Command& command) const {

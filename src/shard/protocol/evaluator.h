@@ -24,6 +24,7 @@ class Evaluator {
 
   bool attempt(const Store& store, FunctionRef<void()> step);  // False if it missed something.
   [[nodiscard]] bool missed() const { return awaited_ || failure_ || patient_.missed(); }
+  void advance() { patient_.advance(); }
   // For what was missed, or else for the next slice.
   Task<Status> wait();
 

@@ -90,6 +90,7 @@ bool Walk::step(const Store& store, Evaluator& evaluator, const Rows& rows, Visi
     };
     const bool done = evaluator.attempt(store, examine);
     if (done) {
+      evaluator.advance();
       if (!going) return true;
       begun_ = true;
       from_ = {row.place.first, row.place.second + 1ns};

@@ -64,7 +64,7 @@ Timestamp ReaderCopy::cover(const CoverRequest& request) {
 Task<std::optional<Grant>> ReaderCopy::ask_for_grant(Instant deadline) {
   const ReaderRequest request{keys().begin, context_.rpc.self(), id_, lineage_, received_};
   Result<ReaderRequest::Reply> reply = co_await context_.router.call(request, deadline);
-  co_return reply && *reply ? take(**std::move(reply)) : std::nullopt;
+  co_return reply&&* reply ? take(**std::move(reply)) : std::nullopt;
 }
 
 void ReaderCopy::receive(ReaderFeed feed) {
@@ -99,13 +99,14 @@ std::optional<Grant> ReaderCopy::take(ReaderFeed feed) {
 
 Task<> ReaderCopy::work() {
   co_await sleep(env_, 0ns);  // Out of the follower's own request, which damage would end.
+  PatientRead reads(env_);
   try {
     for (Meter meter(env_); !spent_ && (!waiting_.empty() || state_.folding());) {
       if (waiting_.empty()) {
-        state_.fold_some();
+        state_.fold_some(reads);
       } else if (const Command command =
                      decode_command(waiting_.front().bytes, context_.catalog.release().format);
-                 state_.prepare_for(command)) {
+                 state_.prepare_for(command, reads)) {
         apply(command);
         charge(20us + 10ns * waiting_.front().bytes.size());
         waiting_bytes_ -= waiting_.front().bytes.size();
@@ -114,7 +115,7 @@ Task<> ReaderCopy::work() {
         if (!waiting_.empty()) co_await meter.pace();
         continue;
       }
-      if (const Status read = co_await state_.store().fetched(); !read) report_damage(read.error().detail);
+      if (const Status read = co_await next_slice(env_, reads); !read) report_damage(read.error().detail);
     }
   } catch (const Damaged& damage) {
     report_damage(damage.what());

@@ -265,7 +265,8 @@ void Reshaper::consider() {
       const size_t pieces = features > settings.shard_features * 3 / 2 ? 4 : 2;
       if (large && cuts.empty()) cuts = choose_cuts(state_.store(), ledger().keys, {}, pieces, 0);
     };
-    if (!state_.store().has_at_hand(choose)) return tenure_.spawn(consider_once_fetched());
+    if (!sample_reads_.has_at_hand(state_.store(), choose)) return tenure_.spawn(consider_once_fetched());
+    sample_reads_.release();
     if (!cuts.empty()) {
       tenure_.spawn(split(std::move(cuts), hot));
     } else {
@@ -282,7 +283,11 @@ void Reshaper::consider() {
 }
 
 Task<> Reshaper::consider_once_fetched() {
-  if (co_await state_.store().fetched()) consider();
+  if (std::exchange(awaits_sample_, true)) co_return;
+  const Status fetched = co_await next_slice(env_, sample_reads_);
+  awaits_sample_ = false;
+  if (fetched) consider();
+  if (!awaits_sample_) sample_reads_.release();
 }
 
 // Stops voting, waits for prepared parts to finish, and replicates changes of extent.
@@ -364,8 +369,8 @@ Task<> Reshaper::offer_merge() {
   };
   bool is_small = false;
   const auto weigh = [&] { is_small = may_freeze() && is_within_when_plain(state_.store(), kLargestMerge); };
-  while (welcome && *welcome && !state_.store().has_at_hand(weigh)) {
-    if (!co_await state_.store().fetched()) co_return;
+  for (PatientRead reads(env_); welcome && *welcome && !reads.has_at_hand(state_.store(), weigh);) {
+    if (!co_await next_slice(env_, reads)) co_return;
   }
   if (is_small) {
     std::ignore = co_await reshape({command::Freeze{}}, kDrainPatience);
@@ -387,8 +392,8 @@ Task<Result<bool>> Reshaper::serve(const MergeOffer& offer) {
 Task<> Reshaper::hand_to_neighbour() {
   co_await sleep(env_, 0ns);  // Out of the call that applied the freeze.
   Bytes rows;
-  while (!state_.store().has_at_hand([&] { rows = state_.store().dump(); }))
-    std::ignore = co_await state_.store().fetched();
+  for (PatientRead reads(env_); !reads.has_at_hand(state_.store(), [&] { rows = state_.store().dump(); });)
+    std::ignore = co_await next_slice(env_, reads);
   const AbsorbRequest request{ledger().keys.begin - 1, group_.id(), ledger().epoch, encode(ledger()),
                               std::move(rows)};
   while (true) {

@@ -74,6 +74,8 @@ class Reshaper {
   bool superseded_ = false, answering_ = false, watching_ = false;
   bool may_have_lost_epochs_ = false;  // It was overruled, and has yet to outrank what it lost.
   std::shared_ptr<LostArea> lost_area_;
+  PatientRead sample_reads_{env_};  // For choosing where to split.
+  bool awaits_sample_ = false;
   Duration merge_backoff_;
   Instant next_split_, next_merge_;
   Instant handover_ends_;

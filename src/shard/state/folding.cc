@@ -88,10 +88,10 @@ void ShardState::rehearse_fold(const RowKey& row) const {
   }
 }
 
-bool ShardState::try_to_fold(const RowKey& row) {
+bool ShardState::try_to_fold(const RowKey& row, PatientRead& reads) {
   check_whole();
   if (!folding()) return true;
-  if (!store_->has_at_hand([&] { rehearse_fold(row); })) return false;
+  if (!reads.has_at_hand(*store_, [&] { rehearse_fold(row); })) return false;
   fold(row);
   return true;
 }
@@ -137,7 +137,7 @@ void ShardState::deliver(const RowKey& row) {
   }
 }
 
-bool ShardState::fold_some(CollectionId collection, const GridBox& area) {
+bool ShardState::fold_some(CollectionId collection, const GridBox& area, PatientRead& reads) {
   std::vector<RowKey> rows;
   size_t bytes = 0;
   const auto has_room = [&] { return rows.size() < kNearbyFoldsAtOnce && bytes < kBytesListedAtOnce; };
@@ -150,28 +150,30 @@ bool ShardState::fold_some(CollectionId collection, const GridBox& area) {
       });
     }
   };
-  if (!store_->has_at_hand(list)) return false;
+  if (!reads.has_at_hand(*store_, list)) return false;
   const bool listed_all = has_room();
-  fold_slice(rows);
+  fold_slice(rows, &reads);
   return listed_all && rows.empty();
 }
 
-void ShardState::fold_slice(std::vector<RowKey>& rows, bool may_block) {
+void ShardState::fold_slice(std::vector<RowKey>& rows, PatientRead* reads) {
   const auto rehearse_the_next = [&] {
     for (const RowKey& row : std::span(rows).last(std::min(rows.size(), kFetchedAtOnce))) rehearse_fold(row);
   };
   for (const Duration end = effort.total + kFoldSlice; !rows.empty() && effort.total < end; rows.pop_back()) {
-    if (may_block) {
+    if (reads == nullptr) {
       fold(rows.back());
-    } else if (!try_to_fold(rows.back())) {
-      std::ignore = store_->has_at_hand(rehearse_the_next);
+    } else if (try_to_fold(rows.back(), *reads)) {
+      reads->advance();
+    } else {
+      std::ignore = reads->has_at_hand(*store_, rehearse_the_next);
       return;
     }
   }
 }
 
 // Deliveries come first, since their workspace may land.
-void ShardState::list_rows_to_fold(bool may_block) {
+void ShardState::list_rows_to_fold(PatientRead* reads) {
   const bool delivering = !ledger_.deliveries.empty();
   const Staged next = delivering ? ledger_.deliveries.front().second : Staged{folding_.front().second};
   std::vector<std::pair<Layer, Store::LayerInfo>> layers = Overlay(*store_, next.space).layers();
@@ -187,9 +189,9 @@ void ShardState::list_rows_to_fold(bool may_block) {
         return to_fold_.size() < kFoldsListedAtOnce && bytes < kBytesListedAtOnce;
       });
     };
-    if (may_block) {
+    if (reads == nullptr) {
       list();
-    } else if (!store_->has_at_hand(list)) {
+    } else if (!reads->has_at_hand(*store_, list)) {
       return to_fold_.clear();
     }
     if (!to_fold_.empty()) return;
@@ -209,31 +211,45 @@ bool ShardState::is_delivering_to(WorkspaceId space) const {
   return std::ranges::any_of(ledger_.deliveries, [&](const auto& one) { return one.second.into == space; });
 }
 
-bool ShardState::deliver_some(WorkspaceId into) {
-  if (is_delivering_to(into)) fold_some();
+bool ShardState::deliver_some(WorkspaceId into, PatientRead& reads) {
+  if (is_delivering_to(into)) fold_some(reads);
   return !is_delivering_to(into);
 }
 
-bool ShardState::fold_some_for(const Command& command) {
+bool ShardState::fold_some_for(const Command& command, PatientRead& reads) {
   if (const auto* accept = std::get_if<command::Accept>(&command))
-    return !accept->part->landing || deliver_some(accept->part->landing->space);
+    return !accept->part->landing || deliver_some(accept->part->landing->space, reads);
   const bool folds_all = std::holds_alternative<command::Freeze>(command) ||
                          std::holds_alternative<command::Absorb>(command) ||
                          std::holds_alternative<command::DropWorkspaces>(command);
-  return !folds_all || fold_some();
+  return !folds_all || fold_some(reads);
+}
+
+bool ShardState::prepare_for(const Command& command, PatientRead& reads) {
+  if (!fold_some_for(command, reads) || !reads.has_at_hand(*store_, [&] { rehearse(command); })) return false;
+  reads.release();
+  return true;
 }
 
 void ShardState::fold_all() {
-  while (!fold_some(/*may_block=*/true)) {
+  while (!fold_next(nullptr)) {
   }
 }
 
-bool ShardState::fold_some(bool may_block) {
+bool ShardState::fold_next(PatientRead* reads) {
   if (!folding()) return true;
   check_whole();
-  if (to_fold_.empty()) list_rows_to_fold(may_block);
-  fold_slice(to_fold_, may_block);
+  if (to_fold_.empty()) list_rows_to_fold(reads);
+  fold_slice(to_fold_, reads);
   return !folding();
+}
+
+Task<Status> next_slice(Env& env, PatientRead& reads) {
+  if (reads.is_fetching()) return reads.fetched();
+  return [](Env& env) -> Task<Status> {
+    co_await give_way(env);
+    co_return Done{};
+  }(env);
 }
 
 }  // namespace varde

@@ -125,7 +125,7 @@ void ShardState::apply(const command::Accept& accept) {
   const Part& part = *accept.part;
   VARDE_CHECK(part.keys == ledger_.keys && !ledger_.frozen);
   VARDE_CHECK(part.after < accept.window.earliest && accept.window.earliest <= accept.window.latest);
-  while (part.landing && is_delivering_to(part.landing->space)) fold_some(/*may_block=*/true);
+  while (part.landing && is_delivering_to(part.landing->space)) fold_next(nullptr);
   const bool alone = part.others.empty();
   const size_t votes = ledger_.votes.size();
   const VoteKey key{accept.txn, part.keys.begin};
@@ -285,10 +285,10 @@ void ShardState::apply(const command::SetHold& hold) {
 void ShardState::apply(const command::DropWorkspaces& drop) {
   ledger_.dropped_edition = std::max(ledger_.dropped_edition, drop.edition);
   ledger_.dropped_horizon = std::max(ledger_.dropped_horizon, drop.horizon);
-  while (!ledger_.deliveries.empty()) fold_some(/*may_block=*/true);
+  while (!ledger_.deliveries.empty()) fold_next(nullptr);
   for (const WorkspaceId space : drop.spaces) {
     while (std::ranges::count(folding_, space, &std::pair<Timestamp, WorkspaceId>::second) > 0)
-      fold_some(/*may_block=*/true);
+      fold_next(nullptr);
     std::erase_if(ledger_.landed, [&](const auto& landed) { return landed.second == space; });
     store_->forget(space);
   }

@@ -7,6 +7,7 @@
 #pragma once
 
 #include "shard/state/ledger.h"
+#include "store/cache/patient_read.h"
 
 namespace varde {
 
@@ -52,16 +53,14 @@ class ShardState {
   // These two block for what has not been rehearsed.
   void fold(const RowKey& row);
   void fold_all();
-  // These do under a millisecond of work, and return whether that was all. If not, await Store::fetched().
-  [[nodiscard]] bool try_to_fold(const RowKey& row);
-  bool fold_some(CollectionId collection, const GridBox& area);
-  bool fold_some(bool may_block = false);
-  bool deliver_some(WorkspaceId into);
-  bool fold_some_for(const Command& command);  // Of what applying it would fold in one go.
-  // That, and whether it can then be applied without waiting for the disk.
-  bool prepare_for(const Command& command) {
-    return fold_some_for(command) && store_->has_at_hand([&] { rehearse(command); });
-  }
+  // These do under a millisecond of work, and return whether that was all. If not, await next_slice().
+  [[nodiscard]] bool try_to_fold(const RowKey& row, PatientRead& reads);
+  bool fold_some(CollectionId collection, const GridBox& area, PatientRead& reads);
+  bool fold_some(PatientRead& reads) { return fold_next(&reads); }
+  bool deliver_some(WorkspaceId into, PatientRead& reads);
+  // Folds what applying it would fold in one go, and fetches what that will read. It releases `reads` once
+  // the command can be applied, which must then be done in the same turn.
+  bool prepare_for(const Command& command, PatientRead& reads);
 
  private:
   void commit(const Part& part, Timestamp at, const command::AllReplaced& replaced = {},
@@ -77,8 +76,11 @@ class ShardState {
   void find_unfolded();
   void fold_landed(const RowKey& row);
   void deliver(const RowKey& row);
-  void list_rows_to_fold(bool may_block);
-  void fold_slice(std::vector<RowKey>& rows, bool may_block = false);  // From the back.
+  bool fold_some_for(const Command& command, PatientRead& reads);
+  // Without `reads`, these three block.
+  bool fold_next(PatientRead* reads);
+  void list_rows_to_fold(PatientRead* reads);
+  void fold_slice(std::vector<RowKey>& rows, PatientRead* reads);  // From the back.
 
   Ledger ledger_;
   std::unique_ptr<Store> store_;
@@ -87,6 +89,9 @@ class ShardState {
   // A fold met this, so its row may be in neither place. Whoever would fold or read through meets it too.
   std::optional<Damaged> torn_;
 };
+
+// Waits for what `reads` is fetching, or else lets other work go first. It need not outlive the task.
+Task<Status> next_slice(Env& env, PatientRead& reads);
 
 // After an override, a shard may have a copy that the row's home does not know of, and so no note removes.
 inline bool may_be_stray(const RowKey& row, KeyRange keys) { return !keys.contains(row.id.home); }

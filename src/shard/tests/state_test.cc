@@ -116,8 +116,9 @@ TEST_F(Folding, ARowThatABadBlockStoppedHalfwayIsNeverRead) {
   ASSERT_FALSE(state.store().find(edit_layer(kSpace, kWells), row.id));
   ASSERT_TRUE(state.store().find(row.layer, row.id));
   EXPECT_THROW(state.fold(row), Damaged);
-  EXPECT_THROW(state.fold_some(), Damaged);
-  EXPECT_THROW(state.fold_some(kWells, kEverywhere), Damaged);
+  PatientRead reads(env);
+  EXPECT_THROW(state.fold_some(reads), Damaged);
+  EXPECT_THROW(state.fold_some(kWells, kEverywhere, reads), Damaged);
   EXPECT_THROW(std::ignore = state.unfolded(), Damaged);
 }
 

@@ -25,7 +25,8 @@ struct alignas(16) Block
   uint32_t child_count = 0;
   std::atomic<uint32_t> holders = 0;
   bool used = true;
-  uint8_t queue = 0;  // Of the cache.
+  uint8_t queue = 0;      // Of the cache.
+  bool is_aside = false;  // It is out of that for now, since it was found to be held.
 
   // The allocation goes on with the children and then the bytes.
   std::span<Block*> children() { return {reinterpret_cast<Block**>(this + 1), child_count}; }

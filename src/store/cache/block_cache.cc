@@ -49,9 +49,36 @@ void BlockCache::enqueue(Block& block, Place place) {
 }
 
 void BlockCache::dequeue(Block& block) {
-  Queue& queue = queues_[block.queue];
+  Queue& queue = std::exchange(block.is_aside, false) ? aside_ : queues_[block.queue];
   queue.blocks.erase(queue.blocks.iterator_to(block));
   queue.bytes -= block.cost();
+}
+
+void BlockCache::put_aside(Block& block) {
+  dequeue(block);
+  block.is_aside = true;
+  aside_.blocks.push_back(block);
+  aside_.bytes += block.cost();
+}
+
+void BlockCache::put_back() {
+  let_go_since_put_back_ = 0;
+  while (!aside_.blocks.empty()) {
+    Block& block = aside_.blocks.front();
+    dequeue(block);
+    enqueue(block, static_cast<Place>(block.queue));
+  }
+}
+
+void BlockCache::note_held(uint64_t bytes) {
+  held_bytes_ += bytes;
+  if (holds_.bytes() > room() / 2) trim_soon();
+}
+
+void BlockCache::note_let_go(uint64_t bytes) {
+  held_bytes_ -= bytes;
+  let_go_since_put_back_ += bytes;
+  trim_if_over_budget();
 }
 
 // The request that brought a block uses it several times, and so may the next page of a scan.
@@ -99,23 +126,25 @@ std::array<BlockCache::Place, BlockCache::kPlaces> BlockCache::order_of_eviction
 
 // Whoever uses a block has just used its parent, so an unused branch takes only unused children with it.
 void BlockCache::trim() {
-  trim_posted_ = false;
   kept_ = {};
-  std::array<size_t, kPlaces> held{};  // Blocks that each queue has had to keep.
+  holds_.take_back_over(room() / 2);
+  trim_posted_ = false;
+  // A block does not know its ancestors, so all are looked at again once enough may have become free.
+  if (let_go_since_put_back_ > aside_.bytes / 4 || held_bytes_ == 0) put_back();
   while (bytes_ > room()) {
     const std::array order = order_of_eviction();
     const auto* place =
-        std::ranges::find_if(order, [&](Place each) { return held[each] < queues_[each].blocks.size(); });
+        std::ranges::find_if(order, [&](Place each) { return !queues_[each].blocks.empty(); });
     if (place == order.end()) return;
     Block& block = queues_[*place].blocks.front();
-    const bool used = std::exchange(block.used, false);
-    if (!used && !is_any_held(block)) {
+    if (std::exchange(block.used, false)) {
+      dequeue(block);
+      enqueue(block, *place == kOnTrial ? kProven : *place);
+    } else if (is_any_held(block)) {
+      put_aside(block);
+    } else {
       remove(&block);
-      continue;
     }
-    if (!used) ++held[*place];
-    dequeue(block);
-    enqueue(block, used && *place == kOnTrial ? kProven : *place);
   }
 }
 

@@ -6,17 +6,12 @@
 
 #include "base/env/env.h"
 #include "store/cache/block.h"
+#include "store/cache/holds.h"
 #include "store/files/file_usage.h"
 #include "store/memory/arena.h"
 #include "store/merge/merge_queue.h"
 
 namespace varde {
-
-class PatientRead;
-
-namespace storage {
-class Fetch;
-}
 
 // A block is kept for long only if it is used again after the request that brought it, so one pass over
 // the map displaces little. It evicts only from the event loop: a block stays until control has returned
@@ -30,8 +25,12 @@ class BlockCache : public std::enable_shared_from_this<BlockCache> {
   storage::Block& adopt(storage::Block*& slot, storage::BlockRef block, bool upper = false);
   // Lets go of the block, if any, and all beneath it.
   void remove(storage::Block* block);
-  // Evicts what is over the budget, at the end of this turn. Blocks that are held may have kept it there.
+  // Evicts what is over the budget, at the end of this turn.
   void trim_if_over_budget();
+  storage::Holds& holds() { return holds_; }
+  void note_held(uint64_t bytes);
+  void note_let_go(uint64_t bytes);
+  [[nodiscard]] uint64_t held_bytes() const { return held_bytes_; }
   [[nodiscard]] uint64_t bytes() const { return bytes_; }
   [[nodiscard]] uint64_t budget_bytes() const { return budget_bytes_; }
   // Attribute indexes take their memory from the budget, and begin no more once they have half.
@@ -66,6 +65,8 @@ class BlockCache : public std::enable_shared_from_this<BlockCache> {
   void enqueue(storage::Block& block, Place place);
   void dequeue(storage::Block& block);
   void age_fresh_blocks();
+  void put_aside(storage::Block& block);
+  void put_back();
   void trim_soon();
   void trim();
   [[nodiscard]] std::array<Place, kPlaces> order_of_eviction() const;
@@ -80,6 +81,10 @@ class BlockCache : public std::enable_shared_from_this<BlockCache> {
   uint64_t bytes_ = 0, lent_bytes_ = 0;
   std::shared_ptr<std::atomic<int64_t>> cell_bytes_ = std::make_shared<std::atomic<int64_t>>(0);
   std::array<Queue, kPlaces> queues_;
+  // Held blocks that eviction has come to, so that it passes each only once.
+  Queue aside_;
+  storage::Holds holds_;
+  uint64_t held_bytes_ = 0, let_go_since_put_back_ = 0;
   bool trim_posted_ = false;
   Bytes scratch_;
   Expander expander_;

@@ -39,7 +39,8 @@ std::vector<std::shared_ptr<Fetch>> Fetch::bring(Env& env, const std::shared_ptr
   }
   for (const std::shared_ptr<Fetch>& fetch : fetches) {
     thread_stats.disk_reads += fetch->reads_.size();
-    env.offload(Work::read, [fetch] { fetch->run(); }, [fetch, &env] { fetch->finish(env); });
+    env.offload(
+        Work::read, [fetch] { fetch->run(); }, [fetch, &env] { fetch->finish(env); });
   }
   std::ranges::move(others, std::back_inserter(fetches));
   return fetches;
@@ -47,6 +48,18 @@ std::vector<std::shared_ptr<Fetch>> Fetch::bring(Env& env, const std::shared_ptr
 
 Fetch::~Fetch() {
   for (const Miss& miss : misses_) cache_->on_their_way.erase(miss.name());
+  if (has_ended()) let_go();
+}
+
+void Fetch::spare() {
+  if (entry_) cache_->holds().remove(*std::exchange(entry_, std::nullopt));
+}
+
+void Fetch::let_go() {
+  spare();
+  if (blocks_.empty()) return;
+  blocks_ = std::vector<BlockRef>();
+  cache_->note_let_go(cost_);
 }
 
 bool Fetch::joins_last_read(const Miss& miss) const {
@@ -142,10 +155,17 @@ void Fetch::finish(Env& env) {
   for (size_t i = 0; i < misses.size(); ++i) {
     const auto& [segment, parent, slot, recipe] = misses[i];
     cache_->on_their_way.erase(misses[i].name());
-    if (!blocks_[i] || *slot != nullptr) continue;
+    if (!blocks_[i]) continue;
+    cost_ += blocks_[i]->cost();
+    if (*slot != nullptr) {
+      blocks_[i] = *slot;
+      continue;
+    }
     cache_->adopt(*slot, blocks_[i], recipe.upper);
     ++thread_stats.cache_misses;
   }
+  entry_ = cache_->holds().add(*this);
+  cache_->note_held(cost_);
   // Many may have waited for the same block, and each has a slice of work to do.
   for (bool first = true; Env::Callback & callback : std::exchange(waiting_, {})) {
     if (std::exchange(first, false)) {

@@ -4,6 +4,7 @@
 
 #include "base/env/async.h"
 #include "base/env/direct_reads.h"
+#include "store/cache/holds.h"
 #include "store/cache/recipe.h"
 
 namespace varde::storage {
@@ -20,8 +21,8 @@ struct Miss {
   [[nodiscard]] const void* name() const;  // In BlockCache::on_their_way.
 };
 
-// Its blocks stay in the cache for as long as it lives. What it cannot read is noted in the segment, even if
-// nobody waits any longer. Destroy it on the host's thread.
+// Its blocks stay in the cache until it is destroyed or lets them go. What it cannot read is noted in the
+// segment, even if nobody waits any longer. Destroy it on the host's thread.
 class Fetch : public std::enable_shared_from_this<Fetch> {
  public:
   // Those that bring the misses: new ones, and any that were bringing some of them already. `in_a_hurry`
@@ -40,6 +41,13 @@ class Fetch : public std::enable_shared_from_this<Fetch> {
   using Place = std::pair<uint64_t, uint64_t>;             // A file's id, and an offset.
   [[nodiscard]] Place first_place() const { return first_place_; }
   static Place place_of(const Miss& miss);
+
+  // Once it has ended.
+  [[nodiscard]] uint64_t cost() const { return cost_; }  // In memory.
+  void spare();  // It no longer counts among the cache's Holds, so whoever it is spared for must let it go.
+  void let_go();
+  [[nodiscard]] bool is_spared() const { return has_ended() && !entry_ && !blocks_.empty(); }
+  [[nodiscard]] bool was_let_go() const { return has_ended() && blocks_.empty(); }
 
  private:
   // One read, for the misses from `first` to `last`.
@@ -64,7 +72,8 @@ class Fetch : public std::enable_shared_from_this<Fetch> {
   std::vector<Miss> misses_;      // By place.
   std::vector<BlockRef> blocks_;  // One for each.
   std::vector<Read> reads_;
-  uint64_t bytes_ = 0;
+  uint64_t bytes_ = 0, cost_ = 0;
+  std::optional<Holds::Entry> entry_;
   Place first_place_;
   std::vector<Env::Callback> waiting_;
 };

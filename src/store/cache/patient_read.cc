@@ -13,11 +13,28 @@ namespace {
 constexpr size_t kMostMisses = 4096;
 constexpr uint64_t kFirstHeldBytes = 1 << 20;
 constexpr Duration kDiskPatience = 3s;
+// The first in line may be waiting for something else, even for one of those behind it.
+constexpr Duration kLongestIdleTurn = 100ms, kLongestIdleTurnAlone = 3s;
+constexpr Duration kLongestWaitInLine = 1s;  // Then its owner sees whether it is still wanted.
 
 }  // namespace
 
+struct PatientRead::Held {
+  explicit Held(Env& env) : turn_ends(env) {}
+
+  std::vector<std::shared_ptr<Fetch>> fetches;  // The oldest first.
+  size_t of_earlier_steps = 0;                  // How many of those.
+  uint64_t most_bytes = kFirstHeldBytes;        // Besides the last round's.
+  // The first place of each fetch of this step that it has let go itself, and that the cache has taken back.
+  std::set<Fetch::Place> let_go, taken;
+  bool is_in_line = false;
+  Instant active_at;
+  std::optional<Future<Status>> turn;
+  Timer turn_ends;
+};
+
 PatientRead::PatientRead(Env& env, size_t rows, size_t bytes)
-    : env_(env), rows_wanted_(rows), bytes_wanted_(bytes), most_held_bytes_(kFirstHeldBytes) {}
+    : env_(env), rows_wanted_(rows), bytes_wanted_(bytes) {}
 
 PatientRead::~PatientRead() { release(); }
 
@@ -31,25 +48,18 @@ bool PatientRead::attempt(const Store& store, FunctionRef<void()> read) {
   return !missed_;
 }
 
-bool Store::has_at_hand(FunctionRef<void()> read) const {
-  constexpr Duration kLongestHeld = 3s;  // Some callers try again only at their next tick.
-  Impl& store = *impl_;
-  if (PatientRead* outer = store.context.cache->patient) return outer->attempt(*this, read);
-  if (store.errands.attempt(*this, read)) return true;
-  store.errands.begin_fetch();
-  store.end_of_errands.start(kLongestHeld, [&store] { store.errands.release(); });
+bool PatientRead::has_at_hand(const Store& store, FunctionRef<void()> read) {
+  if (PatientRead* outer = store.impl_->context.cache->patient) return outer->attempt(store, read);
+  if (attempt(store, read)) return true;
+  begin_fetch();
   return false;
 }
 
-bool Store::is_fetching() const { return impl_->errands.is_fetching(); }
-
-Task<Status> Store::fetched() const {
-  if (is_fetching()) return impl_->errands.fetched();
-  return [](Env& env) -> Task<Status> {
-    co_await give_way(env);
-    co_return Done{};
-  }(impl_->context.env);
+bool Store::has_at_hand(FunctionRef<void()> read) const {
+  return PatientRead(impl_->context.env).has_at_hand(*this, read);
 }
+
+bool Store::awaits_upkeep() const { return impl_->upkeep.is_fetching(); }
 
 void PatientRead::note_miss(storage::Miss miss, size_t rows) {
   missed_ = true;
@@ -69,24 +79,39 @@ bool PatientRead::has_enough() const {
 }
 
 void PatientRead::begin_fetch() {
-  const auto was_held = [&](const storage::Miss& miss) { return let_go_.contains(Fetch::place_of(miss)); };
-  if (!let_go_.empty() &&
-      std::ranges::any_of(misses_, was_held)) {  // The cache has no room for what it needs.
-    most_held_bytes_ *= 2;
-    let_go_.clear();
+  if (!held_) held_ = std::make_unique<Held>(env_);
+  Held& held = *held_;
+  for (const std::shared_ptr<Fetch>& fetch : std::span(held.fetches).subspan(held.of_earlier_steps)) {
+    if (fetch->was_let_go()) held.taken.insert(fetch->first_place());
+  }
+  const auto misses_any = [&](const std::set<Fetch::Place>& places) {
+    const auto is_one = [&](const storage::Miss& miss) { return places.contains(Fetch::place_of(miss)); };
+    return !places.empty() && std::ranges::any_of(misses_, is_one);
+  };
+  if (misses_any(held.let_go)) {  // The cache has no room for what it needs.
+    held.most_bytes *= 2;
+    held.let_go.clear();
+  }
+  held.active_at = env_.now();
+  if (!held.is_in_line && misses_any(held.taken)) {
+    held.is_in_line = true;
+    cache_->holds().join(*this);
+    if (!awaits_turn()) begin_turn();
   }
   // Long scans keep to one thread, and leave the others to searches.
-  hold(Fetch::bring(env_, cache_, std::move(misses_), /*in_a_hurry=*/bytes_wanted_ > kUsualBytes));
+  if (!awaits_turn())
+    hold(Fetch::bring(env_, cache_, std::move(misses_), /*in_a_hurry=*/bytes_wanted_ > kUsualBytes));
   forget_misses();
 }
 
 Task<Status> PatientRead::fetched() {
   const Future<Status> fetched(env_);
+  if (awaits_turn()) return within(env_, kLongestWaitInLine, held_->turn.emplace(fetched), Done{});
   const auto left = std::make_shared<size_t>(0);
-  for (const std::shared_ptr<Fetch>& fetch : held_) {
-    if (fetch->has_ended()) continue;
+  for (size_t i = 0; held_ && i < held_->fetches.size(); ++i) {
+    if (held_->fetches[i]->has_ended()) continue;
     ++*left;
-    fetch->at_end([fetched, left] {
+    held_->fetches[i]->at_end([fetched, left] {
       if (--*left == 0) fetched.set(Done{});
     });
   }
@@ -96,25 +121,71 @@ Task<Status> PatientRead::fetched() {
 }
 
 void PatientRead::hold(std::vector<std::shared_ptr<Fetch>> fetches) {
+  Held& held = *held_;
   uint64_t bytes = 0;
-  for (const std::shared_ptr<Fetch>& fetch : held_) bytes += fetch->bytes();
-  auto kept = held_.begin();
-  for (; bytes > most_held_bytes_ && (*kept)->has_ended(); bytes -= (*kept++)->bytes())
-    let_go_.insert((*kept)->first_place());
-  held_.erase(held_.begin(), kept);
+  for (const std::shared_ptr<Fetch>& fetch : held.fetches) bytes += fetch->bytes();
+  auto kept = held.fetches.begin();
+  for (; bytes > held.most_bytes && (*kept)->has_ended(); bytes -= (*kept++)->bytes()) {
+    if ((*kept)->is_spared()) (*kept)->let_go();
+    if (held.of_earlier_steps > 0) {
+      --held.of_earlier_steps;
+    } else {
+      held.let_go.insert((*kept)->first_place());
+    }
+  }
+  held.fetches.erase(held.fetches.begin(), kept);
   for (std::shared_ptr<Fetch>& fetch : fetches) {
-    if (std::ranges::count(held_, fetch) == 0) held_.push_back(std::move(fetch));
+    if (!holds(*fetch)) held.fetches.push_back(std::move(fetch));
   }
 }
 
-bool PatientRead::is_fetching() const { return !std::ranges::all_of(held_, &Fetch::has_ended); }
+bool PatientRead::holds(const Fetch& fetch) const {
+  return std::ranges::count(held_->fetches, &fetch, &std::shared_ptr<Fetch>::get) > 0;
+}
+
+bool PatientRead::is_fetching() const {
+  return held_ && (awaits_turn() || !std::ranges::all_of(held_->fetches, &Fetch::has_ended));
+}
+
+bool PatientRead::awaits_turn() const {
+  return held_ && held_->is_in_line && !cache_->holds().is_first(*this);
+}
+
+void PatientRead::begin_turn() {
+  if (held_->turn) std::exchange(held_->turn, std::nullopt)->set(Done{});
+  held_->active_at = env_.now();
+  end_turn_if_idle();
+}
+
+void PatientRead::end_turn_if_idle() {
+  if (is_fetching()) held_->active_at = env_.now();
+  const Duration idle = env_.now() - held_->active_at;
+  if (idle > (cache_->holds().keeps_any_waiting() ? kLongestIdleTurn : kLongestIdleTurnAlone))
+    return leave_line();
+  held_->turn_ends.start(kLongestIdleTurn, [this] { end_turn_if_idle(); });
+}
+
+void PatientRead::leave_line() {
+  if (!std::exchange(held_->is_in_line, false)) return;
+  if (held_->turn) std::exchange(held_->turn, std::nullopt)->set(Done{});
+  held_->turn_ends.cancel();
+  for (const std::shared_ptr<Fetch>& fetch : held_->fetches) {
+    if (fetch->is_spared()) fetch->let_go();
+  }
+  cache_->holds().leave(*this);
+}
+
+void PatientRead::forget_needs() {
+  leave_line();
+  held_->of_earlier_steps = held_->fetches.size();
+  held_->let_go.clear();
+  held_->taken.clear();
+}
 
 void PatientRead::release() {
-  if (held_.empty()) return;
-  std::erase_if(held_, std::mem_fn(&Fetch::has_ended));
-  let_go_.clear();
-  most_held_bytes_ = kFirstHeldBytes;
-  cache_->trim_if_over_budget();
+  if (!held_) return;
+  leave_line();
+  held_.reset();
 }
 
 }  // namespace varde

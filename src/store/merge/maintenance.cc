@@ -1,6 +1,7 @@
 // Merges and clean-up: when they start, and how their results take effect.
 #include <spdlog/spdlog.h>
 
+#include "base/finally.h"
 #include "store/merge/merge_policy.h"
 #include "store/merge/retry_runs.h"
 #include "store/store_impl.h"
@@ -58,6 +59,10 @@ struct Job {
 void Store::maintain(FunctionRef<Retention()> retention) {
   Impl& store = *impl_;
   if (store.damage) throw Damaged(*store.damage);
+  bool has_missed = false;
+  const Finally release([&] {
+    if (!has_missed) store.upkeep.release();
+  });
   const Instant now = store.context.env.now();
   store.claim_files();
   if (store.replaced_bytes > 0 && (store.replaced_bytes >= kWorthACheckpoint ||
@@ -79,7 +84,8 @@ void Store::maintain(FunctionRef<Retention()> retention) {
       open_files();
       kept = retention();
     };
-    return has_at_hand(read) ? std::make_shared<const Sieve>(std::move(kept)) : nullptr;
+    has_missed = !store.upkeep.has_at_hand(*this, read);
+    return has_missed ? nullptr : std::make_shared<const Sieve>(std::move(kept));
   };
   if (now >= store.next_clean_up && std::ranges::any_of(store.tiers(), may_need_clean_up)) {
     const std::shared_ptr<const Sieve> sieve = make_sieve();
