@@ -153,8 +153,9 @@ Task<Result<Workspace>> Workspaces::create(Session& session, Workspace& workspac
         CO_TRY(co_await find_retry_record(context_, claim.row, deadline)))
       co_return too_slow_to_commit();
     // A claim expires with the retry keys. But a shard that has dropped one has also cleaned up past the
-    // base, and then refuses any read of that time.
-    if (refusal == Vote::Kind::clashed) co_return too_slow_to_commit();
+    // base, and then refuses any read of that time. One that is merely slow to check the read says the same.
+    if (refusal == Vote::Kind::clashed && record.about.base < context_.catalog.view().horizon)
+      co_return too_slow_to_commit();
     Plan plan = rows;
     plan.premises = {{{.id = claim.row.id}, record.about.base}};
     plan.changes.push_back(claim);
