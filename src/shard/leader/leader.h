@@ -81,8 +81,10 @@ class Leader {
   Task<Result<Timestamp>> serve(const OldestPreparedRequest& request);
 
   template <class Request>
-  requires requires(Reshaper& reshaper, const Request& request) { reshaper.serve(request); }
-  auto serve(const Request& request) { return reshaper_.serve(request); }
+    requires requires(Reshaper& reshaper, const Request& request) { reshaper.serve(request); }
+  auto serve(const Request& request) {
+    return reshaper_.serve(request);
+  }
   [[nodiscard]] bool superseded() const { return reshaper_.superseded(); }
   Task<> prepare_handover() { return reshaper_.prepare_handover(); }
 

@@ -64,7 +64,7 @@ Timestamp ReaderCopy::cover(const CoverRequest& request) {
 Task<std::optional<Grant>> ReaderCopy::ask_for_grant(Instant deadline) {
   const ReaderRequest request{keys().begin, context_.rpc.self(), id_, lineage_, received_};
   Result<ReaderRequest::Reply> reply = co_await context_.router.call(request, deadline);
-  co_return reply&&* reply ? take(**std::move(reply)) : std::nullopt;
+  co_return reply && *reply ? take(**std::move(reply)) : std::nullopt;
 }
 
 void ReaderCopy::receive(ReaderFeed feed) {

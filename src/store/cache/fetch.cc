@@ -39,8 +39,7 @@ std::vector<std::shared_ptr<Fetch>> Fetch::bring(Env& env, const std::shared_ptr
   }
   for (const std::shared_ptr<Fetch>& fetch : fetches) {
     thread_stats.disk_reads += fetch->reads_.size();
-    env.offload(
-        Work::read, [fetch] { fetch->run(); }, [fetch, &env] { fetch->finish(env); });
+    env.offload(Work::read, [fetch] { fetch->run(); }, [fetch, &env] { fetch->finish(env); });
   }
   std::ranges::move(others, std::back_inserter(fetches));
   return fetches;
