@@ -385,7 +385,9 @@ class Joints final : public SideShow {
       if (!seen.contains(node)) continue;
       const auto is_known = [&](const Name& own) { return seen.at(node).contains(own); };
       if (!before.contains(node)) {
-        if (std::ranges::none_of(names, is_known))
+        // "mine" may also bring back a colleague's piece of a road that ended there.
+        const auto is_drawn = [&](const Name& own) { return landed.intent.writes.contains(own); };
+        if (std::ranges::none_of(names, is_known) && std::ranges::any_of(names, is_drawn))
           return {{node, "attached a road to a junction that had gone"}};
         continue;
       }

@@ -1,5 +1,8 @@
 #include "check/side_show.h"
 
+#include <fmt/ranges.h>
+#include <simdjson.h>
+
 #include <boost/algorithm/string/replace.hpp>
 
 #include "check/timeline.h"
@@ -24,7 +27,7 @@ void SideShow::keep_busy(User& user, double think_scale, std::function<Task<>(Us
   }(user, think_scale, std::move(step)));
 }
 
-Task<Reply> SideShow::settle(User& user, HttpRequest request, std::vector<int> expected) {
+Task<Reply> settle(User& user, HttpRequest request, std::vector<int> expected) {
   if (find_header(request.headers, "idempotency-key").empty())
     request = with_retry_key(std::move(request), user.random().next());
   Reply reply = co_await user.ask(request, expected);
@@ -41,17 +44,38 @@ HttpRequest SideShow::aside(HttpRequest request) {
   return request;
 }
 
-Task<std::string> SideShow::open_workspace(User& user) {
+Task<std::string> open_workspace(User& user) {
   co_return "/workspaces/" +
       (co_await settle(user, post("/workspaces", R"({"name":"side"})"), {201})).document.id;
 }
 
-HttpRequest SideShow::sync_of(const std::vector<std::string>& edits) {
+Task<std::optional<Reply>> open_revert(User& user, Timestamp commit, std::string collection, std::string id) {
+  const Reply past =
+      co_await user.ask(get(fmt::format("/collections/{}/items/{}/history", collection, id)), {200, 404});
+  if (past.status != 200) co_return std::nullopt;
+  std::string pick;
+  simdjson::dom::parser parser;
+  for (const simdjson::dom::element version : parser.parse(past.response.body)["versions"]) {
+    if (std::string_view(version["commit"]) == describe(commit)) pick = std::string_view(version["pick"]);
+  }
+  if (pick.empty()) co_return std::nullopt;
+  Reply opened = co_await settle(
+      user, post(fmt::format("/commits/{}/revert?pick={}", describe(commit), pick), R"({"name":"side"})"),
+      {201, 410});
+  if (opened.status != 201) co_return std::nullopt;
+  co_return opened;
+}
+
+HttpRequest transaction_of(std::span<const std::string> writes, const std::string& root) {
+  return post(root + "/transactions", fmt::format(R"({{"writes":[{}]}})", fmt::join(writes, ",")));
+}
+
+HttpRequest sync_of(const std::vector<std::string>& edits) {
   return post("/sync", fmt::format(R"({{"edits":[{}]}})", fmt::join(edits, ",")));
 }
 
-Task<std::optional<Reply>> SideShow::read_whole(User& user, std::string root, std::string collection,
-                                                std::optional<Timestamp> at) {
+Task<std::optional<Reply>> read_whole(User& user, std::string root, std::string collection,
+                                      std::optional<Timestamp> at) {
   const std::string when = !root.empty() ? "&track=false" : at ? "&snapshot=" + describe(*at) : "";
   Reply page = co_await user.ask(
       get(fmt::format("{}/collections/{}/items?limit=10000&etags=true{}", root, collection, when)),

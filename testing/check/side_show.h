@@ -9,6 +9,18 @@
 
 namespace varde::check {
 
+// Repeats it under one retry key until it has an answer. The call is from the first try.
+Task<Reply> settle(User& user, HttpRequest request, std::vector<int> expected);
+Task<std::string> open_workspace(User& user);  // Its path.
+// It is told from others of that time by a feature that it wrote.
+Task<std::optional<Reply>> open_revert(User& user, Timestamp commit, std::string collection, std::string id);
+HttpRequest transaction_of(std::span<const std::string> writes, const std::string& root = {});
+HttpRequest sync_of(const std::vector<std::string>& edits);
+// All its features with their ETags, in a workspace or else on the live map. Nothing if that time is gone,
+// or one page does not hold them.
+Task<std::optional<Reply>> read_whole(User& user, std::string root, std::string collection,
+                                      std::optional<Timestamp> at);
+
 class SideShow {
  public:
   SideShow(Gateway& gateway, WorkloadOptions options);
@@ -26,16 +38,8 @@ class SideShow {
 
   User& add_user(bool uses_token = false);
   void keep_busy(User& user, double think_scale, std::function<Task<>(User&)> step);
-  // Repeats it under one retry key until it has an answer. The call is from the first try.
-  static Task<Reply> settle(User& user, HttpRequest request, std::vector<int> expected);
   // The main workload's requests, for these collections in place of its layers.
   static HttpRequest aside(HttpRequest request);
-  static Task<std::string> open_workspace(User& user);  // Its path.
-  static HttpRequest sync_of(const std::vector<std::string>& edits);
-  // All its features with their ETags, in a workspace or else on the live map. Nothing if that time is gone,
-  // or one page does not hold them.
-  static Task<std::optional<Reply>> read_whole(User& user, std::string root, std::string collection,
-                                               std::optional<Timestamp> at);
   // One of the last few entries. There must be some.
   template <class Map>
   static const Map::value_type& recent_of(User& user, const Map& map, size_t few) {
@@ -59,6 +63,8 @@ std::unique_ptr<SideShow> make_projection(Gateway& gateway, WorkloadOptions opti
 // Splits, joins and fixes race by every way in. No fix may be halved, and no ground doubled. It needs
 // format 6.
 std::unique_ptr<SideShow> make_network(Gateway& gateway, WorkloadOptions options);
+// The same race is played by two ways in, which must give the same map. It needs format 6.
+std::unique_ptr<SideShow> make_rehearsals(Gateway& gateway, WorkloadOptions options);
 // Features with generated fields are split, joined and deleted, while others refer to them. No value may be
 // stale or clash, and no reference may be orphaned. It needs format 6.
 std::unique_ptr<SideShow> make_signage(Gateway& gateway, WorkloadOptions options);

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <functional>
+#include <set>
 
 #include "base/random.h"
 #include "check/gateway.h"
@@ -16,6 +17,11 @@ enum class Room : uint8_t {
   little,   // Also one that says that a disk cannot keep up.
   ample
 };
+
+// Kinds of step that meet an open bug, and so are played only on request. Each has an expected failure in
+// sim/tests/open_merges_test.cc, and leaves this list with it.
+enum class OpenStep : uint8_t { adjustments, replacements, mine_by_two_ways };
+inline constexpr std::array kOpenStepNames{"adjustments", "replacements", "mine-by-two-ways"};
 
 struct WorkloadOptions {
   uint64_t seed = 1;  // Each process that works on one cluster needs its own.
@@ -36,6 +42,7 @@ struct WorkloadOptions {
       false;  // Every search, pin and workspace has a box, so that few of a large map's shards take part.
   bool starts_feeds = false;  // With since=now, which 0.3.0 lacks and 0.4.0 gets wrong.
   bool accounts = false;      // The gateway signs in as an admin, so that workspaces can need approval.
+  std::set<OpenStep> open_steps;
 };
 
 // What all the users of one process share.
@@ -48,6 +55,7 @@ struct Recorder {
   std::string reviewer_token;
   std::map<std::string, Duration> holds;  // When each workspace's last hold ends at the latest.
 
+  [[nodiscard]] bool plays(OpenStep step) const { return options.open_steps.contains(step); }
   // Whether what was the present at `then` must still be readable.
   [[nodiscard]] bool is_recent(Duration then, const Call& call) const {
     return call.answered - then < options.recent_window;

@@ -21,6 +21,7 @@ constexpr unsigned kRealSecondsPerSeed = 3000;
 struct Options {
   uint64_t first = 1, count = 1, jobs = 1, most_failures = 20, twice_every = 50;
   std::optional<std::vector<std::string>> faults;
+  std::vector<std::string> open_steps;
   std::string broken;
   bool trace = false, destroy = false, zoned = false, long_lived_only = false, side_shows = false,
        wrong_answers_only = false, archive = false, indexes = false, projection = false, pieces = false,
@@ -46,6 +47,10 @@ bool passes(uint64_t seed, const Options& options, Totals& totals) {
   scenario.pieces |= options.pieces;
   scenario.joints |= options.joints;
   scenario.projection |= options.projection;
+  for (const std::string& name : options.open_steps) {
+    const auto place = std::ranges::find(check::kOpenStepNames, name) - check::kOpenStepNames.begin();
+    scenario.workload.open_steps.insert(static_cast<check::OpenStep>(place));
+  }
   if (options.archive) scenario.add_archive();
   if (options.destroy && !scenario.survives_destruction()) return true;
   if (options.long_lived_only && !scenario.long_lived) return true;
@@ -148,6 +153,10 @@ int main(int argc, char** argv) {
   app.add_flag("--indexes", options.indexes, "Search by attributes and race for unique keys in every seed");
   app.add_flag("--pieces", options.pieces, "Race splits, joins and fixes in every seed without an upgrade");
   app.add_flag("--joints", options.joints, "Race edits under the rule of joints in every such seed");
+  app.add_option("--open-steps", options.open_steps, "Also take these kinds of step, which meet open bugs")
+      ->delimiter(',')
+      ->check(CLI::IsMember(
+          std::vector<std::string>(check::kOpenStepNames.begin(), check::kOpenStepNames.end())));
   app.add_flag("--projection", options.projection,
                "Search and edit in other coordinate systems in every seed");
   app.add_flag("--archive", options.archive, "Keep an archive in every seed, and restore it to two moments");
@@ -168,6 +177,8 @@ int main(int argc, char** argv) {
   if (options.indexes) options.replay += " --indexes";
   if (options.pieces) options.replay += " --pieces";
   if (options.joints) options.replay += " --joints";
+  if (!options.open_steps.empty())
+    options.replay += fmt::format(" --open-steps {}", fmt::join(options.open_steps, ","));
   if (options.projection) options.replay += " --projection";
   if (options.archive) options.replay += " --archive";
   if (options.trace) setenv("SPDLOG_LEVEL", "debug", /*replace=*/0);

@@ -251,6 +251,7 @@ Verdict play(const Scenario& scenario) {
   if (scenario.indexes) side_shows.push_back(check::make_register(cluster, options));
   if (scenario.pieces && !upgrades) side_shows.push_back(check::make_signage(cluster, options));
   if (scenario.pieces && !upgrades) side_shows.push_back(check::make_network(cluster, options));
+  if (scenario.pieces && !upgrades) side_shows.push_back(check::make_rehearsals(cluster, options));
   if (scenario.joints && !upgrades)
     side_shows.push_back(check::make_joints(cluster, options, scenario.pieces));
   if (scenario.joints && !upgrades) side_shows.push_back(check::make_duets(cluster, options));
