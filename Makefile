@@ -13,7 +13,7 @@ QGIS = $(or $(QGIS_PREFIX_PATH),$(CURDIR)/.cache/qgis)
 UPGRADE_TESTS = tests/upgrade/test_upgrade.py tests/upgrade/test_open_upgrade.py
 
 .PHONY: build tuned demo fuzz formats releases qgis qgis-plugin dist deb clean compare
-.PHONY: quick tidy lint steady mutations mutation-programs test-packages test-programs
+.PHONY: quick tidy lint steady mutations mutation-programs test-packages test-programs check-packages
 .PHONY: test test-simulated test-real-time test-clusters test-upgrade test-all-clusters test-qgis test-guests
 .PHONY: sanitize sanitized sanitize-simulated sanitize-real-time sanitize-clusters
 .NOTPARALLEL:
@@ -40,7 +40,12 @@ test-packages:
 	@scripts/install-packages test
 
 test-programs: build
+	@scripts/install-packages test-programs
 	@ninja -C build -j $(JOBS)
+
+# Whether `demo` and `test` install all that they use.
+check-packages: test-programs test-packages
+	@scripts/check-packages.py
 
 # The C++ tests and seeds whose results do not depend on the machine's speed.
 test-simulated: test-programs
