@@ -30,7 +30,7 @@ def running_archive(scene):
     return {"commits": [archived(live, add_road(live)) for _ in range(2)], "roads": live.features("roads")}
 
 
-@pytest.mark.parametrize("version", ["0.4.0", "0.5.0"])
+@pytest.mark.parametrize("version", ["0.4.0", "0.5.0", "0.6.0"])
 def test_an_archive_is_restored(kept, version, make_cluster):
     scene = kept(running_archive, version)
     restored = Service(make_cluster(nodes=1).url)
@@ -38,7 +38,7 @@ def test_an_archive_is_restored(kept, version, make_cluster):
     assert restored.features("roads") == scene.facts["roads"]
 
 
-@pytest.mark.parametrize("version", ["0.4.0", "0.5.0"])
+@pytest.mark.parametrize("version", ["0.4.0", "0.5.0", "0.6.0"])
 def test_an_archive_goes_on_through_an_upgrade(kept, version, make_cluster):
     scene = kept(running_archive, version)
     folder = destination(scene)

@@ -34,7 +34,7 @@ def reopened(scene):
     return live, tablet_of(live, "roads", scene)
 
 
-@pytest.mark.parametrize("version", ["0.4.0", "0.5.0"])
+@pytest.mark.parametrize("version", ["0.4.0", "0.5.0", "0.6.0"])
 def test_this_version_syncs_it(kept, version):
     live, tablet = reopened(kept(checkout, version))
     live.commit(update("roads", by_name(live, "roads")["c"]["id"], ref=5))

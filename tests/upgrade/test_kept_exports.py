@@ -19,7 +19,7 @@ from upgrade.scenes import revived
 ENDINGS = ["geojson", "gpkg", "shp"]
 ADDED = [point(2, 2, text="yield"), point(3, 3, text="slow")]
 
-from_each_release = pytest.mark.parametrize("version", ["0.4.0", "0.5.0"])
+from_each_release = pytest.mark.parametrize("version", ["0.4.0", "0.5.0", "0.6.0"])
 
 
 def exports(scene):
