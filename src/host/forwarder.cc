@@ -66,7 +66,8 @@ Task<HttpResponse> Forwarder::forward(HostId to, const HttpRequest& request) {
   Result<Forwarded::Reply> reply = std::nullopt;
   {
     const Future<Result<Forwarded::Reply>> first(env_);
-    Forwarded forwarded{id,           rpc_.clock().now(), request.method, request.target, request.headers,
+    const Timestamp arrived = rpc_.clock().now() - (request.age ? request.age() : 0s);
+    Forwarded forwarded{id,           arrived,       request.method, request.target, request.headers,
                         request.body, request.secure};
     Scope scope;
     scope.spawn(detail::fulfil(rpc_.call(to, std::move(forwarded), /*timeout=*/24h), first));
@@ -99,7 +100,7 @@ Task<Result<Forwarder::Forwarded::Reply>> Forwarder::until_lost(HostId to, uint6
 }
 
 Task<Result<Forwarder::Forwarded::Reply>> Forwarder::serve(Forwarded forwarded) {
-  // It may have lain in this node's socket, while its client went on to other things.
+  // It may have lain in this node's socket or its sender's, while its client went on to other things.
   if (rpc_.clock().now() > forwarded.sent_at + kLease || !catalog_.has_answered() ||
       router_.local_load() > kSwamped)
     co_return std::nullopt;

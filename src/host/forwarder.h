@@ -33,7 +33,7 @@ class Forwarder {
     };
     using Reply = std::optional<Answer>;  // Nothing if it was not begun.
     uint64_t id = 0;
-    Timestamp sent_at{};
+    Timestamp sent_at{};  // By its client, as far as the first node can tell.
     std::string method, target;
     Headers headers;
     Bytes body;

@@ -19,6 +19,7 @@ constexpr size_t kFewSlices = 4;
 // Ordinary input has as long as the other input took, within these bounds.
 constexpr Duration kLeastTimeForInput = 20ms, kMostTimeForInput = 100ms;
 constexpr Duration kLongestDelay = 24h * 365 * 10;
+constexpr Duration kLongestSleep = 100ms;  // So that a pause can be told from a quiet time.
 
 }  // namespace
 
@@ -76,8 +77,9 @@ struct WatchState {
   }
 
   void arm(bool write) {
-    if (!std::exchange(sides[write].armed, true))
-      control(std::exchange(added, true) ? EPOLL_CTL_MOD : EPOLL_CTL_ADD);
+    if (std::exchange(sides[write].armed, true)) return;
+    if (!write) unreported_after = loop.turn_began_;
+    control(std::exchange(added, true) ? EPOLL_CTL_MOD : EPOLL_CTL_ADD);
   }
 
   void wake_from(std::vector<Loop::Callback>& queue, bool write) {
@@ -89,6 +91,8 @@ struct WatchState {
     for (const bool write : {false, true}) {
       Side& side = sides[write];
       if (!side.armed || (events & ((write ? EPOLLOUT : EPOLLIN) | EPOLLERR | EPOLLHUP)) == 0) continue;
+      if (!write && std::exchange(unreported_after, loop.turn_ended_) < loop.last_sweep_)
+        last_empty = loop.last_sweep_;
       if (side.waiter) {
         wake_from(preferred || write ? loop.input_ : loop.ordinary_input_, write);
       } else {
@@ -116,6 +120,7 @@ struct WatchState {
   int fd;
   bool added = false, preferred = false;
   std::array<Side, 2> sides;
+  Instant unreported_after = Instant::max(), last_empty = Instant::min();  // Of its input.
   Instant check_at = Instant::max();
   Loop::TimerId timer = 0;
 };
@@ -220,7 +225,10 @@ void Loop::take_mail() {
 
 void Loop::wait_for_input() {
   const bool idle = slices_.empty() && !has_work(turn_ended_);
-  if (idle) reactor_->ring_at(timers_.empty() ? Instant::max() : due(timers_.begin()->first));
+  if (idle && (timers_.empty() || due(timers_.begin()->first) > turn_ended_ + kLongestSleep))
+    start_timer(kLongestSleep, [] {});
+  if (idle) reactor_->ring_at(due(timers_.begin()->first));
+  if (reported_in_sweep_ == 0) sweep_ = turn_ended_;
   const std::span<const epoll_event> events = reactor_->poll(idle);
   // The kernel reports a crowd in turn, and may come to the others only many turns later.
   if (events.size() == reactor_->events.size()) {
@@ -236,11 +244,18 @@ void Loop::wait_for_input() {
       static_cast<WatchState*>(event.data.ptr)->report(event.events);
     }
   }
+  reported_in_sweep_ += events.size();
+  if (events.size() < reactor_->events.size() || reported_in_sweep_ >= watches_ + 2) {
+    last_sweep_ = sweep_;
+    reported_in_sweep_ = 0;
+  }
   turn_began_ = now();
   if (idle) idle_time_ += turn_began_ - turn_ended_;
 }
 
-Watch::Watch(Loop& loop, int fd) : state_(std::make_unique<State>(loop, fd)) {}
+Watch::Watch(Loop& loop, int fd) : state_(std::make_unique<State>(loop, fd)) { ++loop.watches_; }
+
+Instant Watch::last_empty() const { return state_->last_empty; }
 
 void Watch::prefer() {
   state_->preferred = true;
@@ -248,6 +263,7 @@ void Watch::prefer() {
 }
 
 Watch::~Watch() {
+  --state_->loop.watches_;
   if (state_->preferred) state_->loop.preferred_.erase(state_.get());
   state_->loop.cancel_timer(state_->timer);
   if (state_->added) state_->control(EPOLL_CTL_DEL);

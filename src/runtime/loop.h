@@ -72,6 +72,10 @@ class Loop {
   std::unique_ptr<Reactor> reactor_;
   const Instant started_ = now();
   Instant turn_began_ = started_, turn_ended_ = started_;
+  // A sweep is as many polls as it takes to report all that was ready at its start. These are the starts of
+  // the last whole one, and of the present one.
+  Instant last_sweep_ = Instant::min(), sweep_ = started_;
+  size_t watches_ = 0, reported_in_sweep_ = 0;
   Duration idle_time_{};
   bool stopped_ = false, filling_ = false;
   std::vector<Callback> posted_, turn_end_, flushes_, input_, running_;
@@ -121,6 +125,9 @@ class Watch {
   Wait writable(Instant deadline = Instant::max()) { return {*state_, true, deadline}; }
   // Its input is taken in every turn, however much other input there is. Its reader may be woken for nothing.
   void prefer();
+  // A time at which it had no input, shortly before the input that was last reported. That holds however long
+  // the process was paused, or the reader was busy.
+  [[nodiscard]] Instant last_empty() const;
   // The writer waits for this turn's flushes.
   Wait flush() { return {*state_, true, kFlush}; }
 

@@ -31,7 +31,7 @@ struct HttpRequest {
   bool secure = false;            // It came over TLS, to this node or to a proxy that it knows.
   bool near_and_busy = false;     // The client is near, and this thread has no time to compress for it.
   std::function<bool()> gone;     // If set: whether the client has closed its connection.
-  std::function<Duration()> age;  // If set: how long ago the last of it reached this machine.
+  std::function<Duration()> age;  // If set: since it arrived, or would have if the node had read at once.
 };
 
 struct HttpResponse {

@@ -25,6 +25,7 @@ Instant unless_overrun(const Call& call, Instant deadline) {
 Reply run_if_awaited(Call& call, const Route& route) {
   // It may have lain in a paused node's socket, while its client went on to other things.
   if (call.session.gone && call.session.gone()) co_return client_has_gone();
+  if (call.request.age && call.request.age() >= kRequestTime) co_return request_is_too_old();
   co_return co_await route.handler(call);
 }
 

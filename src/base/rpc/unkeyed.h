@@ -9,6 +9,9 @@
 
 namespace varde {
 
+inline Error request_is_too_old() {
+  return {Errc::unavailable, "nothing was done, because the request is too old"};
+}
 inline Error client_has_gone() {
   return {Errc::unavailable, "nothing was done, because the client had closed its connection"};
 }
@@ -24,7 +27,7 @@ class UnkeyedChange {
   // How long the next try may take to be logged. Errc::unavailable if there must be none.
   [[nodiscard]] Result<Duration> allowance(Instant now) const {
     if (gone_ && gone_()) return client_has_gone();
-    if (now >= deadline_) return Error{Errc::unavailable, "nothing was done, because the request is too old"};
+    if (now >= deadline_) return request_is_too_old();
     return std::min(allowance_, deadline_ - now);
   }
 

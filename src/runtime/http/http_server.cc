@@ -16,6 +16,8 @@ constexpr uint64_t kLargeBodyBytes = 64 << 10;
 constexpr uint64_t kHugeBodyBytes = 1 << 20;      // From here on, those of the other lanes count too.
 constexpr size_t kReplyBytesInATurn = 512 << 10;  // So that small replies pass a large one.
 constexpr Duration kLinger = 5s;
+constexpr Duration kLongestUnnoticed =
+    500ms;                                   // Input that may have waited so long has perhaps only just come.
 constexpr Duration kTimeForHangUps = 300us;  // Of a turn.
 
 HttpRefusal overloaded(std::string_view what) {
@@ -91,12 +93,12 @@ Task<> HttpServer::converse(Stream& stream, Backlog backlog) {
   for (bool open = true; open; backlog.request.reset()) {
     if (!backlog.request) {
       const Bytes pipelined = std::exchange(backlog.unread, {});
-      Stream::Input input{Io::ok, pipelined};
+      Stream::Input input{Io::ok, pipelined, backlog.unread_since};
       if (pipelined.empty()) input = co_await stream.read(loop_.turn_began() + limits_.idle, kLargeBodyBytes);
       if (input.status == Io::timed_out) stream.notify_close();
       if (input.status != Io::ok) co_return;
       HttpParser& parser = backlog.request.emplace(take_parser());
-      if (const auto refusal = co_await receive(stream, parser, input.bytes, backlog.unread)) {
+      if (const auto refusal = co_await receive(stream, input, backlog)) {
         const bool with_body = std::exchange(backlog, {}).request->request().method != "HEAD";
         co_await reply(stream, refusal->response(), with_body, false);
         break;
@@ -107,7 +109,7 @@ Task<> HttpServer::converse(Stream& stream, Backlog backlog) {
     }
     const Charge pipelined(metrics_.buffered_bytes, backlog.unread.size());
     backlog.request->request().near_and_busy = busy_.holds(loop_.turn_began()) && backlog.near;
-    open = co_await exchange(stream, *std::move(backlog.request));
+    open = co_await exchange(stream, *std::move(backlog.request), backlog.arrived);
   }
   std::exchange(backlog, {});  // An assignment would keep the room of its input.
   co_await stream.linger(Loop::now() + kLinger);
@@ -148,11 +150,11 @@ void HttpServer::give_back(HttpParser parser) {
   if (spare_parsers_.size() < kMostSpare) spare_parsers_.emplace_back(std::move(parser)).reset();
 }
 
-Task<bool> HttpServer::exchange(Stream& stream, HttpParser parser) {
+Task<bool> HttpServer::exchange(Stream& stream, HttpParser parser, Instant arrived) {
   HttpRequest& request = parser.request();
   request.secure = stream.secure();
   request.gone = [&stream] { return stream.hung_up(); };
-  request.age = [&stream] { return stream.silence(); };
+  request.age = [arrived] { return Loop::now() - arrived; };
   const bool with_body = request.method != "HEAD";
   if (!with_body) request.method = "GET";
   const bool read = std::string_view(request.method) == "GET";
@@ -164,9 +166,21 @@ Task<bool> HttpServer::exchange(Stream& stream, HttpParser parser) {
   co_return co_await reply_in_parts(stream, std::move(response), with_body, keep_alive && chunked, chunked);
 }
 
-Task<std::optional<HttpRefusal>> HttpServer::receive(Stream& stream, HttpParser& parser, BytesView input,
-                                                     Bytes& unread) {
+Task<std::optional<HttpRefusal>> HttpServer::receive(Stream& stream, Stream::Input first, Backlog& backlog) {
+  HttpParser& parser = *backlog.request;
+  Bytes& unread = backlog.unread;
+  BytesView input = first.bytes;
   const Instant began = loop_.turn_began();
+  Duration neglected{};
+  Instant last_read = Instant::min();
+  const auto note_read = [&](Instant since) {
+    const Instant now = loop_.turn_began();
+    const Duration waited = now - std::max(since, std::exchange(last_read, now));
+    if (waited > kLongestUnnoticed) neglected += waited;
+    backlog.unread_since = since;
+    backlog.arrived = now - neglected;
+  };
+  note_read(first.since);
   Charge buffered(metrics_.buffered_bytes, 0);
   while (true) {
     const bool had_head = parser.has_head();
@@ -197,6 +211,7 @@ Task<std::optional<HttpRefusal>> HttpServer::receive(Stream& stream, HttpParser&
       if (Loop::now() - loop_.turn_began() > kTimeForHangUps) co_await idle_time(loop_);
       co_return HttpRefusal{400, "invalid", "the request was cut short"};
     }
+    note_read(more.since);
     input = unread.empty() ? more.bytes : BytesView(unread.append(more.bytes));
   }
 }

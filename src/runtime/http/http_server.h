@@ -59,7 +59,9 @@ class HttpServer {
   // What a connection has received and not yet answered.
   struct Backlog {
     std::optional<HttpParser> request;
-    Bytes unread;       // What follows it.
+    Bytes unread;  // What follows it.
+    Instant unread_since{};
+    Instant arrived{};  // When the request would have been whole, had the node read it at once.
     bool near = false;  // It names encodings, and its client is near.
   };
 
@@ -73,10 +75,9 @@ class HttpServer {
   [[nodiscard]] int64_t of_node(Counter Metrics::* counter) const;
   HttpParser take_parser();
   void give_back(HttpParser parser);
-  Task<bool> exchange(Stream& stream, HttpParser parser);  // False ends the connection.
-  // `input` holds the request's first bytes. Leaves any that follow it in `unread`.
-  Task<std::optional<HttpRefusal>> receive(Stream& stream, HttpParser& parser, BytesView input,
-                                           Bytes& unread);
+  Task<bool> exchange(Stream& stream, HttpParser parser, Instant arrived);  // False ends the connection.
+  // `first` holds the request's first bytes.
+  Task<std::optional<HttpRefusal>> receive(Stream& stream, Stream::Input first, Backlog& backlog);
   Task<HttpResponse> answer(HttpRequest& request, size_t held);
   void record(const HttpRequest& request, const HttpResponse& response, Instant began, Instant admitted);
   Task<bool> reply(Stream& stream, const HttpResponse& response, bool with_body, bool keep_alive,

@@ -83,7 +83,12 @@ bool seal_some(TlsSession& tls, std::span<BytesView>& pieces) {
 }  // namespace
 
 Stream::Stream(Loop& loop, Connection connection)
-    : connection_(std::move(connection)), watch_(std::in_place, loop, connection_.socket.get()) {}
+    : loop_(loop), connection_(std::move(connection)), watch_(std::in_place, loop, connection_.socket.get()) {
+  // The kernel dates its last sending from the start of the connection, which may have waited to be accepted.
+  if (!connection_.unread_since)
+    connection_.unread_since =
+        Loop::now() - std::chrono::milliseconds(info_of(connection_.socket).tcpi_last_data_sent);
+}
 
 Connection Stream::release() && {
   watch_.reset();
@@ -93,10 +98,6 @@ Connection Stream::release() && {
 bool Stream::hung_up() const {
   pollfd polled{connection_.socket.get(), POLLRDHUP};
   return poll(&polled, 1, 0) > 0;
-}
-
-Duration Stream::silence() const {
-  return std::chrono::milliseconds(info_of(connection_.socket).tcpi_last_data_recv);
 }
 
 bool Stream::is_near() {
@@ -135,20 +136,31 @@ Task<Io> Stream::handshake(Instant deadline) {
   co_return Io::ok;
 }
 
+Stream::Input Stream::received(Io status, BytesView bytes, bool has_emptied_socket) {
+  const Input input{status, bytes, *connection_.unread_since};
+  if (has_emptied_socket) emptied_at_ = loop_.turn_began();
+  if (!secure() || !connection_.tls->has_input())
+    connection_.unread_since = std::max(input.since, emptied_at_);
+  return input;
+}
+
 Task<Stream::Input> Stream::read(Instant deadline, size_t limit, bool eager) {
   for (;; eager = false) {
-    if (!eager && !(secure() && connection_.tls->has_input()) && !co_await watch_->readable(deadline)) {
-      co_return {Io::timed_out};
+    if (!eager && !(secure() && connection_.tls->has_input())) {
+      if (!co_await watch_->readable(deadline)) co_return {Io::timed_out};
+      connection_.unread_since = std::max(*connection_.unread_since, watch_->last_empty());
     }
     const std::span<char> buffer = read_buffer(limit);
     if (secure()) {
       size_t size = 0;
       const TlsSession::Step step = connection_.tls->read(buffer, size);
-      if (step != TlsSession::Step::needs_input) co_return {tls_outcome(step), {buffer.data(), size}};
+      if (step != TlsSession::Step::needs_input)
+        co_return received(tls_outcome(step), {buffer.data(), size}, connection_.tls->has_emptied_socket());
       continue;
     }
     const ssize_t size = recv(connection_.socket.get(), buffer.data(), buffer.size(), 0);
-    if (size > 0) co_return {Io::ok, BytesView(buffer.data(), size)};
+    if (size > 0)
+      co_return received(Io::ok, BytesView(buffer.data(), size), std::cmp_less(size, buffer.size()));
     if (size == 0) co_return {Io::closed};
     if (errno != EAGAIN && errno != EINTR) co_return {socket_failure()};
   }

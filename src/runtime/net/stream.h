@@ -14,6 +14,7 @@ struct Connection {
   Fd socket;
   std::unique_ptr<TlsSession> tls;                                       // Null for plain TCP.
   enum class Distance : uint8_t { untried, unproven, near } distance{};  // See Stream::is_near().
+  std::optional<Instant> unread_since;  // No input that has yet to be read came before this.
 
   [[nodiscard]] CertificateId peer_certificate() const { return tls ? tls->peer_certificate() : 0; }
 };
@@ -31,6 +32,7 @@ class Stream {
   struct Input {
     Io status;
     BytesView bytes;
+    Instant since{};  // They reached this machine no earlier, and as a rule hardly later.
   };
 
   Stream(Loop& loop, Connection connection);
@@ -39,8 +41,7 @@ class Stream {
 
   [[nodiscard]] bool secure() const { return connection_.tls != nullptr; }
   [[nodiscard]] CertificateId peer_certificate() const { return connection_.peer_certificate(); }
-  [[nodiscard]] bool hung_up() const;      // The other end has closed at least its own direction.
-  [[nodiscard]] Duration silence() const;  // Since the kernel last received data, whenever that was read.
+  [[nodiscard]] bool hung_up() const;  // The other end has closed at least its own direction.
   // Whether the other end has shown that it is on the local network, by answering a handshake or a reply at
   // once. A tunnel or a TCP balancer cannot do that in its place. Ask just after reading a request.
   bool is_near();
@@ -66,12 +67,15 @@ class Stream {
   void send_in_a_turn_at_most(size_t bytes) { bytes_in_a_turn_ = bytes; }
 
  private:
+  Input received(Io status, BytesView bytes, bool has_emptied_socket);
   void note_turnaround();  // What has just come was sent in answer to what left last.
   // Sends what is sealed, and then the pieces. Nothing, if the socket has no room for the rest.
   std::optional<Io> write_now(std::span<BytesView>& pieces);
   Task<Io> write_rest(std::span<BytesView> pieces, Duration patience);
 
+  Loop& loop_;
   Connection connection_;
+  Instant emptied_at_ = Instant::min();  // The socket. TLS may still hold what was in it.
   size_t bytes_in_a_turn_ = SIZE_MAX;
   std::optional<Watch> watch_;
   Bytes sealed_;

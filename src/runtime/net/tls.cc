@@ -24,6 +24,13 @@ CertificateId id_of(const X509* certificate) {
 }
 
 // Appends what is written to the Bytes in its data pointer.
+long note_short_read(BIO* bio, int operation, const char* /*data*/, size_t wanted, int /*argi*/,
+                     long /*argl*/, int result, size_t* got) {
+  if (operation == (BIO_CB_READ | BIO_CB_RETURN))
+    *reinterpret_cast<bool*>(BIO_get_callback_arg(bio)) = result <= 0 || *got < wanted;
+  return result;
+}
+
 const BIO_METHOD* collector() {
   static const BIO_METHOD* const kMethod = [] {
     BIO_METHOD* method = BIO_meth_new(BIO_get_new_index() | BIO_TYPE_SOURCE_SINK, "collector");
@@ -103,7 +110,10 @@ TlsSession::TlsSession(SSL_CTX* context, int socket, bool server) : ssl_(SSL_new
   BIO* output = BIO_new(collector());
   BIO_set_data(output, &output_);
   BIO_set_init(output, 1);
-  SSL_set_bio(ssl_, BIO_new_socket(socket, BIO_NOCLOSE), output);
+  BIO* input = BIO_new_socket(socket, BIO_NOCLOSE);
+  BIO_set_callback_arg(input, reinterpret_cast<char*>(&has_emptied_socket_));
+  BIO_set_callback_ex(input, note_short_read);
+  SSL_set_bio(ssl_, input, output);
   server ? SSL_set_accept_state(ssl_) : SSL_set_connect_state(ssl_);
 }
 
@@ -132,6 +142,7 @@ TlsSession::Step TlsSession::handshake() {
 
 TlsSession::Step TlsSession::read(std::span<char> into, size_t& size) {
   if (ERR_peek_error() != 0) ERR_clear_error();
+  has_emptied_socket_ = false;
   return step(SSL_read_ex(ssl_, into.data(), into.size(), &size));
 }
 

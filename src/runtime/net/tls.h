@@ -30,7 +30,8 @@ class TlsSession {
   Step handshake();
   Step read(std::span<char> into, size_t& size);
   [[nodiscard]] bool has_input() const { return has_input_; }  // Buffered, so the socket will not say so.
-  [[nodiscard]] CertificateId peer_certificate() const;        // After the handshake.
+  [[nodiscard]] bool has_emptied_socket() const { return has_emptied_socket_; }  // In the last read.
+  [[nodiscard]] CertificateId peer_certificate() const;                          // After the handshake.
   [[nodiscard]] bool seal(BytesView plain);
   void close();  // Leaves a close_notify to collect.
   // Has what it wants to write collected at the end of `buffer` while `write` runs. It begins with what
@@ -42,7 +43,7 @@ class TlsSession {
 
   SSL* ssl_;
   Bytes output_;
-  bool has_input_ = false;
+  bool has_input_ = false, has_emptied_socket_ = false;
 };
 
 // A node's keys, from a folder that holds ca.crt, node.crt and node.key. If public.crt and public.key are

@@ -1,0 +1,87 @@
+"""A change that lay at a paused node, and whose client has moved on, must not undo what came later."""
+
+import json
+import socket
+import time
+from contextlib import closing
+from urllib.parse import urlsplit
+
+import pytest
+from service import Service, point
+
+PROMISED_SECONDS = 10
+HEALTH = b"GET /health HTTP/1.1\r\nHost: localhost\r\n\r\n"
+
+
+def patch(name, headers="", **properties):
+    body = json.dumps({"properties": properties})
+    head = f"PATCH /collections/wells/items/{name} HTTP/1.1\r\nHost: localhost\r\n{headers}"
+    return f"{head}Content-Type: application/json\r\nContent-Length: {len(body)}\r\n\r\n{body}".encode()
+
+
+def connect(node):
+    url = urlsplit(node.url)
+    link = socket.socket()
+    link.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 4 << 20)
+    link.settimeout(60)
+    link.connect((url.hostname, url.port))
+    return link
+
+
+def status_from(link):
+    head = b""
+    while not head.endswith(b"\r\n\r\n"):
+        head += (more := link.recv(1))
+        assert more
+    return int(head.split()[1])
+
+
+@pytest.fixture
+def wells(make_cluster):
+    cluster = make_cluster(nodes=3)
+    Service(cluster.url).collection(id="wells", ids="client")
+    return cluster
+
+
+def test_none_lands_however_it_came(wells):
+    live, paused = Service(wells.nodes[0].url), wells.nodes[2]
+    old = {
+        "pipelined": patch("pipelined", depth="old"),
+        "unaccepted": patch("unaccepted", depth="old"),
+        "half-received": patch("half-received", depth="old", notes="x" * 300_000),
+        "keyed": patch("keyed", "Idempotency-Key: old\r\n", depth="old"),
+    }
+    live.add("wells", *({**point(10, 60, depth="first"), "id": name} for name in old))
+    links = {name: connect(paused) for name in old if name != "unaccepted"}
+    for name, link in links.items():
+        link.sendall(patch(name, depth="timely"))
+        assert status_from(link) == 204
+    paused.pause()
+    links["unaccepted"] = connect(paused)
+    for name, link in links.items():
+        link.sendall(old[name])
+    time.sleep(PROMISED_SECONDS + 1)
+    for name, link in links.items():
+        live.call("PATCH", f"/collections/wells/items/{name}", 204, json={"properties": {"depth": "new"}})
+        if name != "half-received":
+            link.sendall(HEALTH)
+    paused.resume()
+    statuses = {name: status_from(link) for name, link in links.items()}
+    for link in links.values():
+        link.close()
+    assert statuses == dict.fromkeys(old, 503)
+    assert {found["properties"]["depth"] for found in live.features("wells")} == {"new"}
+
+
+def test_idle_time_and_a_slow_client_do_not_age_one(wells):
+    Service(wells.url).add("wells", {**point(10, 60), "id": "well"})
+    request, node = patch("well", depth="new"), wells.nodes[0]
+    with closing(connect(node)) as fresh, closing(connect(node)) as used, closing(connect(node)) as slow:
+        used.sendall(request)
+        assert status_from(used) == 204
+        for at in range(PROMISED_SECONDS + 1):
+            slow.sendall(request[at : at + 1])
+            time.sleep(1)
+        for link, rest in ((slow, request[at + 1 :]), (fresh, request), (used, request * 2), (used, b"")):
+            link.sendall(rest)
+            assert status_from(link) == 204
