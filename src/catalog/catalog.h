@@ -77,7 +77,8 @@ class Catalog {
   // Waits until the lead of the view's last era is the one that the clocks show, and returns it.
   virtual Task<Result<Duration>> await_present_lead(Instant deadline) = 0;
   // The format that this host may write and send. Behaviour that came with a later one must wait.
-  [[nodiscard]] Format format() const;
+  // It may be ahead of the view's, since any message brings the news.
+  [[nodiscard]] virtual Format format() const;
   [[nodiscard]] virtual const Release& release() const = 0;  // This node's.
   // Whether this host leads the catalogue, and so runs the cluster's chores. They wait for
   // kOldestServedFormat.

@@ -206,11 +206,8 @@ def test_a_heap_at_one_place_has_a_tile_at_every_zoom(live, roads):
         assert tile.is_overview and shows(tile, TOWN)
 
 
-def test_a_heap_of_areas_is_not_divided_into_tiles_that_each_has_them_all(make_cluster):
+def test_a_heap_of_areas_is_not_divided_into_tiles_that_each_has_them_all(live, roads):
     """Down to the streets, that would be a quarter of a million."""
-    # Not beside the other tests' shards, each of which would have to store the whole heap.
-    live = Service(make_cluster(nodes=3, shard_features=3000).url)
-    roads = live.collection()
     rings = ([[x - 5, y - 3], [x + 5, y - 3], [x, y + 3], [x - 5, y - 3]] for x, y in spots(7000, 2))
     load(live, roads, [feature({"type": "Polygon", "coordinates": [ring]}) for ring in rings])
     place = place_of(*TOWN, 4)

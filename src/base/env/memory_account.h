@@ -19,7 +19,8 @@ class MemoryAccount {
     attempt,    // The features that an attempt to commit rewrites.
     kept,       // Features that it merges, or marks of them.
     inspected,  // What rules are checked on.
-    pieces      // Features that may have been split or joined.
+    pieces,     // Features that may have been split or joined.
+    copies      // Of what it writes, for further shards.
   };
 
   explicit MemoryAccount(std::shared_ptr<ReplyMemory> memory) : reservation_(std::move(memory)) {}
@@ -38,7 +39,7 @@ class MemoryAccount {
   [[nodiscard]] size_t charged(size_t more = 0) const;
 
   Reservation reservation_;  // Of no size while it has the overdraft, so that others keep all the room.
-  std::array<size_t, 5> held_{};
+  std::array<size_t, 6> held_{};
 };
 
 }  // namespace varde

@@ -539,4 +539,9 @@ Task<Status> CatalogClient::release_pins(Pin::Kind kind, uint64_t owner, Timesta
   return change(command::ReleasePins{kind, owner, below}, std::move(errand));
 }
 
+// Messages name kOldestServedFormat even before the catalogue has it, so only a later one is news.
+Format CatalogClient::format() const {
+  return rpc_.cluster_format() > kOldestServedFormat ? rpc_.cluster_format() : Catalog::format();
+}
+
 }  // namespace varde::catalog

@@ -58,6 +58,7 @@ class CatalogClient final : public Catalog {
   Task<Result<Duration>> await_present_lead(Instant deadline) override;
   Task<Status> compare_copies(Instant deadline) override;
   [[nodiscard]] bool has_answered() const override { return roll_call_ != 0; }
+  [[nodiscard]] Format format() const override;
   [[nodiscard]] const Release& release() const override { return node_.release; }
   [[nodiscard]] bool leading() const override { return server_.leading() && format() >= kOldestServedFormat; }
   [[nodiscard]] ClusterLoad cluster_load() const override { return cluster_load_; }

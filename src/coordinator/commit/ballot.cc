@@ -31,8 +31,9 @@ Ballot::Ballot(const Context& context, Scope& announcements, const Parts& parts,
 Task<Result<Vote>> Ballot::ask(size_t index, Instant until) const {
   const std::shared_ptr<const Part>& part = parts_[index];
   charge(Duration(200ns) * part->premises.size());
-  return context_.router.call(VoteRequest{part->keys.begin, txn_, part, terms_.expiry, terms_.has_a_queue},
-                              until);
+  return context_.router.call(
+      VoteRequest{part->keys.begin, txn_, part, terms_.expiry, terms_.has_a_queue, terms_.planned_under},
+      until);
 }
 
 Task<Result<Vote>> Ballot::ask_all() {
@@ -80,7 +81,8 @@ Task<Result<Vote>> Ballot::ask_voucher(const Part& voucher, Instant until) {
       part = nullptr;  // An inquiry, which makes it refuse.
   }
   co_return co_await context_.router.call(
-      VoteRequest{voucher.keys.begin, txn_, std::move(part), terms_.expiry}, until);
+      VoteRequest{voucher.keys.begin, txn_, std::move(part), terms_.expiry, false, terms_.planned_under},
+      until);
 }
 
 bool Ballot::has_parts_for(const GridBox& area, KeyRange keys) const {

@@ -10,8 +10,9 @@ namespace varde {
 class Ballot {
  public:
   struct Terms {
-    std::optional<Timestamp> expiry;  // These two are as in VoteRequest.
+    std::optional<Timestamp> expiry;  // These three are as in VoteRequest.
     bool has_a_queue = false;
+    Format planned_under = 0;
     Instant last_vote, deadline;
   };
 

@@ -196,6 +196,7 @@ Task<Result<Vote>> Committer::attempt(const Planner& planner, std::optional<Vote
   RequestTrace& trace = trace_of(standing.session);
   ++trace.attempts;
   Timestamp after{};
+  Format format = context_.catalog.format();
   {
     const StageTimer timer(env, trace.planning);
     const Duration headway = headway_of(standing.session);
@@ -209,6 +210,7 @@ Task<Result<Vote>> Committer::attempt(const Planner& planner, std::optional<Vote
       co_return cut_short&& only_late&& env.now() >= deadline ? standing.give_up() : plan.error();
     }
     after = plan->after;
+    format = std::min(format, plan->staged_under);
     standing.insists = plan->insists;
     plan->may_canvass = standing.aborts < kAbortsBeforeAskingAll;
     parts = CO_TRY(co_await divide(context_, *plan, standing.first_tried, revision));
@@ -225,6 +227,7 @@ Task<Result<Vote>> Committer::attempt(const Planner& planner, std::optional<Vote
 
   const Duration margin = hurried ? kTimeToSettle : 0s;
   Ballot::Terms terms{.has_a_queue = static_cast<bool>(standing.ticket),
+                      .planned_under = format >= VoteRequest::kPlannedFormat ? format : Format{0},
                       .last_vote = deadline - margin,
                       .deadline = deadline + margin};
   if (standing.unkeyed) {

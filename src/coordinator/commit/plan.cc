@@ -4,7 +4,7 @@
 
 #include "base/env/meter.h"
 #include "coordinator/commit/authors.h"
-#include "coordinator/search/cells.h"
+#include "coordinator/commit/commit_size.h"
 #include "coordinator/search/changed_shards.h"
 #include "shard/protocol/outline.h"
 #include "shard/protocol/overlay.h"
@@ -16,12 +16,11 @@ namespace {
 constexpr size_t kMostPeers = 8;
 constexpr size_t kExtentBoxes = 16, kMostCanvasses = 64;
 constexpr Duration kCell = 300ns;
-constexpr size_t kRemovalBytes = 256;  // What it counts as to end a copy: about as much as a stub.
 // Each shard gets a copy of every premise that touches it. Beyond this, wide ones are joined into outlines.
 constexpr size_t kMostExactBytes = 64 << 20, kFewPremises = 8, kFewCells = 4;
 constexpr size_t kFewWrites = 8;
 
-using Cells = boost::container::small_vector<KeyRange, kFewCells>;
+using Cells = CopyCells;
 
 size_t bytes_of(const Premise& premise) { return sizeof premise + text_in({&premise, 1}); }
 
@@ -243,23 +242,9 @@ class Divider {
     return *part;
   }
 
-  // Other than its home, in order.
-  Cells cells_with_copies(Feature image, KeyRange home) {
-    Cells cells;
-    if (home.contains(first_key(image.box())) && home.contains(last_key(image.box()))) return cells;
-    image.cover([&](const GridBox& box) {
-      cells_of(box, {}, [&](KeyRange cell) {
-        if (cell != home) cells.push_back(cell);
-      });
-    });
-    std::ranges::sort(cells, {}, &KeyRange::begin);
-    cells.erase(std::unique(cells.begin(), cells.end()), cells.end());
-    return cells;
-  }
-
   Cells cells_with_old_copies(const Change& change, KeyRange home) {
     Cells cells;
-    if (change.before) cells = cells_with_copies(change.before->feature(), home);
+    if (change.before) cells = cells_with_copies(*this, change.before->feature(), home);
     if (!change.stray) return cells;
     const std::ptrdiff_t known = std::ssize(cells);
     cells_of(*change.stray, {}, [&](KeyRange cell) {
@@ -290,7 +275,7 @@ class Divider {
     RowWrite write{change.row, expectation_of(change), change.before ? change.before->version : kNever};
     Cells cells;
     if (change.after) {
-      cells = cells_with_copies(Feature(*change.after), home);
+      cells = cells_with_copies(*this, Feature(*change.after), home);
       const size_t largest_copy =
           largest_whole_copy(context_.catalog.view().settings.copy_bytes, cells.size());
       const auto stub = cells.empty() ? std::nullopt : stub_for(Feature(*change.after), largest_copy);
@@ -303,7 +288,7 @@ class Divider {
     }
     for (const KeyRange cell : cells_with_old_copies(change, home)) {
       if (std::ranges::binary_search(cells, cell.begin, {}, &KeyRange::begin)) continue;
-      if ((bytes_ += kRemovalBytes) > kMostWrittenBytes) return writes_too_much();
+      if ((bytes_ += kStubBytes) > kMostWrittenBytes) return writes_too_much();
       part_of(cell).writes.push_back(write);
     }
     write.image = std::move(change.after);

@@ -36,6 +36,7 @@ struct Plan {
   Credits credits;
   bool may_canvass = false;  // For its wide premises, instead of giving all their shards a part.
   std::optional<std::string> unnamed_writer;  // As in Signature. It needs format 5.
+  Format staged_under = kFormat;
 };
 
 inline constexpr size_t kMostWrittenBytes = 256 << 20;

@@ -41,7 +41,7 @@ Task<Status> StagedWrites::add_to(Plan& plan) {
   while (true) {
     CO_TRY(co_await staging_->complete(plan));
     const Instant began = context_.env.now();
-    if (began >= deadline_) co_return Error{Errc::overloaded, "other commits kept changing its features"};
+    if (began >= deadline()) co_return Error{Errc::overloaded, "other commits kept changing its features"};
     const std::vector<FeatureKey> changed = CO_TRY(co_await review(plan));
     const Duration took = context_.env.now() - began;
     if (changed.empty() || !enforced("restage-changed")) {
@@ -67,12 +67,12 @@ Task<Status> StagedWrites::add_notes(std::vector<Change> notes, Plan& plan) {
 }
 
 Task<Status> StagedWrites::stage_all() {
-  staging_.emplace(context_, committer_, kLiveMap, deadline_);
+  staging_.emplace(context_, committer_, kLiveMap, deadline());
   held_since_.reset();
   std::vector<GridBox> homes = co_await rewriter_.homes();
   reads_ = !homes.empty();
   // An error that a write meets at this time is final.
-  read_at_ = CO_TRY(co_await Reader(context_, deadline_).fresh_time(std::move(homes)));
+  read_at_ = CO_TRY(co_await Reader(context_, deadline()).fresh_time(std::move(homes)));
   advance(session_, read_at_);
   const auto take = [this](std::vector<Rewrite> rewrites) { return stage(std::move(rewrites)); };
   CO_TRY(co_await rewriter_.run({ReadTime::exactly(read_at_)}, take));
@@ -100,7 +100,9 @@ Task<Status> StagedWrites::stage(std::vector<Rewrite> rewrites) {
   std::vector<Change> changes;
   changes.reserve(rewrites.size());
   for (Rewrite& feature : rewrites) changes.push_back(change_of(std::move(feature)));
-  return staging_->add(std::move(changes));
+  CO_TRY(co_await staging_->add(std::move(changes), Leeway(headway_)));
+  rewriter_.set_deadline(deadline());
+  co_return Done{};
 }
 
 // It also has the shards fold what has landed before, which the votes would do while they are in people's
@@ -109,14 +111,14 @@ Task<Result<std::vector<FeatureKey>>> StagedWrites::review(const Plan& plan) {
   const WorkspaceId space = staging_->space();
   if (reads_ && setbacks_ >= kSetbacksWithoutHold) {
     if (!held_since_) held_since_ = context_.clock.now();
-    CO_TRY(
-        co_await sweep(context_, plan.extent, HoldRequest{0, space, *held_since_, false, kLease}, deadline_));
+    CO_TRY(co_await sweep(context_, plan.extent, HoldRequest{0, space, *held_since_, false, kLease},
+                          deadline()));
   }
   const Timestamp now = context_.clock.now();
   const ReviewRequest request{0, space, now, reads_ ? read_at_ : now, now};
   std::vector<FeatureKey> changed;
   for (const ReviewRequest::Reply& reply :
-       CO_TRY(co_await sweep(context_, plan.extent, request, deadline_))) {
+       CO_TRY(co_await sweep(context_, plan.extent, request, deadline()))) {
     for (const Finding& finding : reply.findings) changed.push_back(key_of(finding));
     for (const Doubt& doubt : reply.doubts) changed.push_back({doubt.collection, doubt.id});
   }

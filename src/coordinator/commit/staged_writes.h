@@ -14,12 +14,8 @@ Change change_of(const FeatureKey& key, const Ties& ties);
 class StagedWrites {
  public:
   StagedWrites(const Context& context, Committer& committer, Rewriter& rewriter, Session& session,
-               Instant deadline)
-      : context_(context),
-        committer_(committer),
-        rewriter_(rewriter),
-        session_(session),
-        deadline_(deadline) {}
+               Headway& headway)
+      : context_(context), committer_(committer), rewriter_(rewriter), session_(session), headway_(headway) {}
 
   // For each attempt. It stages the writes once, and later only those whose features have changed.
   Task<Status> add_to(Plan& plan);
@@ -27,6 +23,7 @@ class StagedWrites {
   [[nodiscard]] const TiesByFeature& ties() const { return ties_; }
 
  private:
+  [[nodiscard]] Instant deadline() const { return Leeway(headway_).deadline(); }
   Task<Status> stage_all();
   Task<Status> stage(std::vector<Rewrite> rewrites);
   Task<Status> stage_ties();
@@ -36,7 +33,7 @@ class StagedWrites {
   Committer& committer_;
   Rewriter& rewriter_;
   Session& session_;
-  Instant deadline_;
+  Headway& headway_;
   std::optional<Staging> staging_;
   TiesByFeature ties_;  // That are staged.
   bool reads_ = false;  // Some of its writes name a feature.

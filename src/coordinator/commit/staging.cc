@@ -8,34 +8,40 @@
 namespace varde {
 namespace {
 
-constexpr size_t kLargestCommitBytes = 4 << 20;
+// Its own rows split shards as it goes, which must not take a request that began within the limit past it.
+constexpr size_t kMostSplitting = 4;
 constexpr size_t kBatchesPerCommit = 8;  // So a batch takes a shard under a millisecond.
 
 }  // namespace
-
-bool Staging::is_needed(const Context& context, size_t features, size_t bytes) {
-  return features > context.largest_commit || (features > 1 && bytes > kLargestCommitBytes);
-}
 
 Staging::Staging(const Context& context, Committer& committer, WorkspaceId into, Instant deadline)
     : context_(context),
       committer_(committer),
       deadline_(deadline),
       staged_{(context.env.random().next() | 1) << 2, into, context.clock.now()},
+      format_(context.catalog.format()),
       newest_(staged_.since) {}
 
-bool Staging::lapsed() const { return may_drop_staged(staged_.since, context_.catalog.view().horizon); }
+bool Staging::lapsed() const {
+  return may_drop_staged(staged_.since, context_.catalog.view().horizon) ||
+         format_ < context_.catalog.format();
+}
 
-Task<Status> Staging::add(std::vector<Change> changes) {
+Task<Status> Staging::add(std::vector<Change> changes, Leeway leeway) {
+  deadline_ = std::max(deadline_, leeway.deadline());
   Meter meter(context_.env);
   for (Change& change : changes) {
     if (meter.spent()) co_await meter.refill();
     if (change.after && !revising_) written_bytes_ += change.after->size();
     if (written_bytes_ > kMostWrittenBytes && !unlimited_) co_return writes_too_much();
     translate(std::move(change));
-    if (batch_.size() * kBatchesPerCommit >= context_.largest_commit ||
-        batch_bytes_ * kBatchesPerCommit >= kLargestCommitBytes)
-      CO_TRY(co_await send());
+    if (batch_.size() * kBatchesPerCommit < context_.largest_commit &&
+        batch_size_.own * kBatchesPerCommit < kLargestCommitBytes &&
+        batch_size_.copies * 2 < kLargestCommitBytes)
+      continue;
+    CO_TRY(co_await send());
+    if (copied_bytes_ > kLargestCommitBytes) leeway.note_progress();
+    deadline_ = std::max(deadline_, leeway.deadline());
   }
   co_return Done{};
 }
@@ -62,14 +68,17 @@ void Staging::put(Layer layer, FeatureId id, std::optional<Bytes> row) {
   charge(200ns);
   extend(extent_, box_of(id.home));
   if (row) extend(extent_, Feature(*row).box());
-  batch_bytes_ += bytes_of(batch_.emplace_back(RowKey{layer, id}, std::nullopt, std::move(row), !revising_));
+  batch_size_.add(context_, batch_.emplace_back(RowKey{layer, id}, std::nullopt, std::move(row), !revising_));
 }
 
 Task<Status> Staging::send() {
   if (batch_.empty()) co_return Done{};
   // As much as one commit may hold is under way at a time.
-  const size_t weight = std::clamp<size_t>(
-      std::exchange(batch_bytes_, 0) * kBatchesPerCommit / kLargestCommitBytes, 1, kBatchesPerCommit);
+  const auto [own, copies, images] = std::exchange(batch_size_, {});
+  copied_bytes_ += copies;
+  if (!revising_) written_bytes_ += images / kMostSplitting;
+  const size_t weight = std::clamp<size_t>(std::max(own, copies) * kBatchesPerCommit / kLargestCommitBytes, 1,
+                                           kBatchesPerCommit);
   CO_TRY(co_await await_all_but(kBatchesPerCommit / weight - 1));
   Plan plan{.after = newest_, .changes = std::exchange(batch_, {})};
   if (revising_) {
@@ -109,6 +118,7 @@ Task<Status> Staging::complete(Plan& plan) {
   context_.clock.observe(newest_);
   plan.after = std::max(plan.after, newest_);
   plan.staged = staged_;
+  plan.staged_under = format_;
   plan.insists = true;
   plan.extent = extent_;
   plan.first_collection = first_collection_;

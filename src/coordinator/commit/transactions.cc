@@ -42,6 +42,7 @@ class ShortTransaction {
         is_large_(is_large(transaction)) {}
 
   Task<Result<Outcome>> run(Workspaces& workspaces) {
+    if (session_.unkeyed) headway_.stop();  // It is promised to be decided in a fixed time.
     const uint64_t seed = context_.env.random().next();
     outcome_.ids = co_await rewriter_.identify(seed);
     for (const FeatureId record : transaction_.retry.records) {
@@ -333,15 +334,27 @@ class ShortTransaction {
   Task<Status> add_changes(Plan& plan, ReadTime time) {
     plan.changes.clear();
     plan.changes.reserve(transaction_.size() + retry_records_.size());
-    size_t bytes = 0;
-    const auto add = [&](std::vector<Rewrite> rewrites) -> Task<Status> {
-      for (Rewrite& feature : rewrites)
-        bytes += bytes_of(plan.changes.emplace_back(change_of(std::move(feature))));
-      if (!Staging::is_needed(context_, plan.changes.size(), bytes)) co_return Done{};
+    CommitSize size;
+    const auto stage_if_needed = [&]() -> Task<Status> {
+      CO_TRY(co_await session_.hold(Session::Need::copies, size.memory_for_copies(), deadline_));
+      if (!size.needs_staging(context_, plan.changes.size())) co_return Done{};
       CO_TRY(co_await start_staging());
       co_return Error{Errc::too_large};
     };
+    Meter meter(context_.env);
+    const auto add = [&](std::vector<Rewrite> rewrites) -> Task<Status> {
+      for (Rewrite& feature : rewrites) {
+        if (meter.spent()) co_await meter.refill();
+        size.add(context_, plan.changes.emplace_back(change_of(std::move(feature))));
+      }
+      // Copies take no room yet, so it counts on, and refuses too many before it has stored any.
+      if (size.copied_images > kMostWrittenBytes) co_return writes_too_much();
+      if (CommitSize{size.own}.needs_staging(context_, plan.changes.size()))
+        CO_TRY(co_await stage_if_needed());
+      co_return Done{};
+    };
     Status added = co_await rewriter_.run({time}, add);
+    if (added && size.copies > 0) added = co_await stage_if_needed();
     if (added && rewriter_.cuts().is_watching()) added = co_await add_ties(plan);
     if (time.mode == ReadTime::Mode::fresh) advance(session_, rewriter_.read_at());
     co_return added;
@@ -386,12 +399,13 @@ class ShortTransaction {
 
   Task<Status> start_staging() {
     CO_TRY(co_await find_earlier_try(deadline_));  // Or only the last vote would tell.
-    staged_ = std::make_unique<StagedWrites>(context_, committer_, rewriter_, session_, deadline_);
+    staged_ = std::make_unique<StagedWrites>(context_, committer_, rewriter_, session_, headway_);
     co_return Done{};
   }
 
   Task<Status> add_writes(Plan& plan) {
-    if (!staged_ && Staging::is_needed(context_, transaction_.size(), 0)) CO_TRY(co_await start_staging());
+    if (!staged_ && CommitSize{}.needs_staging(context_, transaction_.size()))
+      CO_TRY(co_await start_staging());
     if (!staged_) {
       // The votes check a guess that leads to a commit. One that leads to an error has to be checked here.
       Status added = co_await add_changes(plan, {ReadTime::Mode::peek});
@@ -402,13 +416,14 @@ class ShortTransaction {
       if (!staged_) co_return added;
       plan.changes.clear();
     }
-    CO_TRY(co_await staged_->add_to(plan));
+    const Status stored = co_await staged_->add_to(plan);
+    headway_.stop();  // Rows that have lapsed might otherwise be staged again and again.
+    CO_TRY(stored);
     co_return co_await check_sources_were_seen(staged_->ties());
   }
 
-  // One without a key is promised to be decided in a fixed time, and staged rows are kept only for that long.
   Task<Status> check_neighbours(Plan& plan) {
-    if (++checks_ > kChecksThatEarnTime || !is_large_ || session_.unkeyed || staged_) headway_.stop();
+    if (++checks_ > kChecksThatEarnTime || !is_large_) headway_.stop();
     const Status checked =
         co_await rewriter_.inspection().check_neighbours(plan, Leeway(headway_), is_large_);
     rewriter_.set_deadline(deadline_);
@@ -508,7 +523,9 @@ class ShortTransaction {
                     feature.new_id, authorship.writers(), generated_in(feature.filler.get(), feature.fields),
                     std::move(feature.provenance));
       }
-      co_return co_await draft.unload(context_, committer_, deadline_);
+      CO_TRY(co_await draft.unload(context_, committer_, Leeway(headway_), &session_));
+      rewriter_.set_deadline(deadline_);
+      co_return Done{};
     };
     const std::map<CollectionId, uint8_t> reshapings = draft.record.reshapings;
     const auto find_heirs = [&] { return heirs_after(reader_, draft, rewriter_.cuts(), reshapings); };
@@ -521,7 +538,9 @@ class ShortTransaction {
       CO_TRY(co_await note_dropped_ends(reader_, draft, session_, rewriter_.collections()));
       CO_TRY(co_await draft.unload(context_, committer_, deadline_));
     }
-    if (draft.staging()) staged_draft_ = std::make_unique<Draft>(draft);
+    if (!draft.staging()) co_return Done{};
+    staged_draft_ = std::make_unique<Draft>(draft);
+    headway_.stop();
     co_return Done{};
   }
 

@@ -356,16 +356,22 @@ void Draft::change(Change change) {
   const Layer::Kind kind = change.row.layer.kind;
   if (kind != Layer::Kind::features && kind != Layer::Kind::edits && kind != Layer::Kind::ties)
     return changes_.push_back(std::move(change));
-  written_bytes_ += bytes_of(change);
   writes_.push_back(std::move(change));
 }
 
-Task<Status> Draft::unload(const Context& context, Committer& committer, Instant deadline) {
-  if (!staging_ && Staging::is_needed(context, writes_.size() / 2, written_bytes_))
-    staging_ = std::make_shared<Staging>(context, committer, id(), deadline);
-  if (!staging_) co_return Done{};
-  staging_->allow_time_until(deadline);
-  co_return co_await staging_->add(std::exchange(writes_, {}));
+Task<Status> Draft::unload(const Context& context, Committer& committer, Leeway leeway,
+                           const Session* session) {
+  if (!staging_) {
+    for (Meter meter(context.env); sized_ < writes_.size(); ++sized_) {
+      if (meter.spent()) co_await meter.refill();
+      size_.add(context, writes_[sized_]);
+    }
+    if (session != nullptr)
+      CO_TRY(co_await session->hold(Session::Need::copies, size_.memory_for_copies(), leeway.deadline()));
+    if (!size_.needs_staging(context, writes_.size() / 2)) co_return Done{};
+    staging_ = std::make_shared<Staging>(context, committer, id(), leeway.deadline());
+  }
+  co_return co_await staging_->add(std::exchange(writes_, {}), leeway);
 }
 
 void Draft::resume(const Draft& earlier) {

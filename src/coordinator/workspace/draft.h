@@ -121,7 +121,8 @@ class Draft {
   void keep_history_of(FeatureId id, const std::optional<Row>& base);
 
   // Once its writes have been too many for one commit, stages those that it has.
-  Task<Status> unload(const Context& context, Committer& committer, Instant deadline);
+  Task<Status> unload(const Context& context, Committer& committer, Leeway leeway,
+                      const Session* session = nullptr);
   [[nodiscard]] const std::shared_ptr<Staging>& staging() const { return staging_; }
   // Takes over the staged writes of a draft whose commit was refused, and that showed the same features.
   void resume(const Draft& earlier);
@@ -147,7 +148,8 @@ class Draft {
   std::optional<Timestamp> seen_;  // For Edit::since, once the format allows that.
   std::vector<Change> changes_;    // Of notes and records.
   std::vector<Change> writes_;     // Of images, edits and ties, until they are staged.
-  size_t written_bytes_ = 0;
+  CommitSize size_;                // Of those,
+  size_t sized_ = 0;               // as far as this.
   std::set<CollectionId> written_;
   std::shared_ptr<Staging> staging_;
 };

@@ -93,7 +93,6 @@ Task<Status> Lander::inspect(const Draft& draft, std::span<const Merge> merges, 
 Task<Status> Lander::stage(std::vector<Merge> merges, std::vector<Change> notes, Plan& plan) {
   if (staging_ && !staging_->lapsed()) {
     staging_->revise();
-    staging_->allow_time_until(deadline_);
   } else {
     staging_.emplace(context_, committer_, kLiveMap, deadline_);
     staged_.clear();
@@ -117,7 +116,7 @@ Task<Status> Lander::stage(std::vector<Merge> merges, std::vector<Change> notes,
     changes.push_back(
         {{live_layer(merge.key.collection), merge.key.id}, std::move(merge.theirs), std::move(merge.image)});
   }
-  Status stored = co_await staging_->add(std::move(changes));
+  Status stored = co_await staging_->add(std::move(changes), deadline_);
   if (stored) stored = co_await staging_->complete(plan);
   if (!stored) staging_.reset();
   co_return stored;
@@ -201,12 +200,16 @@ Task<Result<Plan>> Lander::plan_landing() {
   }
   if (!approved) co_return plan_denial(std::move(draft), approved.error());
 
-  size_t bytes = 0;
-  for (const Merge& merge : merges)
-    bytes += merge.theirs.bytes.size() + (merge.image ? merge.image->size() : 0);
+  CommitSize size;
+  Meter meter(context_.env);
+  for (const Merge& merge : merges) {
+    if (meter.spent()) co_await meter.refill();
+    size.own += merge.theirs.bytes.size() + (merge.image ? merge.image->size() : 0);
+    size.add_copies(context_, merge.theirs.feature(), std::optional<Feature>(merge.image));
+  }
   Plan staged;
   std::vector<Change> notes = co_await inspection_.notes();
-  if (Staging::is_needed(context_, merges.size() + notes.size(), bytes)) {
+  if (size.needs_staging(context_, merges.size() + notes.size())) {
     const Status stored = co_await stage(std::exchange(merges, {}), std::exchange(notes, {}), staged);
     if (stored.is(Errc::too_large)) co_return plan_denial(std::move(draft), stored.error());
     CO_TRY(stored);
@@ -234,6 +237,7 @@ Task<Result<Plan>> Lander::plan_landing() {
   plan.holder = ruled.holder;
   plan.after = std::max(plan.after, staged.after);
   plan.staged = staged.staged;
+  plan.staged_under = staged.staged_under;
   plan.insists = staged.insists;
   plan.extent = record.extent;
   if (!record.written.empty()) plan.first_collection = record.written.begin()->first;

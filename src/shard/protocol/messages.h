@@ -203,7 +203,10 @@ struct VoteRequest {
   std::shared_ptr<const Part> part;
   std::optional<Timestamp> expiry;  // See base/rpc/unkeyed.h.
   bool has_a_queue = false;         // Other commits wait for this one, perhaps at another shard.
-  static constexpr std::tuple kAdded{Added{3, &VoteRequest::expiry}, Added{4, &VoteRequest::has_a_queue}};
+  Format planned_under = 0;         // From kPlannedFormat on. See shard/protocol/old_plans.h.
+  static constexpr Format kPlannedFormat = 7;
+  static constexpr std::tuple kAdded{Added{3, &VoteRequest::expiry}, Added{4, &VoteRequest::has_a_queue},
+                                     Added{kPlannedFormat, &VoteRequest::planned_under}};
 };
 
 // A refused commit waits with these two, and so is in nobody's way. They reply whether the wait is over, and
