@@ -10,7 +10,7 @@ CTEST = ctest -j $(JOBS) --output-on-failure --no-tests=error --test-dir
 # Tests use the real QGIS only if QGIS_PREFIX_PATH is set.
 QGIS = $(or $(QGIS_PREFIX_PATH),$(CURDIR)/.cache/qgis)
 # These need the program of the release before.
-UPGRADE_TESTS = tests/upgrade/test_upgrade.py tests/upgrade/test_open_upgrade.py
+UPGRADE_TESTS = tests/upgrade/test_upgrade.py
 
 .PHONY: build tuned demo fuzz formats releases qgis qgis-plugin dist deb clean compare
 .PHONY: quick tidy lint steady mutations mutation-programs test-packages test-programs check-packages

@@ -1,8 +1,8 @@
 #!/usr/bin/python3
 """Checks that the README's commands install what they use, on a machine that may have more. It needs a build.
 
-Each header, library and Python module that they use must come from a package that they install, or that one of
-those depends on.
+Each header, library and Python module that they use must come from a package that they install, or that one
+of those depends on.
 """
 
 import ast

@@ -6,7 +6,6 @@
 namespace varde {
 namespace {
 
-constexpr Format kForwardingFormat = 6;
 constexpr size_t kLargestRequest = 256 << 10, kLargestReply = 4 << 20;
 constexpr Duration kPoll = 500ms, kSilence = 1s, kLease = 2s, kShunning = 10s;
 constexpr double kSwamped = 0.9;
@@ -40,7 +39,7 @@ Forwarder::Forwarder(Rpc& rpc, Router& router, catalog::CatalogClient& catalog, 
 HostId Forwarder::destination(const HttpRequest& request) {
   if (!catalog_.has_view()) return kNoHost;
   const std::string& zone = catalog_.view().settings.leader_zone;
-  if (zone.empty() || catalog_.format() < kForwardingFormat || !may_be_forwarded(request)) return kNoHost;
+  if (zone.empty() || !may_be_forwarded(request)) return kNoHost;
   const auto& nodes = catalog_.state().nodes;
   const auto is_there = [&](HostId host) {
     const auto node = nodes.find(node_of(host));

@@ -276,3 +276,15 @@ def test_parts_that_lie_far_apart_are_all_drawn(live, storage):
                 assert any(
                     one.shape.geom_type == kind and one.shape.distance(at) < 2 * CELL for one in tile.drawn
                 )
+
+
+def test_the_empty_far_side_of_a_projection_is_not_divided(make_cluster):
+    """There the projection tears, so that only the whole plane covers a tile."""
+    cluster = make_cluster(nodes=1, threads=1, memory="16MB")
+    live = Service(cluster.url)
+    roads = live.collection(storageCrs="EPSG:3067")
+    for seed in range(3):
+        load(live, roads, [point(x + 14, y) for x, y in spots(14000, seed)])
+    wait_until(lambda: sum(path.stat().st_size for path in cluster.nodes[0].data.glob("*/*.data")) > 200_000)
+    assert not Tile(live, roads, (9, 147, 291)).drawn
+    assert shows(Tile(live, roads, (0, 0, 0)), (TOWN[0] + 14, TOWN[1]))

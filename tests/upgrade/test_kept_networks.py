@@ -1,4 +1,4 @@
-"""A road network with splits, joints and references, and the unfinished work on it, goes on from a release."""
+"""A road network with splits, joints and references, and unfinished work on it, goes on from a release."""
 
 import json
 
@@ -102,7 +102,7 @@ def test_its_workspaces_are_asked_about_the_splits_and_land(scene, live):
         # Where the deleted road ended, a colleague's pieces have since come to end.
         torn = edit.get("/violations")["violations"]
         assert [each["id"] for each in torn] in ([], ["side"])
-        edit.post("/commit", headers={"Varde-Parts": each["junction"]["token"] for each in torn})
+        edit.post("/commit", headers={"Varde-Parts": torn[0]["junction"]["token"]} if torn else {})
     assert speeds(live, "fixed") == [30, 30]
     assert speeds(live, "drafted")[0] == 30
     assert "side" not in live.ids("roads") + live.ids("signs")

@@ -6,6 +6,7 @@ import random
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, nullcontext, suppress
+from time import monotonic
 
 import pytest
 import requests
@@ -14,7 +15,7 @@ from backup.test_kept_moments import add_road, roads_in
 from cluster import varde, wait_until
 from failures.test_overrides import TEARABLE, searches_agree_with_reads, tear_and_overrule
 from faults import WINDOW, checked
-from service import Service, insert, point
+from service import Service, insert, line, point, update
 from tablet import Tablet, by_name, client
 
 from upgrade.releases import FORMAT, LAST_FORMAT, last_release
@@ -229,35 +230,39 @@ def test_a_new_node_of_the_last_release_joins_through_an_upgraded_one(make_clust
     assert not any("is refused" in node.log.read_text() for node in cluster.nodes)
 
 
-def test_field_rules_wait_for_the_last_node(make_cluster):
-    defaults = {"properties": {"lanes": {"type": "integer", "default": 2}}}
+@pytest.mark.parametrize(("leave", "come_back"), [("stop", "start"), ("pause", "resume")])
+def test_a_node_that_missed_the_end_of_the_upgrade_works_by_the_new_rules(make_cluster, leave, come_back):
+    """Under those a plain split is sure, so a fix reaches its piece without a question."""
     with last_release():
-        cluster = make_cluster(nodes=3)
-    live = Service(cluster.url)
-    name = live.collection(enforce=True, schema=defaults)
-    bodies = [
-        {"references": {"on": {"collection": name}}},
-        {"schema": {"properties": {"uuid": {"x-varde-generated": "uuid"}}}},
-        {"schema": {"properties": {"lanes": {"oneOf": [{"const": 2, "title": "Two"}]}}}},
-        {"schema": defaults},
-        {"joints": [name]},
-    ]
-
-    def upgrade(node):
+        cluster = make_cluster(nodes=5)
+    live, late, last = Service(cluster.nodes[0].url), cluster.nodes[3], cluster.nodes[4]
+    roads = live.collection()
+    ids = live.add(roads, *(line((x, 60), (x + 1, 60), (x + 2, 60), speed=80) for x in range(0, 36, 3)))
+    for node in cluster.nodes:
+        if node is last:
+            wait_until(lambda: cluster.status()["nodes"][3]["format"] == FORMAT, PATIENCE)
+            getattr(late, leave)()
         node.stop()
         node.start()
-        wait_until(lambda: is_well(node), PATIENCE)
+        wait_until(lambda node=node: node is last or is_well(node), PATIENCE)
+    wait_until(lambda: live.get("/cluster")["format"] == FORMAT, PATIENCE)
+    edit = live.workspace()
+    edit.commit(*(update(roads, road, speed=30) for road in ids))
 
-    def lanes():
-        return live.item(name, *live.add(name, point(10, 60)))["properties"].get("lanes")
+    def split(x, road):
+        shortened = {**update(roads, road), "patch": {"geometry": line((x, 60), (x + 1, 60))["geometry"]}}
+        body, deadline = (
+            {"writes": [shortened, insert(roads, line((x + 1, 60), (x + 2, 60), speed=80))]},
+            monotonic() + PATIENCE,
+        )
+        while not committed(late.url, f"split {x}", body):
+            assert monotonic() < deadline
 
-    upgrade(cluster.nodes[0])
-    for body in bodies:
-        assert "upgraded" in live.call("PATCH", f"/collections/{name}", 503, json=body).text
-    for node in cluster.nodes[1:]:
-        upgrade(node)
-    wait_until(lambda: cluster.status()["format"] == FORMAT, PATIENCE)
-    assert lanes() is None
-    for body in bodies:
-        live.call("PATCH", f"/collections/{name}", 200, json=body)
-    assert lanes() == 2
+    with ThreadPoolExecutor(len(ids)) as pool:
+        splits = pool.map(split, range(0, 36, 3), ids)
+        getattr(late, come_back)()
+        list(splits)
+    refusal = edit.post("/commit", status=409)
+    edit.post("/rebase", {"upTo": refusal["upTo"], "others": "merge"})
+    edit.post("/commit")
+    assert [found["properties"]["speed"] for found in live.features(roads)] == [30] * 2 * len(ids)

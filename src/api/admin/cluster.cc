@@ -290,16 +290,7 @@ Reply patch_settings(Call& call) {
   CO_TRY(co_await call.catalog.refresh(deadline));
   for (;;) {
     const Settings settings = CO_TRY(patched(call.catalog.view().settings, call.request.body));
-    const bool names_readers =
-        settings.fewest_readers != 0 || settings.most_readers != Settings().most_readers;
     const std::string& zone = settings.leader_zone;
-    if ((names_readers || !zone.empty()) && call.catalog.format() < kReadersFormat) {
-      CO_TRY(co_await call.catalog.refresh(deadline));
-      if (call.catalog.format() >= kReadersFormat) continue;
-      co_return Error{
-          Errc::unavailable,
-          "standing readers and a leaders' zone need every node to be upgraded; see `varde status`"};
-    }
     if (!zone.empty() && zone != call.catalog.view().settings.leader_zone &&
         std::ranges::count(call.admin.known_nodes(), zone, &NodeInfo::zone) == 0)
       co_return fail(Errc::unprocessable, "no node is in a zone called {:?}", zone);

@@ -116,11 +116,6 @@ Result<std::set<CollectionId>> find_lines(const Call& call, std::string_view rul
 Task<Result<std::set<CollectionId>>> find_joined(Call& call, std::vector<std::string> names,
                                                  const Collection& own, const std::set<CollectionId>& known) {
   const bool is_wanted = !names.empty();
-  if (is_wanted && call.catalog.format() < kPiecesFormat) {
-    CO_TRY(harmless(co_await call.catalog.refresh(call.deadline())));
-    if (call.catalog.format() < kPiecesFormat)
-      co_return Error{Errc::unavailable, "joints need every node to be upgraded; see `varde status`"};
-  }
   std::erase(names, own.name);
   std::set<CollectionId> ids =
       CO_TRY(co_await look_up(call, [&] { return find_lines(call, "joints", names, own, known); }));

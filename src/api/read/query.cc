@@ -58,15 +58,6 @@ Result<std::vector<std::string>> parse_names(std::string_view text) {
   return names;
 }
 
-// A workspace would store the filter for nodes that cannot parse it.
-Status check_every_node_knows(const Call& call, const Query& query) {
-  if (call.catalog.format() >= Filter::kGeometryTypeFormat ||
-      !boost::icontains(query.filter, "GEOMETRY_TYPE") ||
-      !TRY(Filter::parse(query.filter, query.filter_frame)).has_geometry_type())
-    return Done{};
-  return Error{Errc::invalid, "filter: GEOMETRY_TYPE needs every node to be upgraded; see `varde status`"};
-}
-
 }  // namespace
 
 Result<Query> parse_query(const Call& call, const Dataset& dataset) {
@@ -79,7 +70,6 @@ Result<Query> parse_query(const Call& call, const Dataset& dataset) {
     const Frame frame = dataset.frame_for(TRY(crs_for(call, dataset, call.parameter("filter-crs"), binary)));
     query.filter = *filter;
     if (!filter->empty()) query.filter_frame = FilterFrame{.coordinates = frame};
-    TRY(check_every_node_knows(call, query));
   }
   if (const auto bbox = call.parameter("bbox")) {
     const Frame frame = dataset.frame_for(TRY(crs_for(call, dataset, call.parameter("bbox-crs"), binary)));

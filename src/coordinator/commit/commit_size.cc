@@ -1,5 +1,7 @@
 #include "coordinator/commit/commit_size.h"
 
+#include "base/env/meter.h"
+
 namespace varde {
 namespace {
 
@@ -7,12 +9,29 @@ size_t further_shards_of(const Context& context, Feature image) {
   return cells_with_copies(context.router, image, context.router.cell_of(first_key(image.box()))).size();
 }
 
+std::optional<Feature> old_image(const Change& change) {
+  return change.before ? std::optional(change.before->feature()) : std::nullopt;
+}
+
 }  // namespace
 
 void CommitSize::add(const Context& context, const Change& change) {
   own += bytes_of(change);
-  add_copies(context, change.before ? std::optional(change.before->feature()) : std::nullopt,
-             std::optional<Feature>(change.after));
+  add_copies(context, old_image(change), std::optional<Feature>(change.after));
+}
+
+bool CommitSize::is_worth_counting(const Context& context, size_t rows) const {
+  constexpr size_t kLittle = 64 << 10;
+  return (own + rows * sizeof(RowWrite)) * context.router.map().cells().size() > kLittle;
+}
+
+Task<> CommitSize::count_copies(const Context& context, std::span<const Change> changes) {
+  Meter meter(context.env);
+  for (const Change& change : changes) {
+    if (meter.spent()) co_await meter.refill();
+    charge(50ns);
+    add_copies(context, old_image(change), std::optional<Feature>(change.after));
+  }
 }
 
 void CommitSize::add_copies(const Context& context, std::optional<Feature> before,

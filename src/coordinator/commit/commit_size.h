@@ -34,6 +34,9 @@ struct CommitSize {
   size_t copied_images = 0;  // That, without the cost of each row.
 
   void add(const Context& context, const Change& change);
+  // For rows that `own` has already. It spares the count while a copy in every shard would still be little.
+  [[nodiscard]] bool is_worth_counting(const Context& context, size_t rows) const;
+  Task<> count_copies(const Context& context, std::span<const Change> changes);
   void add_copies(const Context& context, std::optional<Feature> before, std::optional<Feature> after);
   [[nodiscard]] bool needs_staging(const Context& context, size_t features) const;
   // What its copies take at the coordinator, as parts and as messages. Staging bounds those under way.

@@ -335,26 +335,23 @@ class ShortTransaction {
     plan.changes.clear();
     plan.changes.reserve(transaction_.size() + retry_records_.size());
     CommitSize size;
-    const auto stage_if_needed = [&]() -> Task<Status> {
-      CO_TRY(co_await session_.hold(Session::Need::copies, size.memory_for_copies(), deadline_));
-      if (!size.needs_staging(context_, plan.changes.size())) co_return Done{};
+    const auto stage = [&]() -> Task<Status> {
       CO_TRY(co_await start_staging());
       co_return Error{Errc::too_large};
     };
-    Meter meter(context_.env);
     const auto add = [&](std::vector<Rewrite> rewrites) -> Task<Status> {
-      for (Rewrite& feature : rewrites) {
-        if (meter.spent()) co_await meter.refill();
-        size.add(context_, plan.changes.emplace_back(change_of(std::move(feature))));
-      }
-      // Copies take no room yet, so it counts on, and refuses too many before it has stored any.
-      if (size.copied_images > kMostWrittenBytes) co_return writes_too_much();
-      if (CommitSize{size.own}.needs_staging(context_, plan.changes.size()))
-        CO_TRY(co_await stage_if_needed());
+      for (Rewrite& feature : rewrites)
+        size.own += bytes_of(plan.changes.emplace_back(change_of(std::move(feature))));
+      if (size.needs_staging(context_, plan.changes.size())) CO_TRY(co_await stage());
       co_return Done{};
     };
     Status added = co_await rewriter_.run({time}, add);
-    if (added && size.copies > 0) added = co_await stage_if_needed();
+    if (added && size.is_worth_counting(context_, plan.changes.size())) {
+      co_await size.count_copies(context_, plan.changes);
+      if (size.copied_images > kMostWrittenBytes) co_return writes_too_much();
+      CO_TRY(co_await session_.hold(Session::Need::copies, size.memory_for_copies(), deadline_));
+      if (size.needs_staging(context_, plan.changes.size())) added = co_await stage();
+    }
     if (added && rewriter_.cuts().is_watching()) added = co_await add_ties(plan);
     if (time.mode == ReadTime::Mode::fresh) advance(session_, rewriter_.read_at());
     co_return added;

@@ -87,7 +87,6 @@ Task<bool> looks_crowded(const Context& context, CollectionId collection, GridBo
   constexpr uint64_t kSurelyAPage = kPageRows + kPageRows / 8;
   constexpr size_t kMostAsked = 4;
   constexpr Duration kPatience = 500ms;
-  if (context.catalog.format() < EstimateRequest::kFirstFormat) co_return false;
   std::vector<Key> keys;
   for_each_cell(context.router, area, {}, [&](Key key, KeyRange /*cell*/) {
     keys.push_back(key);
@@ -351,7 +350,10 @@ Task<Result<std::optional<Drawing>>> Draughtsman::sketch(const Look& look, TileI
   const Query query = CO_TRY(query_of(look, id));
   const GridBox area = Predicate::area_of(query);
   const bool is_wide = id.zoom < kFirstDetailedZoom;
-  if (is_wide && co_await looks_crowded(context_, look.collection, area)) co_return std::nullopt;
+  // Otherwise the area only covers the tile, and may be the whole plane for one that is empty.
+  const bool is_its_area = !query.foreign_bbox;
+  if (is_wide && is_its_area && co_await looks_crowded(context_, look.collection, area))
+    co_return std::nullopt;
   Session session{.token = at_least};
   Pages pages(database_, session, kLiveMap, look, query);
   pages.take_rows_as_stored_here();

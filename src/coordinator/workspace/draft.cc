@@ -356,16 +356,15 @@ void Draft::change(Change change) {
   const Layer::Kind kind = change.row.layer.kind;
   if (kind != Layer::Kind::features && kind != Layer::Kind::edits && kind != Layer::Kind::ties)
     return changes_.push_back(std::move(change));
+  size_.own += bytes_of(change);
   writes_.push_back(std::move(change));
 }
 
 Task<Status> Draft::unload(const Context& context, Committer& committer, Leeway leeway,
                            const Session* session) {
   if (!staging_) {
-    for (Meter meter(context.env); sized_ < writes_.size(); ++sized_) {
-      if (meter.spent()) co_await meter.refill();
-      size_.add(context, writes_[sized_]);
-    }
+    if (size_.is_worth_counting(context, writes_.size()))
+      co_await size_.count_copies(context, std::span(writes_).subspan(std::exchange(sized_, writes_.size())));
     if (session != nullptr)
       CO_TRY(co_await session->hold(Session::Need::copies, size_.memory_for_copies(), leeway.deadline()));
     if (!size_.needs_staging(context, writes_.size() / 2)) co_return Done{};

@@ -149,7 +149,7 @@ class Draft {
   std::vector<Change> changes_;    // Of notes and records.
   std::vector<Change> writes_;     // Of images, edits and ties, until they are staged.
   CommitSize size_;                // Of those,
-  size_t sized_ = 0;               // as far as this.
+  size_t sized_ = 0;               // whose copies it has counted as far as this.
   std::set<CollectionId> written_;
   std::shared_ptr<Staging> staging_;
 };

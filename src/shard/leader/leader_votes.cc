@@ -2,6 +2,7 @@
 #include "base/rpc/unkeyed.h"
 #include "base/rules.h"
 #include "shard/leader/leader.h"
+#include "shard/protocol/old_plans.h"
 #include "shard/protocol/outcome.h"
 #include "shard/protocol/outline.h"
 #include "shard/state/coded_part.h"
@@ -111,6 +112,8 @@ Task<Result<Leader::Cast>> Leader::deliberate(const VoteRequest& request, Instan
     } else if (!knows_conversions(catalog_.view(), state_.store(), *request.part) ||
                !std::ranges::all_of(ledger().holds, can_judge)) {
       co_return co_await hear_of_collections(env_, catalog_);
+    } else if (const std::optional<Vote> too_old = refusal_of_old_plan(request, catalog_.format())) {
+      co_return refuse(key, *too_old);
     } else if (is_outdated(*request.part)) {
       co_return refuse(key, {outdated, {}, "a collection has just been redefined"});
     } else if (may_have_lost_rows(*request.part,

@@ -329,23 +329,5 @@ struct ReadersInASmallCluster : StandingReaders {
 
 TEST_F(ReadersInASmallCluster, AreNotKeptUnasked) { EXPECT_THAT(all_readers(), Each(IsEmpty())); }
 
-struct ReadersInAnUpgrade : StandingReaders {
-  ReadersInAnUpgrade() : StandingReaders({.nodes = 5, .release = kOldRelease}) {}
-};
-
-TEST_F(ReadersInAnUpgrade, WaitForTheLastNode) {
-  for (NodeId id = 1; id <= 5; ++id) {
-    if (id > 1) EXPECT_GE(change_settings(R"({"fewestReaders":1})"), 400);
-    SimNode& node = stage_.cluster.node(id);
-    node.crash(Crash::process);
-    node.install(kNewRelease);
-    node.start();
-    stage_.world.run_for(4s);
-  }
-  ASSERT_EQ(change_settings(R"({"fewestReaders":1})"), 200);
-  stage_.world.run_for(5s);
-  expect_answer(all_readers().front().at(0), 0);
-}
-
 }  // namespace
 }  // namespace varde::sim

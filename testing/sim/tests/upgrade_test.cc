@@ -4,7 +4,7 @@
 #include "api/read/binary.h"
 #include "check/timeline.h"
 #include "replication/protocol.h"
-#include "shard/protocol/estimate.h"
+#include "shard/protocol/messages.h"
 #include "sim/backup.h"
 #include "sim/rolling_upgrade.h"
 #include "sim/stage.h"
@@ -183,30 +183,25 @@ TEST_F(FirstUpgrade, HistoryAndUndoWaitForIt) {
   EXPECT_EQ(revert(stage_.commit(4, {river()})), 201);
 }
 
-TEST_F(Upgrade, EstimatesAndFiltersByGeometryTypeWaitForIt) {
-  const std::string hut = fmt::format(
-      R"({{"type":"Feature","properties":{{"a":"{}"}},"geometry":{{"type":"Point","coordinates":[9,40]}}}})",
-      std::string(50'000, 'x'));
-  ASSERT_EQ(stage_.ask(1, check::post("/collections", R"({"id":"huts"})")).status, 201);
-  for (int i = 0; i < 40; ++i)
-    ASSERT_EQ(stage_.ask(1, check::post("/collections/huts/items", hut)).status, 201);
-  size_t estimates = 0;
+TEST_F(Upgrade, NoPlanOfANodeThatMissedItsEndIsAccepted) {
+  for (const NodeId id : {4, 1, 2}) run_release(id, kNewRelease);
+  stage_.cluster.node(4).crash(Crash::process);
+  run_release(3, kNewRelease);
+  ASSERT_EQ(versions().cluster, kFormat);
+  std::vector<Format> planned;
   stage_.world.watch = [&](HostId /*from*/, HostId /*to*/, BytesView frame) {
-    estimates += Decoder(frame).read<FrameHead>().verb == EstimateRequest::kVerb ? 1 : 0;
+    Decoder decoder(frame);
+    if (decoder.read<FrameHead>().verb != VoteRequest::kVerb) return;
+    decoder.read<std::pair<uint64_t, uint64_t>>();  // The call and its errand.
+    if (const auto vote = decoder.read<VoteRequest>(); vote.part) planned.push_back(vote.planned_under);
   };
-  const auto status_of = [&](const std::string& path) {
-    return stage_.cluster.call(1, check::get("/collections/huts/" + path))->status;
-  };
-  for (const NodeId id : {1, 2, 3}) run_release(id, kNewRelease);
-  EXPECT_EQ(status_of("tiles/WebMercatorQuad/0/0/0"), 200);
-  EXPECT_EQ(estimates, 0);
-  EXPECT_EQ(status_of("count?filter=GEOMETRY_TYPE(geometry)='Point'"), 400);
-  EXPECT_EQ(status_of("count?filter=geometry_type='Point'"), 200);
-  for (const NodeId id : {4, 3, 2, 1}) run_release(id, kNewRelease);
-  EXPECT_EQ(status_of("tiles/WebMercatorQuad/0/0/0"), 200);
-  EXPECT_GT(estimates, 0);
-  EXPECT_EQ(status_of("count?filter=GEOMETRY_TYPE(geometry)='Point'"), 200);
+  stage_.cluster.node(4).start();
+  while (stage_.commit(4, {river()}).status != 200) stage_.world.run_for(1ms);
   stage_.world.watch = nullptr;
+  ASSERT_FALSE(planned.empty());
+  ASSERT_LT(planned.front(), kFormat) << "it has heard of the format too soon for this test";
+  EXPECT_EQ(planned.back(), kFormat);
+  EXPECT_EQ(stage_.search(1, kValley).document.features.size(), 1);
 }
 
 TEST_F(Upgrade, ANodeThatIsDownHoldsItBackUntilItIsRemoved) {
