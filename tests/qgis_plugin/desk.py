@@ -6,6 +6,7 @@ import sys
 import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
+from functools import partial
 from typing import Any, TypeVar
 
 import qgis.utils
@@ -45,6 +46,34 @@ def until(
             return value
         assert time.monotonic() < deadline, f"still not true; QGIS says {messages()}"
         time.sleep(0.01)
+
+
+def settle() -> None:
+    """QGIS handles what is due now, and what that makes due."""
+    for _ in range(3):
+        has_come: list[bool] = []
+        QTimer.singleShot(0, partial(has_come.append, True))
+        until(has_come.copy)
+
+
+def reload_plugin() -> None:
+    """It then knows as little as after a restart of QGIS."""
+    assert qgis.utils.unloadPlugin("varde_qgis")
+    settle()
+    assert qgis.utils.loadPlugin("varde_qgis") and qgis.utils.startPlugin("varde_qgis")
+    settle()
+
+
+@contextmanager
+def meanwhile(act: Callable[[], object]) -> Iterator[None]:
+    """Again and again, whenever QGIS handles events."""
+    timer = QTimer()
+    timer.timeout.connect(act)
+    timer.start(10)
+    try:
+        yield
+    finally:
+        timer.stop()
 
 
 def messages() -> str:
@@ -108,8 +137,5 @@ def cancelling() -> Iterator[None]:
         if isinstance(dialog := QApplication.activeModalWidget(), QProgressDialog):
             dialog.findChild(QPushButton).click()
 
-    timer = QTimer()
-    timer.timeout.connect(cancel)
-    timer.start(10)
-    yield
-    timer.stop()
+    with meanwhile(cancel):
+        yield

@@ -3,7 +3,9 @@
 from typing import Any
 
 from qgis.core import QgsFeature, QgsGeometry, QgsPointXY, QgsVectorLayer, QgsVectorLayerUtils
+from qgis.PyQt.QtWidgets import QAction
 
+from qgis_plugin.desk import answering, iface
 from qgis_plugin.roads import X, Y
 
 
@@ -23,6 +25,14 @@ def draw(layer: QgsVectorLayer, geometry: QgsGeometry, **values: Any) -> QgsFeat
     feature = QgsVectorLayerUtils.createFeature(layer, geometry, by_index)
     assert layer.addFeature(feature)
     return feature
+
+
+def merge(layer: QgsVectorLayer, *numbers: int) -> None:
+    """With QGIS's own tool, whose dialog is accepted as it comes up."""
+    iface.setActiveLayer(layer)
+    layer.selectByIds(list(numbers))
+    with answering():
+        iface.mainWindow().findChild(QAction, "mActionMergeFeatures").trigger()
 
 
 def split(layer: QgsVectorLayer, x: float, y: float = 0) -> None:

@@ -11,7 +11,18 @@ from qgis.PyQt.QtWidgets import QAction, QApplication
 from relay import LOSE
 from service import Service, feature, point
 
-from qgis_plugin.desk import answer, answering, cancelling, iface, messages, panel, press, until, workspace
+from qgis_plugin.desk import (
+    answer,
+    answering,
+    cancelling,
+    iface,
+    messages,
+    module,
+    panel,
+    press,
+    until,
+    workspace,
+)
 from qgis_plugin.editing import draw, edit, refused, save, set_value, split
 from qgis_plugin.roads import Roads, X, Y, add_layer, behind_relay, road, shape
 
@@ -421,7 +432,7 @@ def test_a_slow_save_can_be_cancelled(cluster):
                 return write(*arguments, withdraw=True)
             may_go.wait()
             try:
-                return write(*arguments)
+                return module("waiting").start(lambda: write(*arguments)).result()  # As if on its way.
             finally:
                 has_gone.set()
 

@@ -15,7 +15,14 @@ from qgis.core import QgsFields, QgsVectorLayer
 from qgis.gui import QgsAttributeForm, QgsEditorWidgetWrapper, QgsGui
 from qgis.PyQt import sip
 from qgis.PyQt.QtCore import QCoreApplication, Qt
-from qgis.PyQt.QtWidgets import QAbstractItemView, QApplication, QLineEdit, QPlainTextEdit, QWidget
+from qgis.PyQt.QtWidgets import (
+    QAbstractItemView,
+    QApplication,
+    QLineEdit,
+    QPlainTextEdit,
+    QTableView,
+    QWidget,
+)
 
 from .forms import MARK
 from .table import is_null
@@ -63,10 +70,33 @@ def _mark_of(fields: QgsFields) -> object:
     return fields[0].metadata(MARK) if fields.count() else None
 
 
+def _windows() -> Any:
+    return QApplication.topLevelWidgets() if isinstance(QCoreApplication.instance(), QApplication) else []
+
+
+def open_cells() -> Iterator[tuple[QAbstractItemView, QgsEditorWidgetWrapper]]:
+    """A cell closes when it loses its window's focus."""
+    for window in _windows():
+        table = window.focusWidget() if window.isVisible() else None
+        while table is not None and not isinstance(table, QTableView):
+            table = table.parentWidget()
+        editor = None if table is None else table.indexWidget(table.currentIndex())
+        if editor is not None and (wrapper := QgsEditorWidgetWrapper.fromWidget(editor)) is not None:
+            yield table, wrapper
+
+
+def close_cells(layers: list[QgsVectorLayer]) -> None:
+    """As Enter does, so that what has been typed reaches the layer's buffer."""
+    for table, wrapper in list(open_cells()):
+        if wrapper.layer() in layers:
+            editor, delegate = wrapper.widget(), table.itemDelegate(table.currentIndex())
+            delegate.commitData.emit(editor)
+            delegate.closeEditor.emit(editor)
+
+
 def open_boxes(layer: QgsVectorLayer) -> Iterator[Box]:
     """A form may outlast its layer, and QGIS then crashes if it is asked for that. So its fields tell."""
-    windows = QApplication.topLevelWidgets() if isinstance(QCoreApplication.instance(), QApplication) else []
-    for window in (one for one in windows if one.parent() is None):
+    for window in (one for one in _windows() if one.parent() is None):
         for wrapper in window.findChildren(QgsEditorWidgetWrapper):
             if box := _box_of(wrapper, _mark_of(layer.fields())):
                 yield box

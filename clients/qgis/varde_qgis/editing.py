@@ -8,7 +8,7 @@ from typing import TYPE_CHECKING, Any
 from qgis.core import Qgis
 from qgis.PyQt.QtCore import QCoreApplication, QObject
 
-from .boxes import Box, open_boxes
+from .boxes import Box, close_cells, open_boxes
 from .edits import Buffer, Edit
 from .saving import save_through
 from .site import say
@@ -36,6 +36,7 @@ class Editing(QObject):
         self._buffered: set[tuple[int, int]] = set()  # The values that were unsaved before it.
         self._shown: dict[int, dict[int, Any]] = {}
         self._saved: tuple[Buffer, dict[int, int]] | None = None
+        self.revision: int = 0  # Each edit raises it.
         # By number: those of a save that arrived after QGIS had been told that it failed.
         self.arrived: dict[int, Edit] = {}
 
@@ -57,9 +58,16 @@ class Editing(QObject):
             (layer.afterCommitChanges, self._after_save),
             (layer.afterRollBack, self._forget),
             (layer.editingStopped, self._note_stop),
+            (layer.undoStack().indexChanged, self._note_step),
             (layer.undoStack().cleanChanged, self._note_undone),
         ):
             signal.connect(slot)
+
+    @property
+    def has_commands(self) -> bool:
+        """Done or undone. Either kind rests on what the layer showed when it was made."""
+        layer = self.provider.layer
+        return layer is not None and layer.undoStack().count() > 0
 
     def buffer(self) -> Buffer:
         buffer = Buffer.of(self.provider.layer)
@@ -71,6 +79,9 @@ class Editing(QObject):
     def numbers_after(self, part: Buffer) -> dict[int, int] | None:
         """If that part has just been saved: the new features' numbers, by their provisional ones."""
         return self._saved[1] if self._saved and self._saved[0].holds(part) else None
+
+    def _note_step(self) -> None:
+        self.revision += 1
 
     def _note_reshaped(self, number: int) -> None:
         self._view.hold(number)
@@ -139,6 +150,7 @@ class Editing(QObject):
 
     def _before_save(self) -> None:
         """QGIS calls no provider for edits that cancel out, but the other layers' must still be saved."""
+        close_cells([one.layer for one in self._view.site.providers()])
         if self.provider.layer.isModified() and self.buffer().is_empty:
             save_through(self.provider, Buffer())
 
@@ -165,4 +177,5 @@ class Editing(QObject):
             view.site.doubt.forget(view)
         self.arrived, view.hidden = {}, set()
         self._shown = {}
+        self.provider.layer.undoStack().clear()  # A redo would pass for an edit of the present.
         self.provider.refresh(begins_round=True)

@@ -210,8 +210,15 @@ def _update(edit: Edit, values: Mapping[int, Any], shape: QgsGeometry | None, si
                 del properties[column.name]
     if shape is not None:
         edit.touched.append(["geometry"])
-        geometry = as_geojson(shape, geometry, simplify)
+        geometry = _geometry(edit, shape, geometry, simplify)
     edit.mine = {"geometry": geometry, "properties": properties}
+
+
+def _geometry(edit: Edit, shape: QgsGeometry, old: Json | None, simplify: bool) -> Json | None:
+    new = as_geojson(shape, old, simplify)
+    if not simplify:
+        edit.view.table.check_heights(old, new)
+    return new
 
 
 def _rest_on(edit: Edit, shown: Mapping[int, Any]) -> None:
@@ -245,7 +252,7 @@ def _insert(edit: Edit, added: QgsFeature, is_cut: bool, simplify: bool) -> None
         else:
             properties[column.name] = stored
     edit.mine = {
-        "geometry": as_geojson(added.geometry(), original.geometry, simplify),
+        "geometry": _geometry(edit, added.geometry(), original.geometry, simplify),
         "properties": properties,
     }
     if table.has_client_ids:

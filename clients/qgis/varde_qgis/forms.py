@@ -72,6 +72,8 @@ def furnish(field: QgsField, definition: Json, is_required: bool, is_key: bool) 
     field.setConstraints(_constraints(field, definition, is_required and not generated))
     if generated:  # A copy or a piece gets its own.
         field.setSplitPolicy(Qgis.FieldDomainSplitPolicy.UnsetField)
+    if "default" in definition:  # Or QGIS would give a merged feature the default.
+        field.setMergePolicy(Qgis.FieldDomainMergePolicy.LargestGeometry)
     if is_key or generated:
         field.setDuplicatePolicy(Qgis.FieldDuplicatePolicy.UnsetField)
     if codes := labelled_codes(definition):

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import weakref
 from collections.abc import Callable, Iterator
+from dataclasses import dataclass
 
 from qgis.core import (
     Qgis,
@@ -19,16 +20,15 @@ from qgis.core import (
     QgsFeatureRequest,
     QgsGeometry,
     QgsRectangle,
-    QgsWkbTypes,
 )
 from qgis.PyQt import sip
 
-from .client import BBox, VardeError
+from .client import BBox, Unavailable, VardeError
 from .filters import compiled, ids_named
 from .rows import Row, box_of
 from .turns import in_turns
 from .view import EVERYWHERE, View
-from .waiting import Cancelled, is_on_main_thread
+from .waiting import Cancelled, Feedback, Postponed, Pulse, is_on_main_thread
 
 _Filter = Qgis.FeatureRequestFilterType
 _Flag = Qgis.FeatureRequestFlag
@@ -37,14 +37,31 @@ _EARTH, _FAR = (-180.0, -90.0, 180.0, 90.0), (-1e9, -1e9, 1e9, 1e9)
 _alive: set[_Iterator] = set()  # Python's half of each must last as long as QGIS's.
 
 
+@dataclass
+class Reader:
+    """Whoever has asked for a source. Any thread may call these."""
+
+    fail: Callable[[str], None]
+    ask_again: Callable[[], None]
+    pulse: Pulse | None = None  # If it fills a snapping index.
+
+    def give_up(self, name: str, error: VardeError) -> None:
+        """QGIS keeps an index that lacks features, so it must be told to make another."""
+        if not isinstance(error, Postponed):
+            self.fail(f"Not all features of {name} were read. {error.detail}")
+            if self.pulse and isinstance(error, Unavailable):
+                self.ask_again()
+        elif self.pulse and error.request:
+            self.fail(f"Nothing snaps to {name} until the cluster answers.")
+            error.request.add_done_callback(lambda _: self.ask_again())
+
+
 class Source(QgsAbstractFeatureSource):
     """It may outlive its provider."""
 
-    def __init__(
-        self, view: View, crs: QgsCoordinateReferenceSystem, subset: str, fail: Callable[[str], None]
-    ) -> None:
+    def __init__(self, view: View, crs: QgsCoordinateReferenceSystem, subset: str, reader: Reader) -> None:
         super().__init__()
-        self.view, self.crs, self.subset, self.fail = view, crs, subset, fail
+        self.view, self.crs, self.subset, self.reader = view, crs, subset, reader
 
     def getFeatures(self, request: QgsFeatureRequest | None = None) -> QgsFeatureIterator:
         _alive.difference_update([one for one in list(_alive) if sip.isdeleted(one)])
@@ -60,7 +77,7 @@ class _Iterator(QgsAbstractFeatureIterator):
 
     def __init__(self, source: Source, request: QgsFeatureRequest) -> None:
         super().__init__(request)
-        self._view, self._crs, self._fail = source.view, source.crs, source.fail
+        self._view, self._crs, self._reader = source.view, source.crs, source.reader
         self._subset = QgsExpression(source.subset) if source.subset else None
         self._request = QgsFeatureRequest(request)
         self._transform = request.calculateTransform(source.crs)
@@ -89,9 +106,8 @@ class _Iterator(QgsAbstractFeatureIterator):
             rectangle = self.filterRectToSourceCrs(self._transform)
         except QgsCsException:
             return False
-        self._rows = _rows(
-            self._view, self._request, self._subset, _within(rectangle, self._crs), self._is_near()
-        )
+        box, feedback = _within(rectangle, self._crs), self._reader.pulse or self._request.feedback()
+        self._rows = _rows(self._view, self._request, self._subset, box, self._is_near(), feedback)
         if self._request.feedback() and not is_on_main_thread():  # As when it is drawn.
             self._rows = in_turns(self._rows)
         return True
@@ -114,7 +130,7 @@ class _Iterator(QgsAbstractFeatureIterator):
             self._is_valid = False
             feedback = self._request.feedback()
             if not (isinstance(error, Cancelled) and feedback and feedback.isCanceled()):
-                self._fail(f"Not all features of {self._view.table.name} were read. {error.detail}")
+                self._reader.give_up(self._view.table.name, error)
         feature.setValid(False)
         return False
 
@@ -172,10 +188,11 @@ def _rows(
     subset: QgsExpression | None,
     box: BBox | None,
     is_near: Callable[[Row], bool] | None,
+    feedback: Feedback | Pulse | None,
 ) -> Iterator[Row]:
     if box is None:
         return
-    kind, feedback = request.filterType(), request.feedback()
+    kind = request.filterType()
     expression = request.filterExpression() if kind == _Filter.Expression else None
     is_exact = bool(request.flags() & _Flag.ExactIntersect)
     if kind in (_Filter.Fid, _Filter.Fids):
@@ -195,8 +212,7 @@ def _rows(
         rectangle = QgsRectangle(*box)
         rows = (row for row in rows if row.shape.intersects(rectangle))
     if view.table.takes_one_kind:
-        own = int(QgsWkbTypes.singleType(QgsWkbTypes.flatType(view.table.wkb_type)))
-        rows = (row for row in rows if row.kind == own)
+        rows = (row for row in rows if row.kind == view.table.kind)
     if view.hidden:
         rows = (row for row in rows if row.number not in view.hidden)
     yield from filter(is_near, rows) if is_near else rows

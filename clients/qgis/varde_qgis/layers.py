@@ -31,6 +31,7 @@ from .waiting import start
 
 FARTHEST_FEATURES = 10_000  # The scale beyond which a large layer gives way to its tiles.
 _IS_FURNISHED, _TILES_OF, _LATITUDE = "varde/furnished", "varde/tilesOf", "varde/latitude"
+_IS_SAVED = "$id > 0"
 _CLOSEST_ZOOM = 12  # Closer tiles take QGIS over twice as long in a city.
 _WORLD_SCALE = 279_541_132  # At which the equator is 512 pixels long, as many as an overview has cells.
 
@@ -82,6 +83,22 @@ def furnish(project: QgsProject, provider: Provider) -> None:
     if is_far and layer.isSpatial():
         _add_tiles(project, layer, Address(address.server, address.collection), name)
     _link_references(project)
+
+
+def offer_only_saved(project: QgsProject) -> None:
+    """In lists of features by id. An unsaved one has none, or that of the feature that it was cut from."""
+    for provider in providers_in(project):
+        for index in range(provider.layer.fields().count()):
+            setup = provider.layer.editorWidgetSetup(index)
+            options = setup.config()
+            if setup.type() != "ValueRelation" or _IS_SAVED in (
+                test := options.get("FilterExpression") or ""
+            ):
+                continue
+            target = provider_of(project.mapLayer(options.get("Layer") or ""))
+            if target and options.get("Key") == target.fields()[0].name():
+                options["FilterExpression"] = f"{_IS_SAVED} AND ({test}\n)" if test else _IS_SAVED
+                provider.layer.setEditorWidgetSetup(index, QgsEditorWidgetSetup(setup.type(), options))
 
 
 def _tiles_source(site: Site, collection: str) -> str:

@@ -16,14 +16,15 @@ from .address import Server
 from .client import BBox, Change, Changes, Client, Commit, Map, VardeError, Workspace
 from .client.transport import Tries, next_cursor
 from .client.values import Json
-from .waiting import start
+from .waiting import check_not_cancelled, start
 
 _MOST_NEWS = 200
 _TILES_SECONDS = 600.0
 
 
 def _token_of(server: Server) -> str:
-    """QGIS is asked for each request, so that it renews a sign-on."""
+    """QGIS is asked for each try of a request, so that it renews a sign-on."""
+    check_not_cancelled()
     if not server.authcfg:
         return ""
     request = QNetworkRequest(QUrl(server.url))

@@ -24,7 +24,7 @@ from .rows import box_of
 from .saving import save
 from .site import WENT_BACK, Site, events, say, sites
 from .violations import findings_of, parted, told
-from .waiting import wait
+from .waiting import wait, wait_for_change
 from .watcher import Status, Watcher, status_of
 
 _Level = Qgis.MessageLevel
@@ -323,7 +323,8 @@ class Panel(QgsDockWidget):
         opened: list[Workspace] = []
 
         def open_(name: str) -> None:
-            opened.append(wait("Opening the workspace", partial(site.link.open_workspace, name, track=track)))
+            opening = partial(site.link.open_workspace, name, track=track)
+            opened.append(wait_for_change("Opening the workspace", opening))
 
         text = "A private copy of the map. Colleagues will see that you work in the area on the screen."
         if ask(self, "Open a workspace", text, {"Name": ""}, open_):
@@ -344,7 +345,7 @@ class Panel(QgsDockWidget):
             title,
             text,
             {role.title(): names},
-            lambda given: wait(title, partial(set_names, *_names(given))),
+            lambda given: wait_for_change(title, partial(set_names, *_names(given))),
         ):
             self._read_status(site)
 
@@ -361,7 +362,7 @@ class Panel(QgsDockWidget):
         _check_saved(site)
         self._read_status(site)
         text = f"This deletes the workspace and its {_changes(self.changes.findings)} for good."
-        if ask(self, "Discard", text, do=partial(wait, "Discarding", _workspace(site).discard)):
+        if ask(self, "Discard", text, do=partial(wait_for_change, "Discarding", _workspace(site).discard)):
             site.enter("")
 
     def _rebase(self, site: Site) -> None:
@@ -377,7 +378,7 @@ class Panel(QgsDockWidget):
         if review.clashes and not ask(self, "Rebase", text):
             return
         try:
-            wait("Rebasing", partial(_workspace(site).rebase, review, keep, exact=True))
+            wait_for_change("Rebasing", partial(_workspace(site).rebase, review, keep, exact=True))
         except Conflict:
             say("Nothing was rebased, since the clashes have changed. Look at them again.", _Level.Warning)
             self._read_status(site)
@@ -403,7 +404,10 @@ class Panel(QgsDockWidget):
         changes = self._shown_changes(site)
         text = f"Approve the {_changes(changes)} in the list? Any later save ends the approval."
         if ask(
-            self, "Approve", text, do=partial(wait, "Approving", partial(_workspace(site).approve, changes))
+            self,
+            "Approve",
+            text,
+            do=partial(wait_for_change, "Approving", partial(_workspace(site).approve, changes)),
         ):
             self._read_status(site)
 
@@ -467,7 +471,7 @@ class Panel(QgsDockWidget):
         opened: list[Workspace] = []
 
         def revert(name: str) -> None:
-            opened.append(wait("Undoing", partial(site.link.revert, commit, pick=pick, name=name)))
+            opened.append(wait_for_change("Undoing", partial(site.link.revert, commit, pick=pick, name=name)))
 
         text = "This opens a workspace that undoes the whole commit. Look it over, and land it."
         if ask(self, "Undo", text, {"Name": f"Undo of {chosen[0].text[:19]}"}, revert):

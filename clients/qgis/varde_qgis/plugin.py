@@ -19,6 +19,7 @@ from .locator import Locator
 from .panel import Panel
 from .provider import register
 from .site import events, say, site_of
+from .snapping import SnappingGuard
 from .waiting import is_waiting, show_progress_over, start
 from .watcher import Watcher
 
@@ -41,7 +42,7 @@ class Plugin(QObject):
         QgsApplication.dataItemProviderRegistry().addProvider(self._items)
         QgsGui.dataItemGuiProviderRegistry().addProvider(self._menus)
         iface.registerLocatorFilter(self._locator)
-        self.watcher, self._curves = Watcher(), CurveGuard(iface)
+        self.watcher, self._curves, self._snapping = Watcher(), CurveGuard(iface), SnappingGuard()
         self.panel = Panel(iface, self.watcher)
         iface.addDockWidget(Qt.DockWidgetArea.RightDockWidgetArea, self.panel)
         self.panel.hide()
@@ -58,6 +59,7 @@ class Plugin(QObject):
         # The project was open before the plugin was installed or upgraded.
         for layer in project.mapLayers().values():
             if layer.providerType() == PROVIDER and not layer.isModified():
+                layer.undoStack().clear()  # What could be redone names features by their old numbers.
                 layer.setDataSource(layer.source(), layer.name(), PROVIDER)
         self._note_added(list(project.mapLayers().values()))
 
@@ -71,7 +73,7 @@ class Plugin(QObject):
         iface.removeDatabaseToolBarIcon(self._toggle)
         iface.removePluginDatabaseMenu("Varde", self._toggle)
         iface.removeDockWidget(self.panel)
-        for part in (self.panel, self.watcher, self._curves):
+        for part in (self.panel, self.watcher, self._curves, self._snapping):
             sip.delete(part)
         self.deleteLater()
 
@@ -114,6 +116,7 @@ class Plugin(QObject):
             except ValueError as error:
                 self._say(str(error), Qgis.MessageLevel.Critical)
             self.panel.setUserVisible(True)
+        layers.offer_only_saved(self._project)
         if active is not self._iface.activeLayer():
             self._iface.setActiveLayer(active)
         self._point_tiles()

@@ -2,7 +2,9 @@
 
 from __future__ import annotations
 
+import html
 import importlib
+import threading
 from collections.abc import Callable, Iterable, Mapping
 from contextlib import suppress
 from dataclasses import replace
@@ -31,21 +33,22 @@ from qgis.core import (
     QgsVectorLayer,
 )
 from qgis.PyQt import sip
-from qgis.PyQt.QtCore import QMetaType, QTimer
+from qgis.PyQt.QtCore import QMetaType, QSignalBlocker
 from qgis.PyQt.QtGui import QIcon
 
 from .address import PROVIDER, Address, icon
+from .calm import Herald, is_calm
 from .client import NotFound, VardeError
 from .distinct import distinct_values
 from .editing import Editing
 from .edits import Buffer
 from .filters import Cql, compiled
-from .iterator import Source
+from .iterator import Reader, Source
 from .saving import save_through
 from .site import Site, keep_places_in, site_of
 from .table import ANY_GEOMETRY, SHAPES, Table, geometry_format
 from .view import MOST_ROWS, View
-from .waiting import is_waiting, start, wait
+from .waiting import Postponed, start, wait
 
 DEGREES = "EPSG:4326"
 _SAMPLE = 1000
@@ -59,6 +62,8 @@ _NEW_FIELDS = [
     ("Boolean", "boolean", _Type.Bool),
     ("Date", "date", _Type.QDate),
 ]
+
+_reporting = threading.RLock()
 
 
 def _describe(site: Site, address: Address) -> Table:
@@ -74,7 +79,10 @@ def _describe(site: Site, address: Address) -> Table:
         place, schema = "", link.schema("", name)  # The layer outlasts its workspace.
     size = _SAMPLE if geometry_format(schema) == ANY_GEOMETRY else 1
     sample = link.map(place, None).search(name, properties=[], limit=size, track=False)
-    return Table(description.result(), schema, address.shapes, sample)
+    table = Table(description.result(), schema, address.shapes, sample)
+    if (name, table.kind) in site.with_heights:
+        table.add_heights()
+    return table
 
 
 class Provider(QgsVectorDataProvider):
@@ -97,10 +105,12 @@ class Provider(QgsVectorDataProvider):
         except (VardeError, ValueError) as error:
             detail = error.detail if isinstance(error, VardeError) else str(error)
             self.setError(QgsError(detail, "Varde"))
-            self.pushError(detail)
+            self.report(detail)
             return
         self.view = View(site, table)
         self.editing = Editing(self)
+        self._herald = Herald(self, lambda: self.layer)
+        self.latest_reader = Reader(self.report, self._tell_layer)
         self._crs = QgsCoordinateReferenceSystem(table.crs or DEGREES)
         self._read_extent()
         self.setNativeTypes([QgsVectorDataProvider.NativeType(*one) for one in _NEW_FIELDS])
@@ -150,6 +160,10 @@ class Provider(QgsVectorDataProvider):
     def doesStrictFeatureTypeCheck(self) -> bool:
         return False  # Or QGIS would convert shapes as it saves them.
 
+    def pkAttributeIndexes(self) -> list[int]:
+        """Numbers end with QGIS, so what must find a feature later, such as Offline Editing, needs its id."""
+        return [0] if self._is_valid else []
+
     def defaultValue(self, index: int) -> Any:
         columns = self.view.table.columns if self._is_valid else []
         column = columns[index - 1] if 0 < index <= len(columns) else None
@@ -160,7 +174,10 @@ class Provider(QgsVectorDataProvider):
     def featureSource(self) -> Any:
         if not self._is_valid:
             return QgsVectorLayer("None", "", "memory").dataProvider().featureSource()
-        return Source(self.view, self._crs, self.address.subset, self._fail)
+        if not self.view.is_editing and self.layer is not None and self.layer.isEditable():
+            self.editing.begin()  # QGIS does not tell a provider that comes to a layer in editing mode.
+        self.latest_reader = Reader(self.report, self._tell_layer)
+        return Source(self.view, self._crs, self.address.subset, self.latest_reader)
 
     def getFeatures(self, request: QgsFeatureRequest | None = None) -> QgsFeatureIterator:
         return self.featureSource().getFeatures(request) if self._is_valid else QgsFeatureIterator()
@@ -170,8 +187,11 @@ class Provider(QgsVectorDataProvider):
             self._count = int(Qgis.FeatureCountState.UnknownCount)
             try:
                 self._count = self._ask_server(self._counted)
+            except Postponed:
+                self._count = None
+                return int(Qgis.FeatureCountState.UnknownCount)
             except VardeError as error:
-                self._fail(f"The features of {self.address.collection} were not counted. {error.detail}")
+                self.report(f"The features of {self.address.collection} were not counted. {error.detail}")
         return self._count or 0
 
     def _ask_server(self, ask: Callable[[Cql], _T]) -> _T:
@@ -206,7 +226,7 @@ class Provider(QgsVectorDataProvider):
             try:
                 values = self._ask_server(lambda cql: distinct_values(self.view, index, cql, limit))
             except VardeError as error:
-                self._fail(f"The values of {self.fields()[index].name()} were not listed. {error.detail}")
+                self.report(f"The values of {self.fields()[index].name()} were not listed. {error.detail}")
                 return set()
         return super().uniqueValues(index, limit) if values is None else set(values)
 
@@ -225,12 +245,16 @@ class Provider(QgsVectorDataProvider):
         names = set(expression.referencedColumns()) - {QgsFeatureRequest.ALL_ATTRIBUTES}
         unknown = sorted(name for name in names if self.fields().lookupField(name) < 0)
         if subset and (expression.hasParserError() or unknown):
-            self.pushError(expression.parserErrorString() or f"There is no field '{unknown[0]}'")
+            self.report(expression.parserErrorString() or f"There is no field '{unknown[0]}'")
             return False
         self.address, self._count = replace(self.address, subset=subset), None
         self.setDataSourceUri(str(self.address))
         self.clearMinMaxCache()
-        self.dataChanged.emit()
+        if self.layer is None or is_calm(self.layer):
+            self.dataChanged.emit()
+        else:
+            self.layer.removeSelection()
+            self._tell_layer()
         return True
 
     def reloadData(self) -> None:
@@ -241,11 +265,11 @@ class Provider(QgsVectorDataProvider):
         try:
             table = wait(f"Reloading {view.table.name}", lambda: _describe(view.site, self.address))
         except (VardeError, ValueError) as error:
-            self._fail(f"{view.table.name} was not reloaded. {error}")
+            self.report(f"{view.table.name} was not reloaded. {error}")
             return
         view.table.description = table.description
         self._read_extent()
-        if layer is not None and not layer.isModified():
+        if layer is not None and not self.editing.has_commands:  # They name fields by number.
             view.table.extend(table.schema)
             layer.updateFields()
             layer.updateExtents()
@@ -253,20 +277,17 @@ class Provider(QgsVectorDataProvider):
 
     def show_anew(self) -> None:
         """As the user has asked to see the present, it is what later edits rest on, unless there are some."""
-        self.refresh(self.layer is None or not self.layer.isModified())
+        self.refresh(not self.editing.has_commands)
 
     def refresh(self, begins_round: bool) -> None:
         self.view.refresh(begins_round)
         self._count = None
         self.clearMinMaxCache()
-        QTimer.singleShot(0, self._tell_layer)  # Not in the middle of its save.
+        self._tell_layer()
 
     def _tell_layer(self) -> None:
-        if is_waiting():
-            QTimer.singleShot(100, self._tell_layer)
-        elif not sip.isdeleted(self) and (layer := self.layer) is not None:
-            layer.dataChanged.emit()  # The provider's own signal would clear the selection.
-            layer.triggerRepaint()
+        if not sip.isdeleted(self._herald):
+            self._herald.due.emit()
 
     def reach(self, box: QgsRectangle) -> None:
         self._extent.combineExtentWith(box)
@@ -283,11 +304,15 @@ class Provider(QgsVectorDataProvider):
                     degrees.intersect(self._crs.bounds().buffered(20))
                 )
             except QgsCsException:
-                self.pushError(f"The extent of {self.address.collection} is unknown")
+                self.report(f"The extent of {self.address.collection} is unknown")
 
-    def _fail(self, text: str) -> None:
+    def report(self, text: str) -> None:
+        """It may hold what users wrote. QGIS keeps errors as plain text, but shows their signal as HTML."""
         if not sip.isdeleted(self):
-            self.pushError(text)
+            with _reporting:
+                with QSignalBlocker(self):
+                    self.pushError(text)
+                self.raiseError.emit(html.escape(text, quote=False))
 
     # Writing. QGIS saves a layer in up to four calls, of which the first sends everything.
 

@@ -50,6 +50,10 @@ class Row:
         return code - POLYGON if POLYGON < code < COLLECTION else code
 
     @property
+    def has_heights(self) -> bool:
+        return self.wkb is not None and int.from_bytes(self.wkb[1:5], "little") > WITH_HEIGHTS
+
+    @property
     def box(self) -> BBox:
         return (math.nan,) * 4 if self.shape.isEmpty() else box_of(self.shape.boundingBox())
 

@@ -10,12 +10,12 @@ from __future__ import annotations
 import re
 import uuid
 from collections import Counter, defaultdict
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
 from functools import partial
 from typing import TYPE_CHECKING
 
-from qgis.core import Qgis, QgsRectangle
+from qgis.core import Qgis, QgsRectangle, QgsVectorLayer
 
 from . import neighbours
 from .clashes import merge
@@ -40,6 +40,9 @@ _KEPT = "Nothing was saved, and your edits are still here."
 _UNKNOWN = (
     "It is not known whether the save has arrived. It is whole or absent, and your edits are still here. "
     "Save again: nothing is stored twice."
+)
+_EDITED_MEANWHILE = (
+    "A layer was edited while it was being saved. The earlier edits are stored. Save again for the rest."
 )
 
 
@@ -103,7 +106,7 @@ def save_through(provider: Provider, part: Buffer) -> dict[int, int] | None:
         return provider.editing.numbers_after(part)
     except Refusal as refusal:
         provider.clearErrors()
-        provider.pushError(str(refusal))
+        provider.report(str(refusal))
         return None
     finally:
         if is_outermost:
@@ -131,15 +134,24 @@ def _gather(site: Site, save: _Save, provider: Provider) -> None:
                 if not buffers[one].is_empty:
                     one.editing.note_saved(buffers[one], numbers)
                 elif one is not provider and one.layer.isModified():
-                    one.layer.rollBack(False)  # Its edits cancel out.
+                    _end_without_writes(one.layer, is_grouped)
     except Refusal as refusal:
         save.is_decided, save.refusal = True, refusal
         events.refused.emit(site, refusal)
 
 
+def _end_without_writes(layer: QgsVectorLayer, is_grouped: bool) -> None:
+    """Its edits cancel out, or only add fields."""
+    if not layer.editBuffer().addedAttributes():
+        layer.rollBack(False)
+    elif not is_grouped:
+        layer.commitChanges(False)
+
+
 def _send(
     site: Site, buffers: dict[Provider, Buffer], answers: Answers, is_buffered: bool
 ) -> dict[Provider, dict[int, int]]:
+    revisions = {one: one.editing.revision for one in buffers}
     try:
         if site.doubt:
             settle(site, site.doubt, wait("Asking what became of the last save", site.doubt.withdraw))
@@ -157,9 +169,13 @@ def _send(
         raise Refusal(f"{error}. {_KEPT}") from None
     except VardeError as error:
         raise Refusal(f"{_UNKNOWN} ({error.detail})" if site.doubt else f"{error.detail}. {_KEPT}") from None
+    if is_buffered and any(one.editing.revision != revision for one, revision in revisions.items()):
+        # As by another plugin, behind the dialog of a wait. QGIS would clear that edit with the saved ones.
+        _note_arrived(site, [edit for edit in edits if edit.write()], buffers)
+        raise Refusal(_EDITED_MEANWHILE)
     for provider in site.providers():
-        has_buffer = not is_buffered and provider.layer.isModified()
-        provider.refresh(begins_round=not has_buffer)
+        is_cleared = is_buffered and provider.layer.isModified()
+        provider.refresh(begins_round=is_cleared or not provider.editing.has_commands)
         if is_buffered:
             provider.editing.arrived, provider.view.hidden = {}, set()
     events.saved.emit(site)
@@ -256,6 +272,18 @@ def _note_commit(written: list[Edit], commit: Commit) -> None:
         edit.view.site.own_commits.add(commit.timestamp)
 
 
+def _note_arrived(site: Site, written: list[Edit], providers: Iterable[Provider]) -> None:
+    """They are stored, but stay in those providers' buffers."""
+    for provider in providers:
+        own = [edit for edit in written if edit.view is provider.view]
+        provider.editing.arrived |= {edit.number: edit for edit in own}
+        provider.view.hidden |= {
+            provider.view.numbers.of(e.id) for e in own if not e.base and e.id is not None
+        }
+    for provider in site.providers():
+        provider.refresh(begins_round=False)
+
+
 def settle(site: Site, doubt: Doubt, commit: Commit | None) -> None:
     """With what `doubt.withdraw()` has given."""
     if site.doubt is not doubt:
@@ -265,14 +293,7 @@ def settle(site: Site, doubt: Doubt, commit: Commit | None) -> None:
         say("The unanswered save did not arrive, and now never will.", Qgis.MessageLevel.Warning)
         return
     _note_commit(doubt.edits, commit)
-    for provider in doubt.buffers:
-        own = [edit for edit in doubt.edits if edit.view is provider.view]
-        provider.editing.arrived |= {edit.number: edit for edit in own}
-        provider.view.hidden |= {
-            provider.view.numbers.of(e.id) for e in own if not e.base and e.id is not None
-        }
-    for provider in site.providers():
-        provider.refresh(begins_round=False)
+    _note_arrived(site, doubt.edits, doubt.buffers)
     rest = " Save again to finish it." if doubt.buffers else ""
     say(
         f"The unanswered save has arrived, with {len(doubt.edits):,} features.{rest}",

@@ -71,6 +71,7 @@ class Site:
         self.numbers: defaultdict[str, Numbers] = defaultdict(Numbers)
         self.searches = Searches()  # Those since any of its layers was last refreshed.
         self.own_commits: set[str] = set()
+        self.with_heights: set[tuple[str, int]] = set()  # Collections, each with a kind of shape.
         self.doubt: Doubt | None = None
         self._providers: WeakSet[Provider] = WeakSet()
 

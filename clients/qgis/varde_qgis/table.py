@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import re
 from collections import Counter
 from contextlib import suppress
 from typing import Any
@@ -21,6 +22,7 @@ ANY_GEOMETRY = "geometry-any"
 
 _Type = QMetaType.Type
 _TYPES = {"integer": _Type.LongLong, "number": _Type.Double, "boolean": _Type.Bool, "date": _Type.QDate}
+_NUMBER = re.compile(r"-?(0|[1-9][0-9]{0,20})(\.[0-9]+)?(e[+-]?[0-9]{1,2})?")
 _KINDS = {_Type.Int: "integer"} | {type: kind for kind, type in _TYPES.items()}
 
 
@@ -29,7 +31,7 @@ class Unstorable(ValueError):
 
 
 class NeedsSimplifying(Unstorable):
-    """It could, with straight segments and without measures."""
+    """It could, with straight segments, and without measures or the heights that it had."""
 
 
 def _kind_of(definition: Json) -> str:
@@ -79,8 +81,8 @@ class Column:
             return old
         if isinstance(value, str) and value in self._codes:
             return self._codes[value][0]
-        if self.reference and self.kind == "integer" and isinstance(value, str) and value.isdecimal():
-            return int(value)  # A list of features gives their ids as text.
+        if isinstance(value, str) and self.kind not in ("string", "json"):
+            return self._from_text(value)
         if isinstance(value, QDate | QDateTime | QTime):
             value = value.toString(Qt.DateFormat.ISODate)
         try:
@@ -89,6 +91,14 @@ class Column:
         except (ValueError, TypeError) as error:
             raise Unstorable(f"Its field '{self.name}' has no valid JSON value: {error}") from error
         return value
+
+    def _from_text(self, text: str) -> Any:
+        """A list of features gives their ids as text, and Offline Editing every value, with "" for none."""
+        if self.kind == "boolean":
+            return {"true": True, "false": False, "": None}.get(text, text)
+        if self.kind != "date" and _NUMBER.fullmatch(text):
+            return from_json(text)
+        return text or None
 
 
 def _family_of(geometry: Json) -> str:
@@ -141,6 +151,8 @@ class Table:
         self.shapes_found = _shapes_in(sample)
         format = geometry_format(schema)
         self.wkb_type = _wkb_type(format, shapes or next(iter(self.shapes_found), ""), sample)
+        self.kind = int(QgsWkbTypes.singleType(QgsWkbTypes.flatType(self.wkb_type)))  # As a row's.
+        self.may_hide_heights = format == ANY_GEOMETRY and not QgsWkbTypes.hasZ(self.wkb_type)
         self.takes_one_kind = bool(shapes) and format == ANY_GEOMETRY
         self.columns: list[Column] = []
         self.fields = QgsFields()
@@ -149,6 +161,16 @@ class Table:
         )
         self.fields.append(furnish_id(id_field, self.has_client_ids))
         self.extend(schema)
+
+    def add_heights(self) -> None:
+        self.wkb_type, self.may_hide_heights = QgsWkbTypes.addZ(self.wkb_type), False
+
+    def check_heights(self, old: Json | None, new: Json | None) -> None:
+        """QGIS's tools flatten what they put in a flat layer."""
+        if not (old and new and has_heights(old)) or QgsWkbTypes.hasZ(self.wkb_type):
+            return
+        if not has_heights(new) and _family_of(old) == _family_of(new):
+            raise NeedsSimplifying("It has lost its heights, since this layer is flat")
 
     def extend(self, schema: Json) -> None:
         indexes = self.description.get("indexes", ())

@@ -11,19 +11,20 @@ import math
 import threading
 from collections import deque
 from collections.abc import Iterable, Iterator, Sequence
+from concurrent.futures import Future
 from dataclasses import dataclass, field
 from functools import partial
 
-from qgis.core import QgsFeedback
+from qgis.core import Qgis
 
 from .client import BBox, Feature, FeatureId, Map
 from .client.cells import wkb_of
 from .garbage import collector_paused
 from .pages import Searches
 from .rows import Row, Rows, meet
-from .site import Site
+from .site import Site, say
 from .table import Table
-from .waiting import start, wait
+from .waiting import Feedback, Postponed, Pulse, start, wait
 
 EVERYWHERE: BBox = (-math.inf, -math.inf, math.inf, math.inf)
 MOST_ROWS = 60_000  # Of one answer that is kept.
@@ -121,7 +122,7 @@ class View:
         return [snapshot for read, snapshot in list(self._reads) if meet(read, box)]
 
     def search(
-        self, box: BBox, cql: str, wider: str, limit: int | None, feedback: QgsFeedback | None
+        self, box: BBox, cql: str, wider: str, limit: int | None, feedback: Feedback | Pulse | None
     ) -> Iterator[Row]:
         """At least the features that touch the box and match `cql`, which implies `wider`."""
         cache = self._cache
@@ -157,22 +158,35 @@ class View:
                 if not cql and cache is self._cache:
                     self.looked.append(box)
 
-    def get(self, ids: Iterable[FeatureId], feedback: QgsFeedback | None) -> Iterator[Row]:
+    def get(self, ids: Iterable[FeatureId], feedback: Feedback | Pulse | None) -> Iterator[Row]:
         cache, missing = self._cache, []
         for id in ids:
             if row := cache.rows.get(self.numbers.find(id) or 0):
                 yield row
             else:
                 missing.append(id)
-        for features in self.read(missing, feedback, cache.map):
-            rows = [self._row(feature) for feature in features if feature]
-            for row in rows:
-                cache.widen(EVERYWHERE if row.shape.isEmpty() else row.box)
-            self._note(cache, rows, True)
-            yield from rows
+        try:
+            for features in self.read(missing, feedback, cache.map):
+                yield from self._keep(cache, features)
+        except Postponed as error:
+            if error.request:
+                error.request.add_done_callback(partial(self._keep_late, cache))
+            raise
+
+    def _keep(self, cache: _Cache, features: list[Feature | None]) -> list[Row]:
+        rows = [self._row(feature) for feature in features if feature]
+        for row in rows:
+            cache.widen(EVERYWHERE if row.shape.isEmpty() else row.box)
+        self._note(cache, rows, True)
+        return rows
+
+    def _keep_late(self, cache: _Cache, request: Future[list[Feature | None]]) -> None:
+        """For the paint that is repeated."""
+        if not request.exception():
+            self._keep(cache, request.result())
 
     def read(
-        self, ids: Sequence[FeatureId], feedback: QgsFeedback | None = None, map_: Map | None = None
+        self, ids: Sequence[FeatureId], feedback: Feedback | Pulse | None = None, map_: Map | None = None
     ) -> Iterator[list[Feature | None]]:
         """As they are now, in batches. The user is not taken to have seen them."""
         place = map_ or self.map
@@ -192,8 +206,18 @@ class View:
     def _row(self, feature: Feature) -> Row:
         return Row(self.numbers.of(feature.id), feature, wkb_of(feature.geometry))
 
+    def _look_for_heights(self, rows: list[Row]) -> None:
+        """The layer's type has come from a sample, and QGIS converts what it exports or processes to that."""
+        table = self.table
+        if table.may_hide_heights and any(row.has_heights and row.kind == table.kind for row in rows):
+            table.may_hide_heights = False
+            self.site.with_heights.add((table.name, table.kind))
+            text = f"Some features of {table.name} have heights, which exports of this flat layer leave out."
+            say(f"{text} Add the layer again, and it will have them.", Qgis.MessageLevel.Warning)
+
     @collector_paused()
     def _note(self, cache: _Cache, rows: list[Row], keeps: bool) -> None:
+        self._look_for_heights(rows)
         with self._lock:
             if len(cache.rows) > _MOST_SEEN:
                 cache.rows.clear()

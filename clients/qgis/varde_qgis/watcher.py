@@ -8,9 +8,9 @@ from dataclasses import dataclass, field, replace
 from functools import partial
 from weakref import WeakKeyDictionary
 
-from qgis.PyQt.QtCore import QObject, Qt, QTimer, pyqtSignal
-from qgis.PyQt.QtWidgets import QAbstractItemView, QApplication
+from qgis.PyQt.QtCore import QObject, QTimer, pyqtSignal
 
+from .calm import is_user_busy
 from .client import BBox, Changes, Commit, Differences, HistoryGone, NotFound, Review, VardeError
 from .client.values import Json
 from .saving import Doubt, settle
@@ -114,10 +114,10 @@ class Watcher(QObject):
             self._polls[site][0].is_outrun = True
 
     def _tick(self) -> None:
-        if is_waiting() or _is_user_busy():
+        if is_waiting():
             return
         for site, (poll, future) in list(self._polls.items()):
-            if future.done():
+            if future.done() and not is_user_busy():
                 del self._polls[site]
                 self._finish(site, poll, future)
         for site in sites():
@@ -163,12 +163,3 @@ class Watcher(QObject):
                 altered.add(view)
                 self.heard.emit(site, others)
         return altered
-
-
-def _is_user_busy() -> bool:
-    """A refresh would end the typing in a table's cell."""
-    focus = QApplication.focusWidget()
-    viewport = focus and focus.parentWidget()
-    is_typing = viewport is not None and isinstance(viewport.parentWidget(), QAbstractItemView)
-    is_pressing = QApplication.mouseButtons() != Qt.MouseButton.NoButton
-    return is_typing or is_pressing or QApplication.activeModalWidget() is not None
