@@ -17,7 +17,7 @@ from staff import Staff
 from varde_qgis.address import Server, connections, keep_connections
 
 from qgis_plugin.desk import answer, answering, iface, messages, panel, press, until, workspace
-from qgis_plugin.editing import draw, edit, refused, save, set_value, split
+from qgis_plugin.editing import draw, edit, merge, refused, save, set_value, split
 from qgis_plugin.roads import Roads, road, shape
 
 A, B = [(0, 0), (400, 0)], [(400, 0), (400, 300)]
@@ -265,11 +265,13 @@ def test_splits_and_merges_are_sent_as_such(cluster):
     roads = junction(roads.live)
     layer = roads.layer()
     numbers = edit(layer)
-    layer.changeGeometry(numbers["a"], shape(*A, (400, 160)))
-    layer.deleteFeature(numbers["b"])
+    merge(layer, numbers["a"], numbers["b"])
+    [number] = layer.editBuffer().addedFeatures()
+    layer.changeGeometry(number, shape((0, 50), (900, 50)))  # Nor this.
     save(layer)
-    latest = roads.live.get(f"/collections/{roads.name}/items/{roads.ids['a']}/history")["versions"][0]
-    assert latest["joinedFrom"] == [roads.ids["b"]]
+    [heir] = roads.features()
+    latest = roads.live.get(f"/collections/{roads.name}/items/{heir['id']}/history")["versions"][0]
+    assert sorted(latest["joinedFrom"]) == sorted(roads.ids.values())
 
 
 def test_edits_outlast_a_workspace_that_a_colleague_discards(cluster):

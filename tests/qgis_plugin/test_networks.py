@@ -93,6 +93,18 @@ def test_a_save_has_seen_only_what_was_there_when_the_layer_was_drawn(cluster):
     assert shown.sides["On the map"]["properties"]["name"] == "new" and len(roads.stored()) == 2
 
 
+def test_an_edit_that_comes_along_to_a_newer_workspace_has_seen_no_more(cluster):
+    ferries = Roads(Service(cluster.url))
+    roads = network(cluster, ferries)
+    layer = roads.layer()
+    layer.deleteFeature(edit(layer)["b"])
+    ferries.add(road(B[1], (400, 900), name="new"))
+    press("New…", "Newer")
+    save(layer)
+    press("Land…")
+    assert "may have been attached since" in panel().refused.note.text() and len(roads.stored()) == 3
+
+
 def test_a_cascade_is_shown_in_the_layer_and_among_the_changes(cluster):
     roads = network(cluster)
     signs = signs_on(roads, "cascade")

@@ -1,5 +1,6 @@
 """QGIS's own tools change only what their user means them to."""
 
+import json
 import os
 import tempfile
 
@@ -10,6 +11,7 @@ from qgis.core import (
     QgsProject,
     QgsVectorFileWriter,
     QgsVectorLayer,
+    QgsVectorLayerEditUtils,
     QgsWkbTypes,
 )
 from qgis.gui import QgsEditorWidgetWrapper
@@ -19,7 +21,7 @@ from service import Service, line
 
 from qgis_plugin.desk import answer, iface, messages, module, panel, press, reload_plugin, settle, until
 from qgis_plugin.editing import draw, edit, merge, refused, save, set_value, split
-from qgis_plugin.roads import Roads, X, Y, road, shape
+from qgis_plugin.roads import Roads, X, Y, behind_relay, road, shape
 
 A, B, C = [(0, 0), (400, 0)], [(400, 0), (800, 0)], [(0, 100), (400, 100)]
 BENT, MOVED = [(0, 100), (200, 150), (400, 100)], [(0, 110), (400, 100)]
@@ -211,3 +213,46 @@ def test_a_colleagues_id_stays_text_in_the_message_bar(cluster):
     settle()
     shown = [one.toPlainText() for item in iface.messageBar().items() for one in item.findChildren(QTextEdit)]
     assert any(id in text and "limit" in text for text in shown)
+
+
+def test_a_new_feature_takes_over_nothing_from_a_deleted_one(cluster):
+    roads = three(cluster)
+    rule = {"road": {"collection": roads.name, "onDelete": "cascade"}}
+    signs = Roads(roads.live, road(*C, name="sign", road=roads.ids["c"]), references=rule)
+    layer = roads.layer()
+    layer.deleteFeature(edit(layer)["c"])
+    draw(layer, shape((200, 90), (200, 110)), name="crossing")
+    roads.change("a", limit=30)
+    save(layer)
+    assert not signs.features()
+
+
+def test_a_merge_that_is_undone_is_no_join(cluster):
+    roads = three(cluster)
+    with behind_relay(roads) as (relay, layer):
+        numbers = edit(layer)
+        for gone, is_undone in (("b", True), ("c", False)):
+            values = layer.getFeature(numbers["a"]).attributes()
+            tools = QgsVectorLayerEditUtils(layer)  # As the tool does when one feature gives all the values.
+            assert tools.mergeFeatures(numbers["a"], [numbers[gone]], values, shape(*BENT))[0]
+            if is_undone:
+                layer.undoStack().undo()
+                layer.changeGeometry(numbers["a"], shape(*B))
+                layer.deleteFeature(numbers[gone])
+            save(layer)
+            joins = [
+                one["joinedFrom"] for one in json.loads(relay.sent[-1].body)["writes"] if "joinedFrom" in one
+            ]
+            assert joins == ([] if is_undone else [[roads.ids[gone]]])
+
+
+def test_merges_upon_merges_are_one_join(cluster):
+    roads = three(cluster)
+    roads.change("c", (800, 0), (900, 0))
+    with behind_relay(roads) as (relay, layer):
+        numbers = edit(layer)
+        merge(layer, numbers["b"], numbers["c"])
+        merge(layer, *edit(layer).values())
+        save(layer)
+        [insert] = [one for one in json.loads(relay.sent[-1].body)["writes"] if one["op"] != "delete"]
+        assert sorted(insert["joinedFrom"]) == sorted(roads.ids.values())

@@ -20,6 +20,10 @@ if TYPE_CHECKING:
 _MERGES = ("Merged features", "Merged feature attributes")  # As QGIS names its commands.
 
 
+def _is_merge(title: str) -> bool:
+    return any(title == QCoreApplication.translate("QgisApp", one) for one in _MERGES)
+
+
 class Editing(QObject):
     """It ends with its provider, which a layer may outlast."""
 
@@ -31,7 +35,11 @@ class Editing(QObject):
         self._cut: set[int] = set()
         self._has_reshaped = False  # In the command that is under way.
         self._merged: list[int] = []  # The features that it merges.
-        self._boxes: list[Box] = []  # As that command found them,
+        self._heir: int | None = None  # The last that it has reshaped or added,
+        self._gone: list[int] = []  # and those that it has deleted.
+        self._place: int | None = None  # Its place in Undo, if it is a merge.
+        self._merges: dict[int, dict[int, int]] = {}  # By their places in Undo: what went into what.
+        self._boxes: list[Box] = []  # As the command found them,
         self._spoilt: list[tuple[int, int, Any]] = []  # and the values that they have spoilt in it.
         self._buffered: set[tuple[int, int]] = set()  # The values that were unsaved before it.
         self._shown: dict[int, dict[int, Any]] = {}
@@ -49,7 +57,7 @@ class Editing(QObject):
         for signal, slot in (
             (layer.geometryChanged, self._note_reshaped),
             (layer.attributeValueChanged, self._note_typed),
-            (layer.featureDeleted, self._view.hold),
+            (layer.featureDeleted, self._note_deleted),
             (layer.featureAdded, self._note_added),
             (layer.editCommandStarted, self._begin_command),
             (layer.editCommandEnded, self._end_command),
@@ -71,7 +79,13 @@ class Editing(QObject):
 
     def buffer(self) -> Buffer:
         buffer = Buffer.of(self.provider.layer)
-        return replace(buffer, typed=self._typed, shown=self._shown, cut=frozenset(self._cut))
+        stack = self.provider.layer.undoStack()
+        merged_into: dict[int, int] = {}
+        for place, merge in sorted(self._merges.items()):
+            if place < stack.index() and _is_merge(stack.text(place)):  # Or it has been undone.
+                merged_into |= merge
+        cut = frozenset(self._cut)
+        return replace(buffer, typed=self._typed, shown=self._shown, cut=cut, merged_into=merged_into)
 
     def note_saved(self, buffer: Buffer, numbers: dict[int, int]) -> None:
         self._saved = buffer, numbers
@@ -85,7 +99,12 @@ class Editing(QObject):
 
     def _note_reshaped(self, number: int) -> None:
         self._view.hold(number)
-        self._has_reshaped = True
+        self._has_reshaped, self._heir = True, number
+
+    def _note_deleted(self, number: int) -> None:
+        self._view.hold(number)
+        if self._place is not None:
+            self._gone.append(number)
 
     def _note_typed(self, number: int, index: int, value: Any) -> None:
         self._view.hold(number)
@@ -127,6 +146,7 @@ class Editing(QObject):
     def _note_added(self, number: int) -> None:
         if self._has_reshaped:
             self._cut.add(number)
+        self._heir = number
         if self._merged:
             values = self.provider.layer.editBuffer().addedFeatures()[number].attributes()
             for index, value in enumerate(values[: self._view.table.fields.count()]):
@@ -134,19 +154,24 @@ class Editing(QObject):
                     self._note_spoilt(number, index, fraction)
 
     def _begin_command(self, title: str) -> None:
-        is_merge = any(title == QCoreApplication.translate("QgisApp", one) for one in _MERGES)
-        self._merged = self.provider.layer.selectedFeatureIds() if is_merge else []
+        self._merged = self.provider.layer.selectedFeatureIds() if _is_merge(title) else []
+        self._heir, self._gone = None, []
+        self._place = self.provider.layer.undoStack().index() if _is_merge(title) else None
         self._has_reshaped, self._boxes = False, list(open_boxes(self.provider.layer))
         values = self.provider.layer.editBuffer().changedAttributeValues() if self._boxes else {}
         self._buffered = {(number, index) for number, own in values.items() for index in own}
 
     def _end_command(self) -> None:
         layer, spoilt = self.provider.layer, self._spoilt
+        merge = {} if self._heir is None else dict.fromkeys(set(self._gone) - {self._heir}, self._heir)
+        place, self._place = self._place, None
         self._has_reshaped, self._merged, self._boxes, self._spoilt = False, [], [], []
         for number, index, old in spoilt:
             layer.editBuffer().changeAttributeValue(number, index, old)
         if spoilt:
             layer.undoStack().endMacro()
+        if place is not None:
+            self._merges[place] = merge
 
     def _before_save(self) -> None:
         """QGIS calls no provider for edits that cancel out, but the other layers' must still be saved."""

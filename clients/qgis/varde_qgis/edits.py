@@ -31,6 +31,7 @@ class Buffer:
     typed: Mapping[int, set[int]] = field(default_factory=dict)  # The fields that were set in a new feature.
     shown: Mapping[int, Mapping[int, Any]] = field(default_factory=dict)  # What was typed over in a form.
     cut: frozenset[int] = frozenset()  # The new features that came in one command with a reshaping.
+    merged_into: Mapping[int, int] = field(default_factory=dict)  # By the features that merges have deleted.
 
     @staticmethod
     def of(layer: QgsVectorLayer | None) -> Buffer:
@@ -79,6 +80,8 @@ class Edit:
     is_outdated: bool = False  # The user may have been shown a later version than `base`.
     knows_base: bool = True  # Otherwise only its ETag is known.
     cut_from: int | None = None  # The number of the feature whose id a piece carries.
+    has_original: bool = False  # It is new, and has come with another's id.
+    is_unrelated: bool = False  # To what the same save deletes.
     split_from: Edit | None = None
     joined_from: list[Edit] = field(default_factory=list)
     _wkbs: dict[int, tuple[Json | None, bytes]] = field(default_factory=dict)
@@ -109,10 +112,12 @@ class Edit:
         return write | self.sources()
 
     def sources(self) -> Json:
-        if self.split_from and self.split_from.base and self.split_from.is_moved:
-            return {"splitFrom": self.split_from.id}
         joined = [other.id for other in self.joined_from if other.base and not other.mine]
-        return {"joinedFrom": joined} if joined else {}
+        if (source := self.split_from) and source.base and source.is_moved:
+            if joined in ([], [source.id]):
+                return {"splitFrom": source.id}
+            joined = list(dict.fromkeys([source.id, *joined]))
+        return {"joinedFrom": joined} if joined or self.is_unrelated else {}
 
     def _plain_write(self) -> Json | None:
         base, mine = self.base, self.mine
@@ -239,6 +244,7 @@ def _insert(edit: Edit, added: QgsFeature, is_cut: bool, simplify: bool) -> None
     named, *values = added.attributes() or [None]
     name = "" if is_null(named) else str(named)
     number = view.numbers.find(name)
+    edit.has_original = number is not None
     seen, edit.cut_from = view.seen.get(number or 0), number if is_cut else None
     original = seen.row.feature if seen and seen.row else Feature("", None, {})
     properties = dict(original.properties)

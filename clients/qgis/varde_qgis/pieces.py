@@ -2,9 +2,9 @@
 
 from __future__ import annotations
 
-from qgis.core import Qgis, QgsGeometry, QgsSpatialIndex
+from collections.abc import Mapping
 
-from .edits import Edit, random_id, shape_of_side
+from .edits import Edit, random_id
 from .table import Table
 
 
@@ -13,18 +13,9 @@ def tolerance(table: Table) -> float:
     return 1e-6 if table.crs else 1e-11
 
 
-def inner_point(shape: QgsGeometry) -> QgsGeometry:
-    is_line = shape.type() == Qgis.GeometryType.Line
-    return shape.interpolate(shape.length() / 2) if is_line else shape.pointOnSurface()
-
-
-def meet(one: QgsGeometry, other: QgsGeometry, edit: Edit) -> bool:
-    return bool(0 <= one.distance(other) <= tolerance(edit.view.table))
-
-
-def relate(edits: list[Edit]) -> None:
+def relate(edits: list[Edit], merged_into: Mapping[int, int]) -> None:
     _find_splits(edits)
-    _find_joins(edits)
+    _state_joins(edits, merged_into)
 
 
 def _find_splits(edits: list[Edit]) -> None:
@@ -35,23 +26,18 @@ def _find_splits(edits: list[Edit]) -> None:
             piece.id = random_id(piece.view) if piece.view.table.has_client_ids else None
 
 
-def _find_joins(edits: list[Edit]) -> None:
-    """A feature has grown over the middle of one that the same save deletes."""
+def _state_joins(edits: list[Edit], merged_into: Mapping[int, int]) -> None:
+    """A feature that was drawn anew takes nothing over. Of other edits, the server is left to judge."""
+    by_number = {edit.number: edit for edit in edits}
     deleted = [edit for edit in edits if edit.base and not edit.mine]
-    grown = [edit for edit in edits if deleted and edit.mine and not edit.split_from and edit.is_moved]
-    shapes, index = [shape_of_side(edit.mine) for edit in grown], QgsSpatialIndex()
-    for place, shape in enumerate(shapes):
-        if not shape.isEmpty():
-            index.addFeature(place, shape.boundingBox())
-    for gone in deleted if grown else ():
-        shape = shape_of_side(gone.base)
-        if shape.type() not in (Qgis.GeometryType.Line, Qgis.GeometryType.Polygon):
-            continue
-        point = inner_point(shape)
-        for place in sorted(index.intersects(point.boundingBox().buffered(tolerance(gone.view.table)))):
-            if meet(point, shapes[place], gone) and not meet(point, shape_of_side(grown[place].base), gone):
-                grown[place].joined_from.append(gone)
-                break
+    for gone in deleted:
+        number = gone.number
+        while number in merged_into:
+            number = merged_into[number]
+        if (heir := by_number.get(number)) and heir.mine:
+            heir.joined_from.append(gone)
+    for edit in edits if deleted else ():
+        edit.is_unrelated = not (edit.base or edit.has_original)
 
 
 def related_to(edit: Edit, edits: list[Edit]) -> list[Edit]:

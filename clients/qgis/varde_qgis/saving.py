@@ -159,8 +159,8 @@ def _send(
             one: edits_of(one.view, buffer, one.editing.arrived if is_buffered else {}, answers)
             for one, buffer in buffers.items()
         }
-        for own in by_provider.values():
-            relate(own)
+        for one, own in by_provider.items():
+            relate(own, buffers[one].merged_into)
         edits = [edit for own in by_provider.values() for edit in own]
         _commit(site, edits, buffers if is_buffered else {}, answers)
     except Refusal as refusal:
@@ -238,8 +238,8 @@ def _transact(
     systems = {edit.view.table.crs for edit in written}
     crs = "stored" if len(systems) > 1 else f"{systems.pop() or 'OGC:CRS84'}:xy"
     headers = {"Content-Crs": crs} | header_for_dropped(dropped_ends)
-    if not site.workspace:  # A workspace's joints are checked as it lands.
-        headers |= joint_headers(parted(answers), _seen_at(written))
+    parts = [] if site.workspace else parted(answers)  # A workspace's joints are checked as it lands.
+    headers |= joint_headers(parts, _seen_at(written))
     send = partial(site.link.write, site.workspace, body, headers, uuid.uuid4().hex)
     doubt = Doubt(send, written, buffers)
     try:
