@@ -16,6 +16,7 @@ from typing import Any, BinaryIO, cast
 
 import pytest
 from cluster import ROOT, Cluster, varde
+from known import fails_from_here
 from qgis_prefix import PREFIX, in_prefix
 
 
@@ -135,10 +136,18 @@ def _stand_in(module: str, test: ast.FunctionDef) -> Any:
 
     @pytest.mark.usefixtures(*names)
     def run(qgis: Qgis, request: pytest.FixtureRequest) -> None:
-        qgis.run(module, test.name, {name: request.getfixturevalue(name) for name in names})
+        is_kept = True
+        try:
+            qgis.run(module, test.name, {name: request.getfixturevalue(name) for name in names})
+        except pytest.fail.Exception as failure:
+            if "desk.KnownIssue" not in str(failure):
+                raise
+            is_kept = False
+        if module.startswith("test_open_"):
+            fails_from_here(request, "docs/reference/known-issues.md")
+        assert is_kept
 
-    is_open = module.startswith("test_open_")
-    return pytest.mark.xfail(is_open, reason="docs/reference/known-issues.md", strict=True)(run)
+    return run
 
 
 def pytest_pycollect_makemodule(module_path: Path, parent: pytest.Collector) -> pytest.Module | None:

@@ -25,6 +25,16 @@ T = TypeVar("T")
 iface = qgis.utils.iface
 
 
+class KnownIssue(AssertionError):
+    pass
+
+
+def promise(is_kept: object) -> None:
+    """The last step of a test of a known issue. No other failure is excused."""
+    if not is_kept:
+        raise KnownIssue
+
+
 def module(name: str) -> Any:
     """Of the plugin, which a test may have loaded anew."""
     return sys.modules[f"varde_qgis.{name}"]

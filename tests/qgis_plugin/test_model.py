@@ -1,10 +1,12 @@
 """Seeded edits of two layers beside a colleague's, with lost replies and killed nodes, against a model.
 
 The model knows features by their names, and nothing of the plugin. For more seeds: VARDE_SEEDS="$(seq 100)".
+For longer ones: VARDE_ROUNDS=200.
 """
 
 import copy
 import itertools
+import os
 import random
 import sys
 import threading
@@ -19,7 +21,7 @@ from qgis_plugin.editing import draw, set_value, split
 from qgis_plugin.roads import Roads, X, Y, behind_relay, road, shape
 
 FIELDS = ("limit", "lanes")
-ROUNDS = 40
+ROUNDS = int(os.environ.get("VARDE_ROUNDS", 40))
 GONE = None
 
 
@@ -224,6 +226,9 @@ class Run:
             self.in_doubt |= set(self.intent)
             self.landed = now if now != self.truth else None
 
+    def end(self):
+        pass
+
     def user_discards(self):
         self.note("discard")
         for layer in self.layers:
@@ -233,7 +238,7 @@ class Run:
         self.begin()
 
 
-def test_saves_follow_the_model(cluster, seed):
+def play(kind, cluster, seed):
     live = Service(cluster.nodes[0].url)
     collections = [
         Roads(
@@ -246,10 +251,15 @@ def test_saves_follow_the_model(cluster, seed):
         layers = [layer, collections[1].layer(relay.url)]
         if seed % 2 == 0:
             press("New…", "The model's")
-        run = Run(cluster, seed, collections, layers, relay)
+        run = kind(cluster, seed, collections, layers, relay)
         for _ in range(ROUNDS):
             for _ in range(run.random.randint(2, 8)):
                 run.user_edits() if run.random.random() < 0.6 else run.colleague_edits()
             run.user_saves() if run.random.random() < 0.9 else run.user_discards()
         print(seed, dict(run.counts), file=sys.__stderr__, flush=True)
         assert run.counts["saved"] >= 5 and run.counts["clash"]
+        run.end()
+
+
+def test_saves_follow_the_model(cluster, seed):
+    play(Run, cluster, seed)

@@ -152,9 +152,9 @@ def test_no_event_is_handled_while_a_table_paints(cluster):
         window.close()
 
 
-def type_in_cell(layer, name, text):
+def type_in_cell(layer, name, text, window=None):
     """In its field `limit`, without Enter."""
-    window = iface.showAttributeTable(layer)
+    window = window or iface.showAttributeTable(layer)
     table, column = window.findChild(QTableView, "mTableView"), layer.fields().indexOf
     model = table.model()
     until(model.rowCount)
@@ -222,6 +222,19 @@ def test_an_edit_in_the_middle_of_a_save_is_neither_lost_nor_doubled(cluster):
         assert "edited while it was being saved" in refused(layer)
     save(layer)
     assert [row[:2] for row in roads.stored("limit")] == [("r0", 77), ("r1", 30), ("r2", 50), ("s", None)]
+
+
+def test_an_edit_outlasts_the_cells_that_were_open_before(cluster):
+    roads = rows(cluster)
+    layer, window = roads.layer(), None
+    edit(layer)
+    for limit in range(60, 90):
+        window = type_in_cell(layer, f"r{limit % 3}", str(limit), window)
+        QTest.keyClick(QApplication.focusWidget(), Qt.Key.Key_Return)
+        settle()
+    save(layer)
+    assert [row[1] for row in roads.stored("limit")] == [87, 88, 89]
+    window.close()
 
 
 def test_a_refresh_waits_for_an_open_cell(cluster):

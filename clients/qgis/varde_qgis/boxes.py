@@ -74,14 +74,19 @@ def _windows() -> Any:
     return QApplication.topLevelWidgets() if isinstance(QCoreApplication.instance(), QApplication) else []
 
 
+def _open_cell(table: QAbstractItemView) -> QgsEditorWidgetWrapper | None:
+    """The wrappers of closed cells stay, and QGIS crashes if one is asked for its widget."""
+    editor = table.indexWidget(table.currentIndex())
+    return None if editor is None else QgsEditorWidgetWrapper.fromWidget(editor)
+
+
 def open_cells() -> Iterator[tuple[QAbstractItemView, QgsEditorWidgetWrapper]]:
     """A cell closes when it loses its window's focus."""
     for window in _windows():
         table = window.focusWidget() if window.isVisible() else None
         while table is not None and not isinstance(table, QTableView):
             table = table.parentWidget()
-        editor = None if table is None else table.indexWidget(table.currentIndex())
-        if editor is not None and (wrapper := QgsEditorWidgetWrapper.fromWidget(editor)) is not None:
+        if table is not None and (wrapper := _open_cell(table)) is not None:
             yield table, wrapper
 
 
@@ -110,6 +115,6 @@ def _box_of(wrapper: QgsEditorWidgetWrapper, mark: object) -> Box | None:
         feature, index = owner.feature(), wrapper.fieldIdx()
         has_value = _mark_of(feature.fields()) == mark and 0 <= index < feature.attributeCount()
         return Box(wrapper, feature.id(), feature.attribute(index)) if has_value else None
-    if owner is not None and owner.indexWidget(cell := owner.currentIndex()) is wrapper.widget():
-        return Box(wrapper, None, cell.data(Qt.ItemDataRole.EditRole))
+    if owner is not None and _open_cell(owner) is wrapper:
+        return Box(wrapper, None, owner.currentIndex().data(Qt.ItemDataRole.EditRole))
     return None
