@@ -148,6 +148,7 @@ One file for each key decision: the problem, the options with their figures, and
 - [Defaults and generated fields](filled-fields.md)
 - [References](references.md)
 - [The QGIS plugin](qgis-plugin.md)
+- [Which events the QGIS plugin handles while it waits](qgis-waits.md)
 
 ## Paying by the host, and by the operation
 
