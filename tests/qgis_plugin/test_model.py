@@ -71,12 +71,15 @@ class Run:
         assert len({row[0] for row in rows}) == len(rows), "a feature is stored twice"
         return {name: dict(zip((*FIELDS, "shape"), rest, strict=True)) for name, *rest in rows}
 
+    def features(self, layer):
+        return sorted(layer.getFeatures(), key=lambda one: one["name"])
+
     def shown(self):
         return {
             one["name"]: {name: one.attributeMap()[name] or None for name in FIELDS}
             | {"shape": [(at.x() - X, at.y() - Y) for at in one.geometry().asPolyline()]}
             for layer in self.layers
-            for one in layer.getFeatures()
+            for one in self.features(layer)
         }
 
     def new_shape(self):
@@ -86,7 +89,7 @@ class Run:
     def user_edits(self):
         place = self.random.randrange(2)
         layer = self.layers[place]
-        features = sorted(layer.getFeatures(), key=lambda one: one["name"])
+        features = self.features(layer)
         kind = (
             self.random.choice(["set", "set", "move", "add", "delete", "split", "undo"])
             if features[3:]
@@ -121,7 +124,9 @@ class Run:
         else:
             (west, y), (east, _) = self.shown()[name]["shape"]
             before = set(layer.editBuffer().addedFeatures())
+            layer.selectByIds([feature.id()])
             split(layer, (west + east) / 2, y)
+            layer.removeSelection()
             [piece] = set(layer.editBuffer().addedFeatures()) - before
             set_value(layer, piece, name=new)
             shown, wish = self.shown(), self.intent.setdefault(name, {})

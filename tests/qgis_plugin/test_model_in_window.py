@@ -31,6 +31,12 @@ class WindowRun(Run):
             layer.undoStack().clear()
         super().begin()
 
+    def features(self, layer):
+        """Until its outcome is known, a redraw may show what a save has added beside the unsaved ones."""
+        features = super().features(layer)
+        is_unknown = layer.dataProvider().view.site.doubt is not None
+        return [one for one in features if not is_unknown or one.id() < 0 or one["name"] in self.truth]
+
     def hover(self):
         for _ in range(3):
             place = QPointF(self.random.uniform(50, 400), self.random.uniform(50, 400))
@@ -69,7 +75,7 @@ class WindowRun(Run):
         place = self.random.randrange(2)
         layer, value = self.layers[place], next(self.numbers)
         model = self.tables[place].findChild(QTableView, "mTableView").model()
-        names, column = sorted(one["name"] for one in layer.getFeatures()), layer.fields().indexOf("name")
+        names, column = sorted(one["name"] for one in self.features(layer)), layer.fields().indexOf("name")
         until(lambda: sorted(model.index(row, column).data() for row in range(model.rowCount())) == names)
         raced = {name for name, key in self.theirs if key == "limit"}  # A cell rests on what it has shown.
         name = self.random.choice([one for one in names if one not in raced])

@@ -158,13 +158,19 @@ def type_in_cell(layer, name, text, window=None):
     table, column = window.findChild(QTableView, "mTableView"), layer.fields().indexOf
     model = table.model()
     until(model.rowCount)
-    row = next(row for row in range(model.rowCount()) if model.index(row, column("name")).data() == name)
-    window.activateWindow()
-    table.setFocus()
-    table.setCurrentIndex(cell := model.index(row, column("limit")))
-    if table.indexWidget(cell) is None:
-        table.edit(cell)
-    until(lambda: isinstance(QApplication.focusWidget(), QLineEdit))
+
+    def is_open():
+        """A dialog that is just closing may take the focus away again."""
+        row = next(row for row in range(model.rowCount()) if model.index(row, column("name")).data() == name)
+        window.activateWindow()
+        table.setCurrentIndex(cell := model.index(row, column("limit")))
+        if table.indexWidget(cell) is None:
+            table.edit(cell)
+        box = table.indexWidget(cell)
+        box.setFocus()
+        return isinstance(box, QLineEdit) and box.hasFocus() and not QApplication.activeModalWidget()
+
+    until(is_open)
     QApplication.focusWidget().selectAll()
     QTest.keyClicks(QApplication.focusWidget(), text)
     return window
