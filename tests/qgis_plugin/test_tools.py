@@ -19,7 +19,18 @@ from qgis.PyQt.QtCore import QMetaType
 from qgis.PyQt.QtWidgets import QTextEdit
 from service import Service, line
 
-from qgis_plugin.desk import answer, iface, messages, module, panel, press, reload_plugin, settle, until
+from qgis_plugin.desk import (
+    answer,
+    iface,
+    messages,
+    module,
+    panel,
+    press,
+    reload_plugin,
+    settle,
+    until,
+    workspace,
+)
 from qgis_plugin.editing import draw, edit, merge, refused, save, set_value, split
 from qgis_plugin.roads import Roads, X, Y, behind_relay, road, shape
 
@@ -256,3 +267,15 @@ def test_merges_upon_merges_are_one_join(cluster):
         save(layer)
         [insert] = [one for one in json.loads(relay.sent[-1].body)["writes"] if one["op"] != "delete"]
         assert sorted(insert["joinedFrom"]) == sorted(roads.ids.values())
+
+
+def test_a_landing_stops_when_a_one_has_become_true(cluster):
+    roads = three(cluster)
+    roads.layer()
+    press("New…", "Lanes")
+    for lanes in (1, True):
+        patch = {"properties": {"lanes": lanes}}
+        roads.commit({"op": "update", "id": roads.ids["a"], "patch": patch}, workspace=workspace())
+        iface.messageBar().clearWidgets()
+        press("Land…")
+        assert "Somebody has altered" in messages() and workspace()

@@ -28,6 +28,12 @@ class Finding:
     question: Hashable = None  # It differs as soon as an answer would mean something else.
     pieces: tuple[Finding, ...] = ()  # Such as what splits and joins tie to it. They take its answer.
 
+    def __eq__(self, other: object) -> bool:
+        """Python takes 1 for true."""
+        return (
+            isinstance(other, Finding) and vars(self) == vars(other) and repr(self.sides) == repr(other.sides)
+        )
+
 
 def as_piece(finding: Finding) -> Finding:
     whose = " and ".join(label.lower() for label in (MINE, THEIRS) if finding.sides.get(label)) or "neither"
