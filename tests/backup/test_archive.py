@@ -171,8 +171,13 @@ def test_links_are_merged_and_then_expire(own_map, tmp_path):
 
     wait_until(has_merged)
     since, until = max(links(), key=lambda link: link[1] - link[0])
+
     # It may itself be merged into a longer one meanwhile.
-    wait_until(lambda: [a <= since and until <= b for a, b in links() if a < until and since < b] == [True])
+    def sole_cover():
+        found = [(a, b) for a, b in links() if a < until and since < b]
+        return len(found) == 1 and found[0][0] <= since and until <= found[0][1] and found[0]
+
+    cover = wait_until(sole_cover)
     middle = next(n for n, commit in enumerate(commits) if int(commit, 16) > (since + until) // 2)
     assert (
         f"{roads}: {middle + 1} features" in varde("backup", "verify", folder, "--at", commits[middle]).stdout
@@ -181,7 +186,8 @@ def test_links_are_merged_and_then_expire(own_map, tmp_path):
     (stranger := next(folder.glob("parts/0000*")) / "notes.txt").write_text("not the archive's")
     start(own_map, folder, retentionSeconds=1)
     wait_until(lambda: spans(own_map)[0]["from"] > commits[-1])
-    assert not list(folder.glob(f"parts/{since:016x}-*")) and list(stranger.parent.iterdir()) == [stranger]
+    assert not [path for begin in (since, cover[0]) for path in folder.glob(f"parts/{begin:016x}-*")]
+    assert list(stranger.parent.iterdir()) == [stranger]
     assert f"{roads}: {len(commits)} features" in varde("backup", "verify", folder).stdout
 
 

@@ -18,6 +18,7 @@ const char* malloc_conf =
 }
 
 int main(int argc, char** argv) try {
+  varde::open_standard_streams();
   varde::use_bundled_data();
   CLI::App app("Varde: a sharded, replicated, serializable map database.", "varde");
   app.set_version_flag("--version", "varde " VARDE_VERSION);

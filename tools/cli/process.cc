@@ -75,6 +75,13 @@ bool has_ended(pid_t pid) {
          (status.find("State:\tZ") != std::string::npos && status.find("Threads:\t1\n") != std::string::npos);
 }
 
+void open_standard_streams() {
+  for (const int stream : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}) {
+    // Results that were meant for a closed output must still fail to be written.
+    if (fcntl(stream, F_GETFD) < 0) open("/dev/null", stream == STDERR_FILENO ? O_WRONLY : O_RDONLY);
+  }
+}
+
 void use_bundled_data() {
   const auto bundled = std::filesystem::read_symlink("/proc/self/exe").parent_path() / "../share/varde/proj";
   if (std::filesystem::exists(bundled)) setenv("PROJ_DATA", bundled.c_str(), 0);

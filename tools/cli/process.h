@@ -27,4 +27,7 @@ bool has_ended(pid_t pid);
 // Points PROJ at the copy of its database that `make dist` puts beside the program, if there is one.
 void use_bundled_data();
 
+// Or the first files that the program opens would get their numbers, and its messages.
+void open_standard_streams();
+
 }  // namespace varde

@@ -23,15 +23,11 @@ Change claim_on(WorkspaceId id) {
   return make_retry_record(fmt::format("claim {}", id), record_row(id).id.home, encode(id));
 }
 
-struct Naming {
-  WorkspaceId id = 0;
-  std::optional<Timestamp> pinned_base;  // By an earlier try.
-};
-
-// The tries of one opening share an id, and so a pin, if they come within a period of each other. Its claim
-// lets only one of them open. No id is used once its pin may count as an orphan, or its claim have expired.
-Naming name_for_every_try(const Catalog& catalog, const WorkspaceRecord& record, bool projected,
-                          const std::string& retry_key) {
+// The id of an opening's first try, or nothing if an earlier one within a period has made its pin. Tries that
+// race share it, and its claim lets only one of them open. No id is used once its pin may count as an orphan,
+// or its claim have expired.
+std::optional<WorkspaceId> name_for_first_try(const Catalog& catalog, const WorkspaceRecord& record,
+                                              bool projected, const std::string& retry_key) {
   const CatalogView& view = catalog.view();
   const int64_t period =
       std::clamp<Duration>(std::min(view.settings.recent_window, view.settings.retry_window) / 4, 1ns, 30s)
@@ -45,9 +41,9 @@ Naming name_for_every_try(const Catalog& catalog, const WorkspaceRecord& record,
   };
   const uint64_t present = raw(record.about.base) / period;
   for (const WorkspaceId id : {id_in(present - 1), id_in(present)}) {
-    if (const std::optional<Pin> pin = catalog.pin_of(Pin::Kind::workspace, id)) return {id, pin->at};
+    if (catalog.pin_of(Pin::Kind::workspace, id)) return std::nullopt;
   }
-  return {id_in(present)};
+  return id_in(present);
 }
 
 }  // namespace
@@ -72,7 +68,8 @@ Task<Result<Workspace>> Workspaces::open(Session& session, Workspace workspace, 
   const std::optional<Workspace> earlier = CO_TRY(
       co_await opened_with(session, retry_key, last_look_deadline(context_.env, deadline, opened.error())));
   if (!earlier) co_return opened;
-  if (opened.is(Errc::exists) && earlier->id != workspace.id) chores_.spawn(release_pins(workspace.id));
+  if (opened.is(Errc::exists) && workspace.id != 0 && earlier->id != workspace.id)
+    chores_.spawn(release_pins(workspace.id));
   co_return *earlier;
 }
 
@@ -124,18 +121,19 @@ Task<Result<Workspace>> Workspaces::create(Session& session, Workspace& workspac
     settled = start(context_.env, aside, context_.router.hosts().ask(question, context_.catalog.hosts()));
   }
   // A revert's rows depend on its base, and may be staged under its id.
-  const Naming naming = retry_key.empty() || first
-                            ? Naming{context_.env.random().next() | 1}
-                            : name_for_every_try(context_.catalog, record, scope.projected, retry_key);
-  record.about.id = workspace.id = naming.id;
-  if (naming.pinned_base && *naming.pinned_base >= session.token.value_or(kNever)) {
-    record.about.base = *naming.pinned_base;
-    context_.clock.observe(record.about.base);
-  } else {
-    const Status pinned = harmless(co_await context_.catalog.add_pin(base_pin(record), deadline));
-    if (pinned.is(Errc::history_gone)) co_return too_slow_to_commit();
-    CO_TRY(pinned);
+  record.about.id = workspace.id = context_.env.random().next() | 1;
+  if (!retry_key.empty() && !first) {
+    // A repeat makes no pin if an earlier try has opened. Otherwise that try's base may lack later commits.
+    if (const auto id = name_for_first_try(context_.catalog, record, scope.projected, retry_key)) {
+      record.about.id = workspace.id = *id;
+    } else if (CO_TRY(co_await opened_with(session, retry_key, deadline))) {
+      workspace.id = 0;
+      co_return Error{Errc::exists};
+    }
   }
+  const Status pinned = harmless(co_await context_.catalog.add_pin(base_pin(record), deadline));
+  if (pinned.is(Errc::history_gone)) co_return too_slow_to_commit();
+  CO_TRY(pinned);
 
   Draft draft = Draft::unopened(record);
   const auto earned = [&] { return session.more_time ? *session.more_time : Duration(); };

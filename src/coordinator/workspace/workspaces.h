@@ -48,7 +48,7 @@ class Workspaces {
                                  std::vector<Change> also = {});
   Task<Result<Workspace>> revise_record(Session& session, WorkspaceId id,
                                         std::function<Status(WorkspaceRecord&)> edit);
-  // Gives `workspace` its id, also if it fails.
+  // Gives `workspace` its id, also if it fails. That is zero if it has found an earlier try's opening.
   Task<Result<Workspace>> create(Session& session, Workspace& workspace, PinScope scope,
                                  std::string retry_key, Instant deadline, const Edit& first);
   Task<> release_orphaned_pins();

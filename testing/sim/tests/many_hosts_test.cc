@@ -99,6 +99,35 @@ TEST_F(ManyHosts, OpenWorkspacesOnceEachAtASlowCatalogue) {
   EXPECT_LT(alone, kWorkspaces / 100);
 }
 
+TEST(Opening, ThatIsRepeatedAfterAFailedTryHasEveryAcknowledgedCommit) {
+  Stage stage({.nodes = 5});
+  const std::set<NodeId> catalogue = stage.cluster.run(stage.cluster.survey(1, 10s))->value().catalogue;
+  NodeId doomed = 1;
+  while (catalogue.contains(doomed)) ++doomed;
+  const NodeId other = *catalogue.begin();
+  HttpRequest request = check::post("/workspaces", R"({"name":"w"})");
+  request.headers.emplace_back("idempotency-key", "again");
+  const auto has_pin = [&] {
+    bool is_pinned = false;
+    for (const NodeId node : catalogue) {
+      stage.cluster.node(node).for_each_catalogue(
+          [&](const catalog::Editions& copy) { is_pinned |= !copy.state().view.pins.empty(); });
+    }
+    return is_pinned;
+  };
+  const auto crash_once_pinned = [&] {
+    ASSERT_TRUE(stage.world.run_until(has_pin, 5s));
+    stage.cluster.node(doomed).crash(Crash::process);
+  };
+  ASSERT_EQ(stage.ask(doomed, request, crash_once_pinned).status, 0);
+  stage.world.run_for(3s);
+  ASSERT_EQ(stage.commit(other, {house_in(town(0))}).status, 200);
+  const Answered opened = stage.ask(other, request);
+  ASSERT_EQ(opened.status, 201);
+  const std::string path = "/workspaces/" + opened.document.id + check::items_target({.area = town(0)}, 10);
+  EXPECT_EQ(stage.ask(other, check::get(path)).document.features.size(), 1);
+}
+
 TEST(Opening, MakesOnePinHoweverOftenItIsSent) {
   Stage stage;
   HttpRequest request = check::post("/workspaces", R"({"name":"w"})");
