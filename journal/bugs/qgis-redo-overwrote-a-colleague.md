@@ -11,3 +11,5 @@
 **Cost.** Rollback cannot be redone. A layer with something to redo may ask about a change that its user has seen.
 
 **Test.** `test_a_redo_rests_on_what_its_edit_was_made_on`, `test_what_is_discarded_cannot_be_redone_over_a_colleague`, `test_a_redone_field_is_not_taken_for_a_colleagues` and `test_a_plugin_that_is_loaded_in_editing_mode_overwrites_nobody`, in `tests/qgis_plugin`.
+
+**What failed.** Seed 19 of the window's model then found another way to move the base. After a save without an answer had been discarded, an undo of all later edits still ended that save's doubt, for every layer. It now does so only while a buffer holds that save: `test_an_undo_after_a_discarded_save_keeps_its_redo`.

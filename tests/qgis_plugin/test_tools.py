@@ -279,3 +279,17 @@ def test_a_landing_stops_when_a_one_has_become_true(cluster):
         iface.messageBar().clearWidgets()
         press("Land…")
         assert "Somebody has altered" in messages() and workspace()
+
+
+def test_an_undo_after_a_discarded_save_keeps_its_redo(cluster):
+    roads = three(cluster)
+    with behind_relay(roads) as (relay, layer):
+        set_value(layer, edit(layer)["a"], limit=30)
+        relay.otherwise = 503
+        assert "not known whether" in refused(layer)
+        layer.rollBack(False)
+        set_value(layer, edit(layer)["b"], limit=30)
+        layer.undoStack().undo()
+        assert layer.undoStack().canRedo()
+        relay.otherwise = None
+        until(lambda: "did not arrive" in messages())

@@ -192,7 +192,8 @@ class Editing(QObject):
     def _note_undone(self, is_clean: bool) -> None:
         """With nothing left to save, an unanswered save stands as it is."""
         site = self._view.site
-        if is_clean and site.is_unsettled() and not site.has_unsaved_edits():
+        is_held = (site.doubt and site.doubt.buffers) or any(one.editing.arrived for one in site.providers())
+        if is_clean and is_held and not site.has_unsaved_edits():
             for provider in site.providers():
                 provider.editing._forget()
 

@@ -13,7 +13,7 @@ from qgis.PyQt.QtCore import QUrl
 from qgis.PyQt.QtNetwork import QNetworkRequest
 
 from .address import Server
-from .client import BBox, Change, Changes, Client, Commit, Map, VardeError, Workspace
+from .client import BBox, Change, Changes, Client, Commit, Feature, FeatureId, Map, VardeError, Workspace
 from .client.transport import Tries, next_cursor
 from .client.values import Json
 from .waiting import check_not_cancelled, start
@@ -96,6 +96,14 @@ class Link(Client):
         if next_cursor(page) is None:
             return Changes(changes, page["upTo"], page["resume"])
         return Changes(changes, "", self.now(collection))
+
+    def read_with_receipt(self, workspace: str, collection: str, id: FeatureId) -> tuple[Feature | None, str]:
+        path = f"{_root_of(workspace)}{self._collection(collection)}/items/{quote(str(id), safe='')}"
+        reply = self._transport.send("GET", path, query={"track": "false" if workspace else None})
+        receipt = reply.headers.get("Varde-Receipt", "")
+        if reply.status == 404 and receipt:
+            return None, receipt
+        return Feature.parse(reply.checked() | {"etag": reply.headers["ETag"]}), receipt
 
     def preview(self, workspace: str, edits: list[Json]) -> list[Json]:
         """The merges of those that meet a colleague's change."""

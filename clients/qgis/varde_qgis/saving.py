@@ -17,7 +17,7 @@ from typing import TYPE_CHECKING
 
 from qgis.core import Qgis, QgsRectangle, QgsVectorLayer
 
-from . import neighbours
+from . import neighbours, referrers
 from .clashes import merge
 from .client import Commit, Conflict, Feature, OutcomeUnknown, RuleBroken, Stale, VardeError
 from .client.joints import header_for_dropped, joint_headers, new_ends
@@ -201,9 +201,15 @@ def _commit(site: Site, edits: list[Edit], buffers: dict[Provider, Buffer], answ
         raise Refusal(f"{text}: {twice[0].id}.", [edit.finding(text) for edit in twice])
     views = list(dict.fromkeys([*(edit.view for edit in edits), *(one.view for one in site.providers())]))
     is_stale = any(edit.is_outdated for edit in edits)
+    conflicts: Counter[referrers.Name] = Counter()
     for _ in range(_ATTEMPTS):
         clashes = merge(site, edits, answers) if is_stale else []
         receipts, neighbours_ = neighbours.check(views, edits, answers)
+        # New receipts end a conflict that the last ones had met. Others come again.
+        shown, unseen = referrers.check(
+            site, (name for name, count in conflicts.items() if count > 1), answers
+        )
+        receipts, neighbours_ = receipts + shown, neighbours_ + unseen
         if clashes or neighbours_:
             # So that one refusal asks all its questions.
             raise _clashing((clashes if is_stale else merge(site, edits, answers)) + neighbours_)
@@ -217,8 +223,8 @@ def _commit(site: Site, edits: list[Edit], buffers: dict[Provider, Buffer], answ
         except Stale as error:
             if not (is_stale := bool(error.writes)):
                 raise _refusal(site, error, written) from None
-        except Conflict:
-            continue
+        except Conflict as error:
+            conflicts.update({(one.collection, one.id) for one in error.clashes})
         except VardeError as error:
             raise error if site.doubt else _refusal(site, error, written) from None
         else:
