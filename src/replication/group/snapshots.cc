@@ -112,7 +112,7 @@ Task<Result<OpenSnapshot::Reply>> Snapshots::open(HostId from, OpenSnapshot requ
       outgoing.files = base.checkpoint->files;
       OpenSnapshot::Reply reply{base.at, base.members, base.checkpoint->state, {}, replica->core().term()};
       reply.term_ends = replica->term_ends_of_base();
-      reply.can_wait = outgoing.can_wait && hub_.files.format() >= kStandInsFormat;
+      reply.can_wait = outgoing.can_wait;
       for (const FileHandle& each : base.checkpoint->files)
         reply.files.push_back({each->id, each->file->size()});
       ++hub_.stats.snapshots_sent;
@@ -240,7 +240,7 @@ Task<Result<Snapshots::Source>> Snapshots::find_offer(GroupId group, HostId aske
                        needy.core().log().id(needy.applied()),
                        needy.applied() + (needy.machine() != nullptr ? 1 : 0),
                        tombstone != nullptr ? tombstone->version + 1 : 0};
-  request.takes_a_stand_in = hub_.files.format() >= kStandInsFormat && !incoming_.at(group).has_failed;
+  request.takes_a_stand_in = !incoming_.at(group).has_failed;
   OpenSnapshot::Reply offer = CO_TRY(co_await hub_.rpc.call(asked, request, kCallTimeout));
   if (offer.stand_ins.empty()) co_return Source{asked, transfer, std::move(offer)};
 

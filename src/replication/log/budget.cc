@@ -120,7 +120,14 @@ Status Budget::admit(bool bulky) const {
   // A disk that is merely slow holds nothing up while the followers' disks make a majority.
   if (hub_.wal.failure() || free_bytes_ < hub_.options.reserve_bytes) return *disk_trouble();
   if (has_room(bulky)) return Done{};
-  return fail(Errc::overloaded, "node {} is writing as fast as its disk allows", node_of(hub_.self));
+  const NodeId node = node_of(hub_.self);
+  if (unflushed_bytes_ + log_bytes_ <= hub_.options.memory_bytes)
+    return fail(Errc::overloaded, "node {} is writing its log as fast as its disk allows", node);
+  return fail(
+      Errc::overloaded,
+      "node {} has no memory for more writes until it has saved earlier ones, as fast as its disk allows "
+      "and its processor has time",
+      node);
 }
 
 bool Budget::pressed() const {

@@ -60,7 +60,7 @@ TEST_F(Pace, StaysNearWhatTheDiskCanTake) {
 class StandIns : public testing::Test {
  protected:
   StandIns() {
-    for (NodeId node = 1; node <= 4; ++node) cluster_.files(node).format = [this] { return format_; };
+    for (NodeId node = 1; node <= 4; ++node) cluster_.files(node).format = [] { return kFormat; };
     for (int i = 0; i < 200; ++i) std::ignore = cluster_.write(kGroup, 2000);
     leader_ = cluster_.await_leader();
     cluster_.env(leader_).looks_busy = true;
@@ -82,7 +82,6 @@ class StandIns : public testing::Test {
     return cluster_.replicas(leader_).stats().snapshots_sent - before;
   }
 
-  Format format_ = kFormat;
   Cluster cluster_{3, 4};
   NodeId leader_ = 0;
 };
@@ -102,11 +101,6 @@ TEST_F(StandIns, NorToThoseThatTakeTooLong) {
 
 TEST_F(StandIns, NorWhileTheShardIsShortOfReplicas) {
   cluster_.crash(follower(2));
-  EXPECT_EQ(move(), 1);
-}
-
-TEST_F(StandIns, NorBeforeAllNodesKnowOfThem) {
-  format_ = kFormat - 1;
   EXPECT_EQ(move(), 1);
 }
 

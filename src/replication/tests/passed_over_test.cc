@@ -53,7 +53,7 @@ class PassedOver : public testing::Test {
     co_return AskOverrides::Reply{1};
   }
 
-  Cluster cluster_{3, 3, 1, Cluster::small_limits(), kOldestServedFormat - 1};
+  Cluster cluster_{3, 3, 1, Cluster::small_limits(), /*format=*/4};
 };
 
 TEST_F(PassedOver, KeepsItsCopyIfTheCatalogueAnswers) { EXPECT_TRUE(keeps_its_copy(1s)); }
