@@ -118,6 +118,9 @@ def test_a_piece_that_was_cut_off_is_no_heir_of_the_rest(cluster, way, kind, rej
         me.join(7, 0)
     else:
         me.remove(0)
+    if way is not Direct and not rejoins:  # A workspace is one change, and leaves an eighth of the road.
+        [violation] = me.place.post("/commit", status=422)["violations"]
+        me.write(delete(signs.name, violation["id"]))
     assert way is Direct or not me.land()
     assert signs.roads() == ([track.at(0)["id"]] if rejoins else [])
 

@@ -68,19 +68,19 @@ def test_a_fix_is_contested_if_a_stretch_of_it_has_gone_to_another_road_and_been
     assert contested(fixer) == [["/properties/speed"]]
 
 
-def test_mine_still_gives_a_moved_road_the_fix_of_what_it_lies_on(street):
+def test_mine_keeps_my_values_where_their_pieces_disagree(street):
     mover = street.moving()
     street.live.commit(update(street.name, street.join_and_split(3), speed=30))
+    assert "/properties/speed" in contested(mover)[0]
     overrule(mover)
     speeds = {one["id"]: one["properties"]["speed"] for one in street.live.features(street.name)}
-    assert speeds == {street.first: 50, street.second: 30}
+    assert speeds == {street.first: 50, street.second: 50}
 
 
-def test_a_fix_merges_if_the_other_road_still_has_all_its_ground(street):
+def test_a_fix_is_contested_once_its_road_has_been_joined_though_it_is_split_off_again(street):
     fixer = street.fixing(street.second)
-    piece = street.join_and_split(2)
-    street.live.commit(street.redraw(piece, (2, 0), (3, 0), (6, 0.9)))
-    assert contested(fixer) == [[]]
+    street.join_and_split(2)
+    assert contested(fixer) == [["/properties/speed"]]
 
 
 def test_mine_leaves_no_gap_beside_a_short_road_that_has_followed_its_junction(street):

@@ -32,37 +32,48 @@ def area(west, south, east, north, *holes, **values):
     return feature({"type": "Polygon", "coordinates": [ring, *holes]}, **values)
 
 
-ROAD, KEPT = line((0, 0), (4, 0), (8, 0)), line((0, 0), (4, 0))
+ROAD, KEPT = line((0, 0), (4, 0), (8, 0), n=1), line((0, 0), (4, 0))
+WOOD, HALF = area(0, 0, 8, 8, n=1), area(0, 0, 4, 8)
+METRE = 1e-5
 
 
 @pytest.mark.parametrize(
-    ("whole", "kept", "added", "is_piece"),
+    ("whole", "kept", "added", "tie"),
     [
-        (ROAD, KEPT, line((4, 0), (8, 0)), True),
-        (ROAD, KEPT, line((8, 0), (6, 4e-7)), True),
-        (ROAD, KEPT, line((8, 0), (6, 6e-7)), False),
-        (ROAD, KEPT, line((4, 0), (8, 0), (8, 3)), True),
-        (ROAD, KEPT, line((4, 0), (8, 0), (8, 5)), False),
-        (ROAD, KEPT, line((1, 0), (3, 0)), False),
-        (ROAD, KEPT, line((6, -1), (6, 1)), False),
-        (ROAD, KEPT, point(6, 0), False),
-        (line((0, 0), (8, 0), n=1), line((0, 0), (4, 1)), line((4, 1), (8, 0), n=1), True),
-        (line((0, 0), (8, 0), n=1), line((0, 0), (4, 1)), line((4, 1), (8, 0), n=2), False),
-        (line((0, 0), (8, 0), n=1), line((0, 0), (4, 1)), line((4, 1), (0, 0), n=1), False),
-        (line((0, 0), (4, 0), (0, 0), n=1), KEPT, line((4, 0), (0, 0), n=1), True),
-        (line((0, 0, 5), (8, 0, 9)), line((0, 0, 5), (4, 0, 7)), line((4, 0, 7), (8, 0, 9)), True),
-        (line((0, 0, 5), (8, 0, 9)), line((0, 0, 5), (4, 0, 7)), line((4, 0, -9), (8, 0, -9)), False),
-        (area(0, 0, 8, 8), area(0, 0, 4, 8), area(4, 0, 8, 8), True),
-        (area(0, 0, 8, 8), area(0, 0, 4, 8), area(6, 0, 11, 8), False),
-        (area(0, 0, 8, 8, use="wood"), area(0, 0, 4, 8), area(5, 1, 6, 2, use="house"), False),
-        (area(0, 0, 8, 8, use="wood"), area(0, 0, 4, 8), area(5, 1, 6, 2, use="wood"), True),
+        (ROAD, KEPT, line((4, 0), (8, 0), n=1), "sure"),
+        (ROAD, KEPT, line((8, 0), (6, METRE / 1000), n=1), "sure"),
+        (ROAD, KEPT, line((8, 0), (6, METRE / 100), n=1), "doubtful"),
+        (ROAD, KEPT, line((4, 0), (8, 0), (8, 3), n=1), "doubtful"),
+        (ROAD, KEPT, line((5, 4 * METRE), (7, 4 * METRE), n=1), "doubtful"),
+        (ROAD, KEPT, line((5, 6 * METRE), (7, 6 * METRE), n=1), "none"),
+        (ROAD, KEPT, line((1, 0), (3, 0), n=1), "none"),
+        (ROAD, KEPT, line((6, -1), (6, 1), n=1), "doubtful"),
+        (ROAD, KEPT, point(6, 0, n=1), "none"),
+        (ROAD, line((0, 0), (4, 1)), line((4, 1), (8, 0), n=1), "doubtful"),
+        (ROAD, line((0, 0), (4, 2 * METRE), (8, 0)), line((4, 2 * METRE), (4, 1), n=1), "none"),
+        (line((0, 0), (4, 0), (0, 0), n=1), KEPT, line((4, 0), (0, 0), n=1), "sure"),
+        (line((0, 0, 5), (8, 0, 9), n=1), line((0, 0, 5), (4, 0, 7)), line((4, 0, 7), (8, 0, 9), n=1), "sure"),
+        (line((0, 0, 5), (8, 0, 9), n=1), line((0, 0, 5), (4, 0, 7)), line((4, 0, -9), (8, 0, -9)), "none"),
+        (WOOD, HALF, area(4, 0, 8, 8, n=1), "sure"),
+        (WOOD, HALF, area(4, 0, 8, 8 + METRE, n=1), "doubtful"),
+        (WOOD, HALF, area(6, 0, 11, 8, n=1), "doubtful"),
+        (WOOD, HALF, area(5, 1, 6, 2, n=1), "none"),
+        (WOOD, area(0, 0, 8, 8, area(5, 1, 6, 2)["geometry"]["coordinates"][0]), area(5, 1, 6, 2, n=1), "sure"),
     ],
 )
-def test_the_rule(live, roads, whole, kept, added, is_piece):
+def test_the_rule(live, roads, whole, kept, added, tie):
     [id] = live.add(roads, whole)
+    fixer = live.workspace()
+    fixer.commit(update(roads, id, n=2))
     reshape = update(roads, id) | {"patch": {"geometry": kept["geometry"]}}
     new = live.commit(reshape, insert(roads, added))["ids"][1]
-    assert ties(newest(live, roads, new)) == ({"splitFrom": id} if is_piece else {})
+    assert ties(newest(live, roads, new)) == ({"splitFrom": id} if tie == "sure" else {})
+    pieces = [
+        (piece["merged"]["properties"]["n"], piece["contested"])
+        for clash in fixer.get("/conflicts")["conflicts"]
+        for piece in clash.get("pieces", ())
+    ]
+    assert pieces == {"sure": [(2, [])], "doubtful": [(1, ["/properties/n"])], "none": []}[tie]
 
 
 def test_history_the_feed_and_a_reviewer_are_told(track):
@@ -291,7 +302,7 @@ def test_my_deletion_of_a_road_takes_their_pieces_only_if_i_say_so(track):
     edit = InWorkspace(track)
     edit.write(delete(track.name, track.at(0)["id"]))
     Direct(track).split(3)
-    assert edit.land() == [""]
+    assert edit.land() == ["", "/geometry"]
     assert not edit.land("mine") and track.state() == []
 
 

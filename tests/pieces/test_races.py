@@ -472,13 +472,13 @@ def overrule(edit):
     ],
     ids=["it took ground", "it gave ground"],
 )
-def test_mine_keeps_a_neighbour_that_they_have_drawn_anew(live, my_first, their_first, their_second):
+def test_mine_takes_all_my_shapes_and_contests_a_neighbour_that_they_have_drawn_anew(live, my_first, their_first, their_second):
     first, second, redraw, courses = pair_of_roads(live)
     edit = live.workspace()
     edit.commit(redraw(first, *my_first))
     live.commit(redraw(first, *their_first), redraw(second, *their_second))
-    assert overrule(edit) == {second: []}
-    assert courses() == [line(*my_first)["geometry"], line(*their_second)["geometry"]]
+    assert overrule(edit) == {second: ["/geometry"]}
+    assert courses() == [line(*my_first)["geometry"], line((8, 0), (16, 0))["geometry"]]
 
 
 @pytest.mark.parametrize(

@@ -45,10 +45,7 @@ void SplitFinder::survey(uint64_t number, std::optional<Feature> exported, Featu
 }
 
 void SplitFinder::end_survey(bool keeps_junctions) {
-  std::vector<SharedReshaping> all = std::exchange(reshapings_, {});
-  std::ranges::sort(all, {}, [](const SharedReshaping& one) { return Recogniser::place_of(*one); });
-  Recogniser recogniser(neighbours_among(all));
-  for (const SharedReshaping& one : all) recogniser.add(one);
+  const std::vector<SharedReshaping> all = std::exchange(reshapings_, {});
   const auto head_of = [&](uint64_t number) {
     while (splits_.try_emplace(number, number).first->second != number)
       number = splits_[number] = splits_[splits_[number]];
@@ -59,11 +56,7 @@ void SplitFinder::end_survey(bool keeps_junctions) {
     splits_[head_of(other)] = head;
   };
   if (keeps_junctions) for_each_joined_pair(all, unite);
-  for (const SharedReshaping& one : all) {
-    const Suspicion suspicion = recogniser.around(one);
-    if (suspicion.size() == 0) continue;
-    for (const auto& [source, heir] : suspicion.links()) unite(source.tag, heir.tag);
-  }
+  for (const auto& [link, tie] : find_ties(all)) unite(link.source.tag, link.heir.tag);
   for (auto& [number, head] : splits_) head = head_of(number);
 }
 

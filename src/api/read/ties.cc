@@ -2,7 +2,12 @@
 
 namespace varde::api {
 
-void describe_ties(const Ties& ties, std::vector<JsonText::Member>& members) {
+void describe_ties(const Ties& all, std::vector<JsonText::Member>& members) {
+  Ties ties{all.sources, all.heirs, all.is_new};
+  for (const FeatureId id : all.doubts.value_or(std::set<FeatureId>())) {
+    ties.sources.erase(id);
+    ties.heirs.erase(id);
+  }
   const auto id_of = [](const auto& relation) { return id_json(relation.first, relation.second); };
   charge(Duration(200ns) * (ties.sources.size() + ties.heirs.size()));
   if (ties.is_new && ties.sources.size() == 1) {

@@ -6,6 +6,6 @@
 namespace varde::api {
 
 // Adds "splitFrom" or "joinedFrom", and "passedTo", as far as they apply.
-void describe_ties(const Ties& ties, std::vector<JsonText::Member>& members);
+void describe_ties(const Ties& all, std::vector<JsonText::Member>& members);
 
 }  // namespace varde::api

@@ -21,7 +21,7 @@ Relative relative_of(const Step& step, FeatureId id) {
   } else if (edit.base && step.theirs && (edit.base_geometry || !is_stale(step))) {
     std::tie(one.base, one.mine) = edit.sides_beside(Feature(*step.theirs));
   } else if (edit.base) {
-    one.is_unseen = !edit.base_geometry;
+    one.is_unseen = !edit.base_geometry || edit.mine;
   } else if (edit.mine) {
     // As it would be stored. Or an empty field would clear that of their piece of the same shape.
     one.mine = edit.filler->with_defaults(Feature(*edit.mine));
@@ -101,8 +101,8 @@ class Families {
       if (moves_ground(std::optional<Feature>(before), std::optional<Feature>(one.mine)))
         reshapings.push_back(std::make_shared<const Reshaping>(one.id, bare(before), bare(one.mine)));
     }
-    for (const auto& [source, heir] : co_await recognise(call_.env, std::move(reshapings)))
-      relatives.at(heir).my_sources.insert(source);
+    for (const auto& [link, tie] : co_await recognise(call_.env, std::move(reshapings)))
+      relatives.at(link.heir).my_sources[link.source] = tie != Tie::doubtful;
     for (auto& [id, one] : relatives) {
       if (meter_.spent()) co_await meter_.refill();
       charge(100ns);
@@ -112,7 +112,8 @@ class Families {
       const bool has_names = id == id_for_name(name_of_client_id(edit.id));
       for (const Bytes& source : *edit.sources) {
         const std::string name = name_of_client_id(source);
-        one.my_sources.insert(has_names ? id_for_name(name) : parse_id(name).value_or(FeatureId{}));
+        const FeatureId named = has_names ? id_for_name(name) : parse_id(name).value_or(FeatureId{});
+        if (relatives.contains(named)) one.my_sources[named] = true;  // The commit refuses any other.
       }
     }
     co_return relatives;
@@ -153,7 +154,7 @@ class Families {
   // A client that sends only what it changed does not tell whether a piece has the base's value or its own.
   void doubt_unknown_bases(CollectionId collection, const Family& family, std::set<std::string>& contested) {
     for (const Relative& one : family) {
-      for (const FeatureId source : one.my_sources) {
+      for (const FeatureId source : std::views::keys(one.my_sources)) {
         const Step& step = steps_[places_.at({collection, source})];
         if (!is_stale(step) || step.edit.whole) continue;
         if (!step.theirs) {
@@ -179,7 +180,7 @@ class Families {
         head = std::min(head.value_or(place->second), place->second);
     }
     if (!head) co_return;
-    FamilyMerge merge = co_await merge_without_stalling(call_.env, family, steps_[*head].edit.filler);
+    FamilyMerge merge = co_await merge_without_stalling(call_.env, call_.catalog.view(), collection, family, steps_[*head].edit.filler);
     std::set<std::string> contested = merge.contested();
     doubt_unknown_bases(collection, *family, contested);
     const std::string name = steps_[*head].edit.collection;

@@ -67,19 +67,6 @@ Task<Status> Rewriter::claim_uuids() {
   co_return co_await session_.hold(Session::Need::kept, uuids_.bytes(), deadline_);
 }
 
-Task<Result<Consequences::Heirs>> Rewriter::heirs_on_the_map() {
-  Consequences::Heirs heirs;
-  const auto all = CO_TRY(co_await cuts_.links(context_.env));
-  for (const auto& [collection, links] : all) {
-    for (const auto& [source, heir] : links) {
-      if (meter_.spent()) CO_TRY(co_await pace());
-      charge(200ns);
-      heirs[{collection, source}].insert(heir);
-    }
-  }
-  co_return heirs;
-}
-
 // A first run, whose results are only noted, shows what the writes themselves leave.
 Task<Status> Rewriter::add_consequences(View view, std::optional<FindHeirs> find_heirs) {
   auto consequences = std::make_unique<Consequences>(context_, session_);
@@ -89,7 +76,7 @@ Task<Status> Rewriter::add_consequences(View view, std::optional<FindHeirs> find
   };
   CO_TRY(co_await run(view, steps_, note));
   Consequences::Heirs heirs;
-  if (cuts_.is_watching()) heirs = CO_TRY(co_await (find_heirs ? (*find_heirs)() : heirs_on_the_map()));
+  if (cuts_.is_watching()) heirs = CO_TRY(co_await (find_heirs ? (*find_heirs)() : cuts_.legacies(context_.env)));
   CO_TRY(co_await consequences->work_out(view, cuts_, heirs, deadline_));
   consequences_ = std::move(consequences);
   if (consequences_->all().empty()) co_return Done{};

@@ -99,7 +99,6 @@ class Rewriter {
   [[nodiscard]] bool may_have_consequences() const;
   Task<Status> claim_uuids();
   Task<Status> add_consequences(View view, std::optional<FindHeirs> find_heirs);
-  Task<Result<Consequences::Heirs>> heirs_on_the_map();
   void follow_deletion(Rewrite& state);
   Task<Status> complete(Rewrite& state);
   void note_cut(const Rewrite& state);

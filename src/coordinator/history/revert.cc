@@ -320,9 +320,13 @@ class Reverter {
     for (const Pedigree::Event& event : pedigree.events) {
       charge(100ns);
       if (!is_undone(event)) continue;
-      if (change.before) ties.sources.insert(event.ties.heirs.begin(), event.ties.heirs.end());
-      ties.heirs.insert(event.ties.sources.begin(), event.ties.sources.end());
+      for (const auto& [id, client_id] : event.ties.heirs) {
+        if (change.before) ties.relate(&Ties::sources, id, client_id, event.ties.is_sure(id));
+      }
+      for (const auto& [id, client_id] : event.ties.sources)
+        ties.relate(&Ties::heirs, id, client_id, event.ties.is_sure(id));
     }
+    ties.fit_to(context_.catalog.format());
     return ties;
   }
 

@@ -1,6 +1,7 @@
 #include "coordinator/pieces/cuts.h"
 
-#include "base/env/sort.h"
+#include <ranges>
+
 #include "base/rules.h"
 #include "coordinator/workspace/draft.h"
 #include "coordinator/workspace/merging.h"
@@ -8,55 +9,33 @@
 namespace varde {
 namespace {
 
-constexpr size_t kBytesPerFeature = 256;
+constexpr size_t kBytesPerFeature = 512, kCopies = 3;  // With its edges and its ties.
+constexpr size_t kStatedTies = 1000, kStatedTiesPerWrite = 4;
 
 bool may_be_tied(uint8_t kinds) { return (Reshaping::partners_of(kinds) & kinds) != 0; }
 
-Task<std::vector<Transfer>> examine(Env& env, Suspicion suspicion) {
-  const Duration cost = suspicion.cost();
-  charge(is_too_long(env, cost) ? Duration(20ns * suspicion.size()) : cost);
-  auto job = [suspicion = std::move(suspicion)] { return suspicion.links(); };
-  co_return co_await run_whole(env, cost, std::move(job));
-}
-
-Task<Neighbours> find_neighbours(Env& env, std::vector<SharedReshaping> all, Duration cost) {
-  if (all.size() < 2 || cost == 0ns || !enforced("neighbouring-pieces")) co_return Neighbours();
-  if (!is_too_long(env, cost)) charge(cost);
-  auto job = [all = std::move(all)] { return neighbours_among(all); };
-  co_return co_await run_whole(env, cost, std::move(job));
-}
-
 }  // namespace
 
-Task<std::set<Transfer>> recognise(Env& env, std::vector<SharedReshaping> reshapings) {
+Task<Transfers> recognise(Env& env, std::vector<SharedReshaping> reshapings) {
   Meter meter(env);
   uint8_t kinds = 0;
-  Duration cost_of_neighbours{};
-  std::vector<std::pair<Key, size_t>> order;
+  Duration cost{};
   for (const SharedReshaping& one : reshapings) {
     if (meter.spent()) co_await meter.refill();
     charge(50ns);
     kinds |= one->kind();
-    cost_of_neighbours += cost_to_find_neighbours(*one);
-    order.emplace_back(Recogniser::place_of(*one), order.size());
+    cost += cost_to_find_ties(*one);
   }
-  std::set<Transfer> links;
-  if (!may_be_tied(kinds) || !enforced("recognised-pieces")) co_return links;
-  co_await sort_in_slices(meter, order);
-  Recogniser recogniser(co_await find_neighbours(env, reshapings, cost_of_neighbours));
-  for (const auto& [place, index] : order) {
-    if (meter.spent()) co_await meter.refill();
-    charge(100ns);
-    recogniser.add(reshapings[index]);
-  }
-  for (const SharedReshaping& whole : reshapings) {
-    if (meter.spent()) co_await meter.refill();
-    Suspicion suspicion = recogniser.around(whole);
-    charge(200ns);
-    if (suspicion.size() == 0) continue;
-    for (const Transfer& link : co_await examine(env, std::move(suspicion))) links.insert(link);
-  }
-  co_return links;
+  if (reshapings.size() < 2 || !may_be_tied(kinds) || !enforced("recognised-pieces")) co_return Transfers();
+  if (!is_too_long(env, cost)) charge(cost);
+  auto job = [all = std::move(reshapings)] { return find_ties(all); };
+  co_return co_await run_whole(env, cost, std::move(job));
+}
+
+void Legacy::add(FeatureId heir, Tie tie) {
+  if (tie != Tie::doubtful) heirs.insert(heir);
+  has_doubts |= tie == Tie::doubtful;
+  is_whole |= tie == Tie::whole;
 }
 
 Bytes Cuts::Moved::client_id() const {
@@ -77,6 +56,7 @@ void Cuts::foresee(const Write& write, FeatureId id, uint32_t index) {
 }
 
 void Cuts::restart(Format format, bool has_earlier_ones) {
+  format_ = format;
   is_watching_ = format >= kPiecesFormat && (has_statements() || (writes_ > 1 && may_be_tied(kinds_)) ||
                                              (has_earlier_ones && kinds_ != 0));
   moved_.clear();
@@ -98,12 +78,16 @@ void Cuts::note(const FeatureKey& key, const Lookup& was, const std::optional<By
   for (const std::optional<Bytes>* side : {&one.change->before, &image, &std::as_const(one.base)})
     bytes += *side ? (*side)->size() : 0;
   charge(300ns + per_kilobyte(200ns, bytes));
-  bytes_ += bytes;
+  bytes_ += kCopies * bytes;
   moved.emplace(key.id, std::move(one));
 }
 
-Task<Result<std::map<CollectionId, std::set<Transfer>>>> Cuts::links(Env& env) const {
-  std::map<CollectionId, std::set<Transfer>> all;
+Task<Result<std::map<CollectionId, Transfers>>> Cuts::links(Env& env) const {
+  size_t stated = 0;
+  for (const Statement& one : std::views::values(stated_)) stated += one.sources.size();
+  if (const size_t most = kStatedTies + kStatedTiesPerWrite * writes_; stated > most)
+    co_return fail(Errc::too_large, R"(these writes may name {} features in all in "splitFrom" and "joinedFrom")", most);
+  std::map<CollectionId, Transfers> all;
   Meter meter(env);
   for (const auto& [collection, moved] : moved_) {
     std::vector<SharedReshaping> reshapings;
@@ -112,9 +96,9 @@ Task<Result<std::map<CollectionId, std::set<Transfer>>>> Cuts::links(Env& env) c
       charge(30ns);
       reshapings.push_back(one.change);
     }
-    std::set<Transfer>& links = all[collection] = co_await recognise(env, std::move(reshapings));
+    Transfers& links = all[collection] = co_await recognise(env, std::move(reshapings));
     if (has_statements())
-      std::erase_if(links, [&](const Transfer& link) { return is_stated({collection, link.heir}); });
+      std::erase_if(links, [&](const auto& link) { return is_stated({collection, link.first.heir}); });
   }
   for (const auto& [heir, statement] : stated_) {
     const MovedById& moved = moved_.at(heir.collection);
@@ -132,7 +116,7 @@ Task<Result<std::map<CollectionId, std::set<Transfer>>>> Cuts::links(Env& env) c
                        "write {}: \"splitFrom\" and \"joinedFrom\" must name other lines or polygons of the "
                        "collection, which exist, and which this transaction reshapes or deletes",
                        statement.write);
-      all[heir.collection].insert({source, heir.id});
+      all[heir.collection][{source, heir.id}] = Tie::whole;
     }
   }
   co_return all;
@@ -143,17 +127,36 @@ Task<Result<TiesByFeature>> Cuts::ties(Env& env) const {
   Meter meter(env);
   const auto all = CO_TRY(co_await links(env));
   for (const auto& [collection, links] : all) {
-    for (const auto& [source, heir] : links) {
+    for (const auto& [link, tie] : links) {
       if (meter.spent()) co_await meter.refill();
       charge(500ns);
-      const Moved &from = moved_.at(collection).at(source), &to = moved_.at(collection).at(heir);
-      ties[{collection, source}].heirs[heir] = to.client_id();
-      Ties& own = ties[{collection, heir}];
-      own.sources[source] = from.client_id();
+      const Moved &from = moved_.at(collection).at(link.source), &to = moved_.at(collection).at(link.heir);
+      ties[{collection, link.source}].relate(&Ties::heirs, link.heir, to.client_id(), tie != Tie::doubtful);
+      Ties& own = ties[{collection, link.heir}];
+      own.relate(&Ties::sources, link.source, from.client_id(), tie != Tie::doubtful);
       own.is_new = !to.change->before;
     }
   }
+  for (Ties& one : std::views::values(ties)) {
+    if (meter.spent()) co_await meter.refill();
+    charge(30ns);
+    one.fit_to(format_);
+  }
   co_return ties;
+}
+
+Task<Result<Legacies>> Cuts::legacies(Env& env) const {
+  Legacies legacies;
+  Meter meter(env);
+  const auto all = CO_TRY(co_await links(env));
+  for (const auto& [collection, links] : all) {
+    for (const auto& [link, tie] : links) {
+      if (meter.spent()) co_await meter.refill();
+      charge(200ns);
+      legacies[{collection, link.source}].add(link.heir, tie);
+    }
+  }
+  co_return legacies;
 }
 
 }  // namespace varde

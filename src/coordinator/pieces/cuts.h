@@ -8,9 +8,21 @@
 namespace varde {
 
 // Among changes to one collection, by the rule of map/pieces/ground.h.
-Task<std::set<Transfer>> recognise(Env& env, std::vector<SharedReshaping> reshapings);
+Task<Transfers> recognise(Env& env, std::vector<SharedReshaping> reshapings);
 
 using TiesByFeature = std::map<FeatureKey, Ties>;
+
+// What has become of a deleted feature's ground.
+struct Legacy {
+  std::set<FeatureId> heirs;  // The sure ones.
+  bool is_whole = false;      // As in Tie.
+  bool has_doubts = false;
+
+  void add(FeatureId heir, Tie tie);
+  // Then nothing tells whether what refers to it should follow its ground, or go with it.
+  [[nodiscard]] bool is_in_doubt() const { return has_doubts || !is_whole; }
+};
+using Legacies = std::map<FeatureKey, Legacy>;  // Of those that are tied to any other.
 
 class Cuts {
  public:
@@ -39,9 +51,11 @@ class Cuts {
   [[nodiscard]] bool has_statements() const { return !stated_.empty(); }
   [[nodiscard]] bool is_stated(const FeatureKey& key) const { return stated_.contains(key); }
   [[nodiscard]] const std::map<CollectionId, MovedById>& moved() const { return moved_; }
-  // Errc::unprocessable if a write names a source that gives up no ground.
-  Task<Result<std::map<CollectionId, std::set<Transfer>>>> links(Env& env) const;
-  Task<Result<TiesByFeature>> ties(Env& env) const;  // On the live map.
+  // Errc::unprocessable if a write names a source that gives up no ground, or all name too many.
+  Task<Result<std::map<CollectionId, Transfers>>> links(Env& env) const;
+  // These two are for the live map.
+  Task<Result<TiesByFeature>> ties(Env& env) const;
+  Task<Result<Legacies>> legacies(Env& env) const;
 
  private:
   struct Statement {
@@ -52,6 +66,7 @@ class Cuts {
   uint8_t kinds_ = 0;  // Of Reshaping, as far as the writes alone tell.
   size_t writes_ = 0;  // That may move ground.
   std::map<FeatureKey, Statement> stated_;
+  Format format_ = 0;
   bool is_watching_ = false;
   std::map<CollectionId, MovedById> moved_;
   size_t bytes_ = 0;

@@ -9,6 +9,9 @@
 namespace varde {
 namespace {
 
+// That are handed down. A line that is joined from many and split again would have them by the square.
+constexpr size_t kMostSources = 100'000;
+
 class Tracer {
  public:
   Tracer(Reader& reader, Tracing tracing)
@@ -59,8 +62,10 @@ class Tracer {
       } else if (overlay.by_steps) {
         Ties ties = decode_trusted<Ties>(row.feature().payload());
         read.pedigree.forgotten = std::max(read.pedigree.forgotten, ties.forgotten);
-        for (auto& [at, sources, heirs, is_new] : ties.steps)
+        for (auto& [at, sources, heirs, is_new, doubts] : ties.steps) {
           read.pedigree.events.push_back({at, 0, {std::move(sources), std::move(heirs), is_new}});
+          read.pedigree.events.back().ties.doubts = std::move(doubts);
+        }
       } else {
         read.pedigree.events.push_back({row.version, 0, decode_trusted<Ties>(row.feature().payload())});
       }
@@ -107,7 +112,7 @@ class Tracer {
     for (auto& [key, descent] : descents_) {
       if (meter_.spent()) co_await meter_.refill();
       charge(200ns);
-      descent.sources = {key.id};
+      descent.sources = {{key.id, true}};
       const auto read = read_.find(key);
       if (read == read_.end()) continue;
       descent.since = read->second.followed;
@@ -121,16 +126,26 @@ class Tracer {
         commits[event.at].emplace_back(key, &event.ties);
       }
     }
+    size_t handed_down = 0;
     for (const auto& events : std::views::values(commits)) {
-      std::vector<std::set<FeatureId>> after;
+      std::vector<Sources> after;
+      std::set<FeatureId> have_an_heir;
       for (const auto& [key, ties] : events) {
-        if (meter_.spent()) co_await meter_.refill();
-        auto& sources = after.emplace_back(ties->is_new ? std::set<FeatureId>() : descents_.at(key).sources);
+        Sources& sources = after.emplace_back(ties->is_new ? Sources() : descents_.at(key).sources);
         for (const FeatureId source : std::views::keys(ties->sources)) {
-          const std::set<FeatureId>& theirs = descents_.at({key.collection, source}).sources;
-          charge(Duration(100ns) * (1 + theirs.size()));
-          sources.insert(theirs.begin(), theirs.end());
+          const Sources& theirs = descents_.at({key.collection, source}).sources;
+          // Past the budget, one heir has them all and the others have one. That still makes them one clash.
+          const bool is_affordable = have_an_heir.insert(source).second || theirs.size() < 2 ||
+                                     (handed_down += theirs.size()) <= kMostSources;
+          for (const auto& [id, is_sure] : theirs | std::views::take(is_affordable ? theirs.size() : 1)) {
+            if (meter_.spent()) co_await meter_.refill();
+            charge(200ns);
+            sources[id] |= is_sure && ties->is_sure(source) && is_affordable;
+          }
+          if (!is_affordable) descents_.at(key).is_in_doubt = true;
         }
+        if (meter_.spent()) co_await meter_.refill();
+        charge(Duration(50ns) * (1 + sources.size()));
       }
       for (size_t i = 0; i < events.size(); ++i) descents_.at(events[i].first).sources = std::move(after[i]);
     }
@@ -143,8 +158,19 @@ class Tracer {
   Descents descents_;
 };
 
+std::set<std::string> unique_fields(const CatalogView& catalog, CollectionId id) {
+  std::set<std::string> fields;
+  const Collection* collection = catalog.collection_with(id);
+  for (const Rules* rules : collection != nullptr ? collection->binding_rules() : std::vector<const Rules*>()) {
+    for (const Index& index : rules->indexes) {
+      if (index.unique) fields.insert(index.fields.begin(), index.fields.end());
+    }
+  }
+  return fields;
+}
+
 // Each piece keeps its own UUID and measures. One that my changes reach gets my time and name.
-FamilyMerge merge_around_generated(const Family& family, const rules::Filler& filler) {
+FamilyMerge merge_around_generated(const Family& family, const std::set<std::string>& keys, const rules::Filler& filler) {
   Family bare = family;
   std::optional<Feature> edited;
   for (size_t i = 0; i < bare.size(); ++i) {
@@ -153,7 +179,7 @@ FamilyMerge merge_around_generated(const Family& family, const rules::Filler& fi
     }
     if (!edited && family[i].mine && bare[i].mine != bare[i].base) edited.emplace(*family[i].mine);
   }
-  FamilyMerge merge = merge_family(bare);
+  FamilyMerge merge = merge_family(bare, keys);
   for (size_t i = 0; i < bare.size(); ++i) {
     std::optional<Bytes>& merged = merge.members[i].feature;
     const std::optional<Feature> mine(family[i].mine), theirs(family[i].theirs);
@@ -188,12 +214,13 @@ Task<std::vector<Family>> families_without_stalling(Env& env, std::vector<Relati
   co_return co_await run_whole(env, cost, std::move(group));
 }
 
-Task<FamilyMerge> merge_without_stalling(Env& env, std::shared_ptr<const Family> family,
+Task<FamilyMerge> merge_without_stalling(Env& env, const CatalogView& catalog, CollectionId collection, std::shared_ptr<const Family> family,
                                          std::shared_ptr<const rules::Filler> filler) {
+  std::set<std::string> keys = unique_fields(catalog, collection);
   const Duration cost = cost_to_merge(*family);
   if (!is_too_long(env, cost)) charge(cost);
-  auto merge = [family = std::move(family), filler = std::move(filler)] {
-    return filler->generated().empty() ? merge_family(*family) : merge_around_generated(*family, *filler);
+  auto merge = [family = std::move(family), keys = std::move(keys), filler = std::move(filler)] {
+    return filler->generated().empty() ? merge_family(*family, keys) : merge_around_generated(*family, keys, *filler);
   };
   co_return co_await run_whole(env, cost, std::move(merge));
 }

@@ -12,7 +12,7 @@
 namespace varde {
 namespace {
 
-constexpr size_t kAreasAtOnce = 512, kLargestFormer = 1 << 20;
+constexpr size_t kAreasAtOnce = 512, kLargestFormer = 1 << 20, kMostDoubted = 256;
 
 bool moves(const std::optional<Bytes>& before, const std::optional<Bytes>& after) {
   return moves_ground(std::optional<Feature>(before), std::optional<Feature>(after));
@@ -30,8 +30,8 @@ class Tier {
         had_ties_(draft.record.has_ties),
         meter_(reader.env()) {}
 
-  Task<Status> run(std::set<Transfer> recent, uint8_t earlier_kinds) {
-    std::set<Transfer> from_base;
+  Task<Status> run(Transfers recent, uint8_t earlier_kinds) {
+    recent_ = std::move(recent);
     for (const auto& [id, one] : moved_) {
       if (meter_.spent()) co_await meter_.refill();
       charge(200ns);
@@ -40,31 +40,50 @@ class Tier {
     if (earlier_kinds != 0) CO_TRY(co_await add_neighbours(earlier_kinds));
     CO_TRY(co_await fetch_ties());
     if (earlier_kinds != 0) {
-      from_base = co_await recognise(reader_.env(), co_await net_changes());
-      recent.merge(co_await recognise_on_former_shapes());
+      CO_TRY(co_await add_the_doubted());
+      from_base_ = co_await recognise(reader_.env(), co_await net_changes());
+      co_await drop_needless_doubts();
+      for (const auto& [link, tie] : co_await recognise_on_former_shapes())
+        recent_[link] = std::max(recent_[link], tie);
+      for (auto& [link, tie] : recent_) {
+        if (meter_.spent()) co_await meter_.refill();
+        charge(100ns);
+        if (from_base_.contains(link)) tie = std::max(tie, from_base_.at(link));
+      }
     }
-    co_await link(recent, from_base);
-    co_await note_steps(recent, from_base);
+    co_await link();
+    co_await note_steps();
     co_await note_own_changes();
     CO_TRY(co_await mirror());
     for (auto& [id, one] : known_) {
       if (meter_.spent()) co_await meter_.refill();
       charge(200ns);
-      if (one.is_in_base) one.ties.is_new = !*one.is_in_base;
+      if (one.is_in_base && (*one.is_in_base || one.before.sources.empty())) one.ties.is_new = !*one.is_in_base;
       if (one.ties.sources.empty()) draft_.record.stale_pieces.erase({collection_, id});
-      draft_.tie({collection_, id}, std::move(one.row), one.ties);
+      Ties written = one.ties;
+      written.fit_to(format());
+      draft_.tie({collection_, id}, std::move(one.row), written);
     }
     co_return Done{};
   }
 
   // After run().
-  Task<> add_heirs_of_the_deleted(std::map<FeatureKey, std::set<FeatureId>>& heirs) {
+  Task<> add_legacies(Legacies& legacies) {
+    for (const Transfers* links : {&recent_, &from_base_}) {
+      for (const auto& [link, tie] : *links) {
+        if (meter_.spent()) co_await meter_.refill();
+        charge(300ns);
+        // A feature that the workspace has made has no ties.
+        if (links == &recent_ || (tie == Tie::whole && known_.at(link.source).ties.heirs.contains(link.heir)))
+          legacies[{collection_, link.source}].add(link.heir, tie);
+      }
+    }
     for (const auto& [id, one] : moved_) {
       if (meter_.spent()) co_await meter_.refill();
-      charge(100ns);
-      if (one.change->after) continue;
-      for (const FeatureId heir : std::views::keys(known_.at(id).ties.heirs))
-        heirs[{collection_, id}].insert(heir);
+      const Ties& ties = known_.at(id).ties;
+      charge(Duration(100ns) * (1 + ties.heirs.size()));
+      for (const FeatureId heir : std::views::keys(ties.heirs))
+        legacies[{collection_, id}].add(heir, ties.is_sure(heir) ? Tie::sure : Tie::doubtful);
     }
   }
 
@@ -75,9 +94,10 @@ class Tier {
     Timestamp since{};  // As in its earlier Edit.
     bool is_fetched = false;
     std::optional<Row> row;
-    Ties ties;
-    Relations sources_before;
+    Ties ties, before;  // The latter has only its sources.
   };
+
+  [[nodiscard]] Format format() const { return reader_.context().catalog.format(); }
 
   // The earlier edits that a write may have exchanged ground with.
   Task<Status> add_neighbours(uint8_t earlier_kinds) {
@@ -89,7 +109,7 @@ class Tier {
                                               std::optional<Feature>(one.change->after));
       const bool may_have_former = had_ties_ && one.change->kind() == Reshaping::added;
       if ((Reshaping::partners_of(earlier_kinds) & kind) != 0 || may_have_former)
-        places.emplace_back(Recogniser::place_of(*one.change), one.change.get());
+        places.emplace_back(first_key(one.change->box()), one.change.get());
     }
     std::vector<std::pair<Key, size_t>> order;
     order.reserve(places.size());
@@ -116,6 +136,26 @@ class Tier {
         }
       }
     }
+    co_return co_await add_edits(ids);
+  }
+
+  // A split that comes in several requests is exact only with its last piece, which need not touch the others.
+  Task<Status> add_the_doubted() {
+    std::set<FeatureId> ids;
+    for (const Known& one : std::views::values(known_)) {
+      if (meter_.spent()) co_await meter_.refill();
+      for (const Relations* relations : {&one.ties.sources, &one.ties.heirs}) {
+        charge(Duration(50ns) * (1 + relations->size()));
+        for (const FeatureId id : std::views::keys(*relations)) {
+          if (!one.ties.is_sure(id) && !known_.contains(id) && ids.size() < kMostDoubted) ids.insert(id);
+        }
+      }
+    }
+    CO_TRY(co_await add_edits(ids));
+    co_return co_await fetch_ties();
+  }
+
+  Task<Status> add_edits(const std::set<FeatureId>& ids) {
     std::vector<FeatureKey> keys;
     keys.reserve(ids.size());
     for (const FeatureId id : ids) keys.push_back({collection_, id});
@@ -159,7 +199,7 @@ class Tier {
         Known& one = known_.at(batch[i].row.id);
         one.row = std::move(reply.found[i].row);
         if (one.row) one.ties = decode_trusted<Ties>(one.row->feature().payload());
-        one.sources_before = one.ties.sources;
+        one.before = {.sources = one.ties.sources, .doubts = one.ties.doubts};
       }
       co_return true;
     };
@@ -180,8 +220,30 @@ class Tier {
     co_return changes;
   }
 
+  // The base shows only a part of the earlier edits, and pieces that have been moved since they were cut.
+  Task<> drop_needless_doubts() {
+    const auto has_sure = [](const Ties& ties, const Relations& relations) {
+      charge(Duration(50ns) * relations.size());
+      return std::ranges::any_of(relations, [&](const auto& one) { return ties.is_sure(one.first); });
+    };
+    std::set<FeatureId> explained;
+    for (const auto& [link, tie] : recent_) {
+      if (tie != Tie::doubtful) explained.insert(link.heir);
+    }
+    for (auto next = from_base_.begin(); next != from_base_.end();) {
+      if (meter_.spent()) co_await meter_.refill();
+      charge(200ns);
+      const auto [source, heir] = next->first;
+      const Ties &giver = known_.at(source).ties, &taker = known_.at(heir).ties;
+      const bool is_needless =
+          next->second == Tie::doubtful && !moved_.contains(source) &&
+          (!moved_.contains(heir) || explained.contains(heir) || (has_sure(giver, giver.heirs) && has_sure(taker, taker.sources)));
+      next = is_needless ? from_base_.erase(next) : std::next(next);
+    }
+  }
+
   // A GIS sends the shortened feature first, and its pieces later. It may have left its base's course before.
-  Task<std::set<Transfer>> recognise_on_former_shapes() {
+  Task<Transfers> recognise_on_former_shapes() {
     std::vector<SharedReshaping> changes;
     for (const SharedReshaping& one : neighbours_) {
       if (meter_.spent()) co_await meter_.refill();
@@ -189,7 +251,7 @@ class Tier {
       if (const std::optional<Bytes>& former = known_.at(one->id).ties.former; former && one->after)
         changes.push_back(std::make_shared<const Reshaping>(one->id, former, one->after));
     }
-    if (changes.empty()) co_return std::set<Transfer>();
+    if (changes.empty()) co_return Transfers();
     for (const auto& [id, one] : moved_) {
       if (!one.change->before && !cuts_.is_stated({collection_, id})) changes.push_back(one.change);
     }
@@ -197,19 +259,24 @@ class Tier {
   }
 
   // The source of a `recent` link had its own sources' ground too.
-  Task<> link(const std::set<Transfer>& recent, const std::set<Transfer>& from_base) {
-    for (const std::set<Transfer>* links : {&recent, &from_base}) {
-      for (const auto& [source, heir] : *links) {
+  Task<> link() {
+    for (const Transfers* links : {&recent_, &from_base_}) {
+      for (const auto& [link, tie] : *links) {
         if (meter_.spent()) co_await meter_.refill();
+        const auto [source, heir] = link;
         const Known& from = known_.at(source);
-        Ties& ties = known_.at(heir).ties;
-        charge(Duration(300ns) * (1 + from.sources_before.size()));
-        const bool is_stated_now = cuts_.is_stated({collection_, heir});
-        if (links == &from_base && (is_stated_now || ties.is_stated)) continue;
-        if (*from.is_in_base) ties.sources[source] = from.client_id;
-        if (links == &recent) ties.sources.insert(from.sources_before.begin(), from.sources_before.end());
-        ties.sources.erase(heir);
-        if (is_stale(source, known_.at(heir))) draft_.record.stale_pieces.insert({collection_, heir});
+        Known& to = known_.at(heir);
+        charge(Duration(300ns) * (1 + from.before.sources.size()));
+        if (links == &from_base_ && (cuts_.is_stated({collection_, heir}) || to.ties.is_stated)) continue;
+        const bool is_sure = tie != Tie::doubtful;
+        // An older node would give it its source's fixes, but asks about one that is stale.
+        const bool may_be_misread = format() < kDoubtsFormat && !is_sure && !*to.is_in_base && to.ties.sources.empty();
+        if (*from.is_in_base) to.ties.relate(&Ties::sources, source, from.client_id, is_sure);
+        for (const auto& [earlier, client_id] : from.before.sources) {
+          if (links == &recent_ && earlier != heir)
+            to.ties.relate(&Ties::sources, earlier, client_id, is_sure && from.before.is_sure(earlier));
+        }
+        if (may_be_misread || is_stale(source, to)) draft_.record.stale_pieces.insert({collection_, heir});
       }
     }
   }
@@ -218,35 +285,36 @@ class Tier {
   [[nodiscard]] bool is_stale(FeatureId source, const Known& heir) const {
     const auto moved = moved_.find(source);
     return moved != moved_.end() && heir.since != kNever && moved->second.base_version > heir.since &&
-           !heir.sources_before.contains(source);
+           !heir.before.sources.contains(source);
   }
 
   // A link that only the base shows is a step too if it is new, as when a GIS sends a split in two requests.
-  Task<> note_steps(const std::set<Transfer>& recent, const std::set<Transfer>& from_base) {
-    std::map<FeatureId, Ties::Step> steps;
+  Task<> note_steps() {
+    std::map<FeatureId, Ties> steps;
     std::set<FeatureId> explained;
-    for (const std::set<Transfer>* links : {&recent, &from_base}) {
-      for (const auto& [source, heir] : *links) {
+    for (const Transfers* links : {&recent_, &from_base_}) {
+      for (const auto& [link, tie] : *links) {
         if (meter_.spent()) co_await meter_.refill();
         charge(500ns);
+        const auto [source, heir] = link;
         const Known& taker = known_.at(heir);
         const auto moved = moved_.find(heir);
         const bool is_born = moved != moved_.end() && !moved->second.change->before;
-        if (links == &recent) {
+        if (links == &recent_) {
           explained.insert(heir);
-        } else if (explained.contains(heir) || taker.sources_before.contains(source) ||
+        } else if (explained.contains(heir) || taker.before.sources.contains(source) ||
                    !taker.ties.sources.contains(source)) {
           continue;
         }
-        steps[heir].sources[source] = known_.at(source).client_id;
+        steps[heir].relate(&Ties::sources, source, known_.at(source).client_id, tie != Tie::doubtful);
         steps[heir].is_new = is_born || (moved == moved_.end() && !*taker.is_in_base);
-        steps[source].heirs[heir] = taker.client_id;
+        steps[source].relate(&Ties::heirs, heir, taker.client_id, tie != Tie::doubtful);
       }
     }
     for (auto& [id, step] : steps) {
       if (meter_.spent()) co_await meter_.refill();
-      step.at = draft_.at() + 1ns;  // A workspace's writes are serial, so this one is the next.
-      known_.at(id).ties.add(std::move(step));
+      // A workspace's writes are serial, so this one is the next.
+      known_.at(id).ties.add({draft_.at() + 1ns, std::move(step.sources), std::move(step.heirs), step.is_new, std::move(step.doubts)});
     }
   }
 
@@ -274,11 +342,11 @@ class Tier {
     std::vector<std::pair<Transfer, bool>> changed;
     for (const auto& [id, one] : known_) {
       if (meter_.spent()) co_await meter_.refill();
-      charge(Duration(100ns) * (1 + one.ties.sources.size() + one.sources_before.size()));
+      charge(Duration(100ns) * (1 + one.ties.sources.size() + one.before.sources.size()));
       for (const FeatureId source : std::views::keys(one.ties.sources)) {
-        if (!one.sources_before.contains(source)) changed.push_back({{source, id}, true});
+        if (!one.before.sources.contains(source) || one.before.is_sure(source) != one.ties.is_sure(source)) changed.push_back({{source, id}, true});
       }
-      for (const FeatureId source : std::views::keys(one.sources_before)) {
+      for (const FeatureId source : std::views::keys(one.before.sources)) {
         if (!one.ties.sources.contains(source)) changed.push_back({{source, id}, false});
       }
     }
@@ -287,9 +355,10 @@ class Tier {
     for (const auto& [link, holds] : changed) {
       if (meter_.spent()) co_await meter_.refill();
       charge(300ns);
-      Relations& heirs = known_.at(link.source).ties.heirs;
-      heirs.erase(link.heir);
-      if (holds) heirs[link.heir] = known_.at(link.heir).client_id;
+      Ties& ties = known_.at(link.source).ties;
+      const Known& heir = known_.at(link.heir);
+      ties.heirs.erase(link.heir);
+      if (holds) ties.relate(&Ties::heirs, link.heir, heir.client_id, heir.ties.is_sure(link.source));
     }
     co_return Done{};
   }
@@ -303,6 +372,7 @@ class Tier {
   Meter meter_;
   std::vector<SharedReshaping> neighbours_;  // From the base.
   std::map<FeatureId, Known> known_;
+  Transfers recent_, from_base_;  // Of these writes, and of all that the workspace has changed near them.
 };
 
 }  // namespace
@@ -318,19 +388,17 @@ Task<Status> tie_writes(Reader& reader, Draft& draft, const Cuts& cuts,
   co_return Done{};
 }
 
-Task<Result<std::map<FeatureKey, std::set<FeatureId>>>> heirs_after(
+Task<Result<Legacies>> heirs_after(
     Reader& reader, Draft draft, const Cuts& cuts, const std::map<CollectionId, uint8_t>& earlier) {
-  std::map<FeatureKey, std::set<FeatureId>> heirs;
+  Legacies legacies;
   auto all = CO_TRY(co_await cuts.links(reader.env()));
   for (auto& [collection, links] : all) {
-    // Also those of a feature that the workspace has made, which has no ties.
-    for (const auto& [source, heir] : links) heirs[{collection, source}].insert(heir);
     const auto kinds = earlier.find(collection);
     Tier tier(reader, draft, cuts, collection);
     CO_TRY(co_await tier.run(std::move(links), kinds == earlier.end() ? 0 : kinds->second));
-    co_await tier.add_heirs_of_the_deleted(heirs);
+    co_await tier.add_legacies(legacies);
   }
-  co_return heirs;
+  co_return legacies;
 }
 
 }  // namespace varde

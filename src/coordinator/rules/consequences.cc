@@ -26,15 +26,6 @@ Bytes value_for(const Referral& referral, const Referable& heir, const Referable
   return referral.key.empty() && !was_text ? heir.id : heir.own_name(referral);
 }
 
-Task<bool> lies_on_former(Env& env, Bytes heir, SharedReshaping deletion) {
-  const Duration cost = per_kilobyte(300us, heir.size() + deletion->before->size());
-  if (!is_too_long(env, cost)) charge(cost);
-  auto compare = [heir = std::move(heir), deletion = std::move(deletion)] {
-    return share_ground(Feature(heir), Feature(*deletion->before));
-  };
-  co_return co_await run_whole(env, cost, std::move(compare));
-}
-
 }  // namespace
 
 Result<Bytes> Consequence::with_values(Feature feature) const {
@@ -74,10 +65,6 @@ Task<Result<std::optional<Referable>>> Consequences::largest_of(Reader& reader, 
   std::optional<Referable> largest;
   PieceSize most{-1, -1};
   const Cuts::MovedById& moved = cuts.moved().at(deleted.collection);
-  const Cuts::Moved& last = moved.at(deleted.id);
-  // What a workspace has cut from it before is no heir of the rest.
-  const bool was_reshaped =
-      moves_ground(std::optional<Feature>(last.in_base()), std::optional<Feature>(last.change->before));
   for (const FeatureId id : heirs) {
     const FeatureKey key{deleted.collection, id};
     std::optional<Bytes> shape;
@@ -91,10 +78,6 @@ Task<Result<std::optional<Referable>>> Consequences::largest_of(Reader& reader, 
     std::optional<Referable> names =
         known != known_.end() ? known->second.after : names_in(key, std::optional<Feature>(shape));
     if (!shape || !names) continue;
-    if (was_reshaped && !cuts.is_stated(key)) {
-      const bool takes_the_rest = co_await lies_on_former(context_.env, *shape, last.change);
-      if (!takes_the_rest) continue;
-    }
     const PieceSize size = co_await size_without_stalling(context_.env, *std::move(shape));
     if (size > most) std::tie(most, largest) = std::pair(size, std::move(names));
   }
@@ -139,7 +122,7 @@ Task<Status> Consequences::follow(Reader& reader, View view, const Referral& ref
     if (const auto heir = heirs_.find(key); heir != heirs_.end()) fate.heir = &heir->second;
     const bool acts = fate.heir != nullptr ? !fate.heir->own_name(referral).empty()
                                            : referral.on_delete != Reference::OnDelete::refuse;
-    if (acts && one.before) fates.emplace(one.before->own_name(referral), fate);
+    if (acts && one.before && !in_doubt_.contains(key)) fates.emplace(one.before->own_name(referral), fate);
   }
   fates.erase("");
   // A key may only have changed hands.
@@ -187,8 +170,11 @@ Task<Status> Consequences::work_out(View view, const Cuts& cuts, const Heirs& he
     deleted.push_back(key);
     const auto own = heirs.find(key);
     if (own == heirs.end() || !enforced("references-follow-ground")) continue;
-    if (auto heir = CO_TRY(co_await largest_of(reader, view, cuts, key, own->second)))
+    if (own->second.is_in_doubt()) {
+      in_doubt_.insert(key);
+    } else if (auto heir = CO_TRY(co_await largest_of(reader, view, cuts, key, own->second.heirs))) {
       heirs_.emplace(key, *std::move(heir));
+    }
   }
   while (!deleted.empty()) {
     std::map<CollectionId, std::vector<FeatureKey>> wave;

@@ -19,7 +19,7 @@ struct Consequence {
 
 class Consequences {
  public:
-  using Heirs = std::map<FeatureKey, std::set<FeatureId>>;  // Those that take ground from each.
+  using Heirs = Legacies;
 
   Consequences(const Context& context, const Session& session) : context_(context), session_(session) {}
 
@@ -58,6 +58,7 @@ class Consequences {
   const Session& session_;
   std::map<FeatureKey, Known> known_;
   std::map<FeatureKey, Referable> heirs_;  // Of deleted features.
+  std::set<FeatureKey> in_doubt_;          // Likewise. Nothing follows from their deletion, so it is refused.
   std::map<FeatureKey, Consequence> all_;
   size_t bytes_ = 0;
 };

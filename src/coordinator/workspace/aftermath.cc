@@ -21,7 +21,7 @@ FeatureKeys lapsing(const Kindred& kindred, const FeatureKeys& given_up) {
       const bool stays = kin.merge.members[i].feature.has_value();
       if (given_up.contains(head) || (!one.mine && stays)) features.insert(kin.key_of(i));
       if (stays) continue;
-      for (const FeatureId source : one.my_sources) features.insert({kin.collection, source});
+      for (const auto& [source, is_sure] : one.my_sources) features.insert({kin.collection, source});
     }
   }
   return features;

@@ -25,8 +25,8 @@ bool is_same(const std::optional<Bytes>& a, const std::optional<Bytes>& b) {
 Relative relative_of(FeatureId id, const Descent& descent, const Lookup& own, const Lookup& live,
                      Timestamp base) {
   Relative one{id, bytes_of(own.base), bytes_of(own.visible()), bytes_of(live.base)};
-  std::ranges::copy(std::views::keys(ties_in(descent.own_ties).sources),
-                    std::inserter(one.my_sources, one.my_sources.end()));
+  const Ties ties = ties_in(descent.own_ties);
+  for (const FeatureId source : std::views::keys(ties.sources)) one.my_sources[source] = ties.is_sure(source);
   one.their_sources = descent.sources;
   one.is_in_doubt = descent.is_in_doubt;
   if (own.image && !own.base) one.defaults = provenance_of(own).defaults;
@@ -48,10 +48,8 @@ Task<Status> recall(Reader& reader, CollectionId collection, Relative& one, Time
   const Result<Reader::Lookups> then = co_await reader.look_up(keys, {ReadTime::exactly(tied_at - 1ns)});
   if (then.is(Errc::history_gone)) co_return Done{};
   if (!then) co_return then.error();
-  if (const std::optional<Row>& row = then->found.front().base) {
-    one.base = one.mine = row->bytes;
-    one.is_unseen = false;
-  }
+  one.base = one.mine = bytes_of(then->found.front().base);
+  one.is_unseen = false;
   co_return Done{};
 }
 
@@ -103,14 +101,17 @@ void retie(Draft& draft, const Kin& kin, bool give_up) {
     const Ties old = ties_in(kin.rows[i].ties);
     std::tie(all[i].is_stated, all[i].former, all[i].is_new) =
         std::tuple(old.is_stated, old.former, !family[i].theirs);
-    for (const FeatureId id : kin.merge.sources[i]) {
+    for (const auto& [id, is_sure] : kin.merge.sources[i]) {
       const size_t source = std::ranges::lower_bound(family, id, {}, &Relative::id) - family.begin();
       if (is_same(family[source].theirs, kin.merge.members[source].feature)) continue;
-      all[i].sources[id] = kin.rows[source].client_id;
-      all[source].heirs[family[i].id] = kin.rows[i].client_id;
+      all[i].relate(&Ties::sources, id, kin.rows[source].client_id, is_sure);
+      all[source].relate(&Ties::heirs, family[i].id, kin.rows[i].client_id, is_sure);
     }
   }
-  for (size_t i = 0; i < family.size(); ++i) draft.tie(kin.key_of(i), kin.rows[i].ties, all[i]);
+  for (size_t i = 0; i < family.size(); ++i) {
+    all[i].fit_to(kin.format);
+    draft.tie(kin.key_of(i), kin.rows[i].ties, all[i]);
+  }
 }
 
 }  // namespace
@@ -255,8 +256,9 @@ Task<Result<Kindred>> Lander::kindred_of(const Draft& draft, Timestamp up_to,
       const std::optional<size_t> head = head_of(kin);
       if (!head) continue;
       kin.head = *head;
+      kin.format = context_.catalog.format();
       kin.filler = filler_of(kin.collection);
-      kin.merge = co_await merge_without_stalling(context_.env, kin.family, kin.filler);
+      kin.merge = co_await merge_without_stalling(context_.env, context_.catalog.view(), kin.collection, kin.family, kin.filler);
       kindred.add(std::move(kin));
     }
   }

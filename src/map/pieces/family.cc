@@ -2,41 +2,64 @@
 
 #include <map>
 #include <numeric>
+#include <ranges>
 
 #include "base/allowance.h"
+#include "base/effort.h"
 #include "base/rules.h"
 #include "map/feature/geometry_traits.h"
 #include "map/feature/patch.h"
-#include "map/pieces/ground.h"
-#include "map/rules/ends.h"
 
 namespace varde {
 namespace {
+
+// Of a piece and a feature that lies under it. Rival splits would have them by the square.
+constexpr size_t kMostPairs = 100'000;
 
 bool same_shape(const std::optional<Bytes>& a, const std::optional<Bytes>& b) {
   return a && b ? packed_geometry_of(Feature(*a)) == packed_geometry_of(Feature(*b)) : !a && !b;
 }
 
-bool meet(const Bytes& a, const Bytes& b) {
-  spend(1us + per_kilobyte(10us, a.size() + b.size()));
-  const rules::Ends own = rules::ends_of(Feature(a));
-  const std::set<rules::End> ends(own.begin(), own.end());
-  return std::ranges::any_of(rules::ends_of(Feature(b)), [&](rules::End end) { return ends.contains(end); });
+// Without its shape, and with just that field.
+Bytes field_of(const Bytes& feature, const std::string& name) {
+  static const Bytes blank = *make_feature({}, "null");
+  const Bytes fields = with_properties(Feature(blank), Feature(feature).properties());
+  spend(1us + per_kilobyte(2us, fields.size()));
+  return project(Feature(fields), std::span(&name, 1));
 }
+
+std::set<std::string> differences(const Bytes& a, const Bytes& b) {
+  spend(1us + per_kilobyte(10us, Feature(a).properties().size() + Feature(b).properties().size()));
+  std::set<std::string> names = changed_fields(Feature(a), Feature(b)).properties;
+  std::erase_if(names, [&](const std::string& name) {
+    spend(1us);
+    return same_field(Feature(a), Feature(b), name);
+  });
+  return names;
+}
+
+using Links = std::map<size_t, bool>;  // To members, with whether each is sure.
 
 // The family as one side has it.
 struct Side {
   std::vector<std::optional<Bytes>> features;
-  std::vector<std::set<size_t>> origins;  // In the base. A member of that is among its own.
-  std::vector<std::set<size_t>> heirs;    // The reverse.
-  std::vector<bool> is_reshaped;          // Of a member of the base.
+  std::vector<Links> origins;     // In the base. A member of that is among its own.
+  std::vector<Links> heirs;       // The reverse.
+  std::vector<bool> is_reshaped;  // Of a member of the base.
 
   [[nodiscard]] bool reshapes() const { return std::ranges::count(is_reshaped, true) > 0; }
+  [[nodiscard]] bool has_sure_heir(size_t member) const {
+    return std::ranges::any_of(std::views::values(heirs[member]), std::identity());
+  }
+  [[nodiscard]] bool has_sure_origins(size_t member) const {
+    return !origins[member].empty() && std::ranges::all_of(std::views::values(origins[member]), std::identity());
+  }
 };
 
 class Merger {
  public:
-  explicit Merger(const Family& family) : family_(family), count_(family.size()) {
+  Merger(const Family& family, const std::set<std::string>& keys)
+      : family_(family), keys_(keys), count_(family.size()), changes_(count_) {
     mine_ = side_of(&Relative::mine, &Relative::my_sources);
     theirs_ = side_of(&Relative::theirs, &Relative::their_sources);
     for (size_t i = 0; i < count_; ++i) {
@@ -46,58 +69,22 @@ class Merger {
     }
   }
 
-  // A neighbour that they have drawn anew may run along a little of one of my features. To give it back its
-  // old shape would undo far more than that. So this is the family without such ties, if it has any.
-  [[nodiscard]] std::optional<Family> without_redrawn_neighbours() const {
-    const auto is_unsure = [](const Relative& one) {
-      return one.is_unseen || one.is_in_doubt || one.is_stale;
-    };
-    if (!mine_.reshapes() || std::ranges::any_of(family_, is_unsure)) return std::nullopt;
-    std::optional<Family> rest;
-    for (size_t neighbour = 0; neighbour < count_; ++neighbour) {
-      if (!is_reshaped_only_by_them(neighbour) || !is_redrawn(neighbour)) continue;
-      std::set<size_t> tied = theirs_.origins[neighbour];
-      tied.insert(theirs_.heirs[neighbour].begin(), theirs_.heirs[neighbour].end());
-      if (still_meets(neighbour, tied) || has_swallowed(neighbour)) continue;
-      const auto overlaps = [&](size_t piece) {
-        return share_ground(Feature(*mine_.features[piece]), Feature(*theirs_.features[neighbour]));
-      };
-      for (const size_t own : tied) {
-        if (!mine_.is_reshaped[own] || std::ranges::any_of(mine_.heirs[own], overlaps)) continue;
-        if (!rest) rest = family_;
-        (*rest)[neighbour].their_sources.erase(family_[own].id);
-        (*rest)[own].their_sources.erase(family_[neighbour].id);
-      }
-    }
-    return rest;
-  }
-
   FamilyMerge run() {
-    result_ = {std::vector<Merged>(count_), std::vector<std::set<FeatureId>>(count_)};
-    const bool both = mine_.reshapes() && theirs_.reshapes();
-    std::optional<Pairs> pairs = both ? twins() : std::nullopt;
-    result_.keeps_my_shapes = mine_.reshapes() && !pairs;
-    if (both && !pairs && enforced("rival-splits")) contest_shapes();
-    const bool are_twins = pairs.has_value();
-    Pairs suspects(count_);
-    if (!pairs) std::tie(pairs, suspects) = counterparts();
+    result_ = {std::vector<Merged>(count_), std::vector<Sources>(count_)};
+    if (mine_.reshapes() && theirs_.reshapes()) twins_ = twins();
+    // A change that has no sure place in their shapes brings its feature back.
+    const bool is_homeless = contest_homeless(&Relative::mine, theirs_);
+    contest_homeless(&Relative::theirs, mine_);
+    result_.keeps_my_shapes = !twins_ && (mine_.reshapes() || is_homeless);
+    if (result_.keeps_my_shapes && theirs_.reshapes() && enforced("rival-splits")) contest_shapes();
     for (size_t i = 0; i < count_; ++i) {
       Merged& merged = result_.members[i];
       if (family_[i].is_in_doubt) merged.contested.emplace_back("/geometry");
       if (family_[i].is_stale) contest_differences(i);
-      if (family_[i].is_unseen && result_.keeps_my_shapes) {
-        merged.feature = family_[i].theirs;
-        continue;
-      }
-      merged.feature = shaper().features[i];
-      for (const std::set<size_t>* some : {&suspects[i], &(*pairs)[i]}) {
-        for (const size_t under : *some) {
-          if (under == i || enforced("fields-reach-pieces")) lay(under, (*pairs)[i], suspects[i], i);
-          if (are_twins) contest_rival_joins(under, i);
-          if (result_.keeps_my_shapes && under != i) result_.sources[i].insert(family_[under].id);
-        }
-      }
-      keep_own_changes(i, (*pairs)[i]);
+      const bool is_as_held = family_[i].is_unseen && result_.keeps_my_shapes;
+      merged.feature = is_as_held ? family_[i].theirs : shaper().features[i];
+      if (merged.feature && !is_as_held) lay_changes(i);
+      if (merged.feature && twins_) contest_rival_joins((*twins_)[i], i);
       std::ranges::sort(merged.contested);
       merged.contested.erase(std::ranges::unique(merged.contested).begin(), merged.contested.end());
     }
@@ -105,242 +92,195 @@ class Merger {
   }
 
  private:
-  // For each piece of the side whose shapes are kept, the other side's features that lie under it.
-  using Pairs = std::vector<std::set<size_t>>;
+  // The other side's changes of one field, under one piece.
+  struct Offer {
+    size_t from = 0;  // The piece itself, if that has changed. Or else one that is sure to lie under it.
+    bool is_sure = false;
+    size_t count = 0;
+    bool is_divided = false;  // They are to different values.
+  };
 
   [[nodiscard]] const Side& shaper() const { return result_.keeps_my_shapes ? mine_ : theirs_; }
   [[nodiscard]] const Side& other() const { return result_.keeps_my_shapes ? theirs_ : mine_; }
 
-  [[nodiscard]] Side side_of(std::optional<Bytes> Relative::* feature,
-                             std::set<FeatureId> Relative::* sources) const {
-    Side side{.origins = Pairs(count_), .heirs = Pairs(count_), .is_reshaped = std::vector<bool>(count_)};
+  [[nodiscard]] Side side_of(std::optional<Bytes> Relative::* feature, Sources Relative::* sources) const {
+    Side side{{}, std::vector<Links>(count_), std::vector<Links>(count_), std::vector<bool>(count_)};
     for (size_t i = 0; i < count_; ++i) {
       const Relative& one = family_[i];
       side.features.push_back(one.*feature);
       if (one.base && !same_shape(one.base, one.*feature)) side.is_reshaped[i] = true;
-      if (one.base && one.*feature) side.origins[i].insert(i);
-      for (const FeatureId source : one.*sources) {
+      if (one.base && one.*feature) side.origins[i][i] = true;
+      for (const auto& [source, is_sure] : one.*sources) {
+        spend(200ns);
         const size_t origin = std::ranges::lower_bound(family_, source, {}, &Relative::id) - family_.begin();
-        side.origins[i].insert(origin);
+        side.origins[i][origin] = is_sure || !enforced("doubtful-pieces");
         side.is_reshaped[origin] = true;
       }
-      for (const size_t origin : side.origins[i]) side.heirs[origin].insert(i);
+      for (const auto& [origin, is_sure] : side.origins[i]) side.heirs[origin][i] = is_sure;
     }
     return side;
   }
 
-  [[nodiscard]] bool is_reshaped_only_by_them(size_t member) const {
-    const Relative& one = family_[member];
-    return one.base && one.theirs && !mine_.is_reshaped[member] && !same_shape(one.base, one.theirs);
-  }
-
-  // Neither its old shape nor its new one has much to do with the other, or with ground that has passed.
-  [[nodiscard]] bool is_redrawn(size_t member) const {
-    std::vector<Feature> before, after;
-    for (const size_t origin : theirs_.origins[member]) before.emplace_back(*family_[origin].base);
-    for (const size_t heir : theirs_.heirs[member]) after.emplace_back(*theirs_.features[heir]);
-    return lies_mostly_off(Feature(*family_[member].theirs), before) &&
-           lies_mostly_off(Feature(*family_[member].base), after);
-  }
-
-  // It met one of those members end to end, and still does. So it has only followed their junction.
-  [[nodiscard]] bool still_meets(size_t member, const std::set<size_t>& others) const {
-    const auto meets_one = [&](std::optional<Bytes> Relative::* side) {
-      return std::ranges::any_of(others, [&](size_t other) {
-        const std::optional<Bytes>& feature = family_[other].*side;
-        return other != member && feature && meet(*(family_[member].*side), *feature);
-      });
-    };
-    return meets_one(&Relative::base) && meets_one(&Relative::theirs);
-  }
-
-  // A line that it met end to end has been joined to it. That one's return would double the road, however its
-  // vertices have moved since.
-  [[nodiscard]] bool has_swallowed(size_t member) const {
-    return std::ranges::any_of(theirs_.origins[member], [&](size_t origin) {
-      return !family_[origin].theirs && meet(*family_[member].base, *family_[origin].base);
-    });
-  }
-
-  // If both sides have made just the same shapes, under whatever ids.
-  [[nodiscard]] std::optional<Pairs> twins() const {
+  // Mine for each of theirs, if both sides have made just the same shapes. Only sure pieces may differ in their
+  // ids.
+  [[nodiscard]] std::optional<std::vector<size_t>> twins() const {
+    const auto is_the_same = [&](size_t i) { return same_shape(family_[i].mine, family_[i].theirs); };
     std::multimap<BytesView, size_t> own;
     for (size_t i = 0; i < count_; ++i) {
-      if (mine_.features[i]) own.emplace(packed_geometry_of(Feature(*mine_.features[i])), i);
+      if (family_[i].mine && !is_the_same(i)) own.emplace(packed_geometry_of(Feature(*family_[i].mine)), i);
     }
-    Pairs pairs(count_);
+    std::vector<size_t> twins(count_);
+    std::iota(twins.begin(), twins.end(), 0);
     for (size_t i = 0; i < count_; ++i) {
-      if (!theirs_.features[i]) continue;
-      const auto twin = own.find(packed_geometry_of(Feature(*theirs_.features[i])));
-      if (twin == own.end() || mine_.origins[twin->second].empty()) return std::nullopt;
-      pairs[i].insert(own.extract(twin).mapped());
+      if (!family_[i].theirs || is_the_same(i)) continue;
+      const auto twin = own.find(packed_geometry_of(Feature(*family_[i].theirs)));
+      if (twin == own.end() || !mine_.has_sure_origins(twin->second) || !theirs_.has_sure_origins(i))
+        return std::nullopt;
+      twins[i] = own.extract(twin).mapped();
     }
-    return own.empty() ? std::optional(std::move(pairs)) : std::nullopt;
+    return own.empty() ? std::optional(std::move(twins)) : std::nullopt;
+  }
+
+  // Those that one side has changed and the other has deleted, with no sure heir. Returns whether there is one.
+  bool contest_homeless(std::optional<Bytes> Relative::* changed, const Side& deleter) {
+    bool found = false;
+    for (size_t i = 0; i < count_; ++i) {
+      const Relative& one = family_[i];
+      if (!one.base || !(one.*changed) || deleter.has_sure_heir(i) || differences(*one.base, *(one.*changed)).empty())
+        continue;
+      result_.members[i].contested.emplace_back("");
+      found = true;
+    }
+    return found;
   }
 
   void contest_shapes() {
     for (size_t i = 0; i < count_; ++i) {
-      if (mine_.is_reshaped[i] && theirs_.is_reshaped[i])
-        result_.members[i].contested.emplace_back(
-            mine_.heirs[i].empty() || theirs_.heirs[i].empty() ? "" : "/geometry");
-      if (is_reshaped_only_by_them(i)) result_.members[i].contested.emplace_back("/geometry");
+      const Relative& one = family_[i];
+      const bool is_rival = mine_.is_reshaped[i] && theirs_.is_reshaped[i];
+      if (is_rival && (mine_.heirs[i].empty() || theirs_.heirs[i].empty())) {
+        result_.members[i].contested.emplace_back("");
+      } else if (is_rival || (one.theirs && !same_shape(one.base, one.theirs))) {
+        result_.members[i].contested.emplace_back("/geometry");
+      }
     }
   }
 
   // Nothing tells which of them are my own values, and which are those that they have since changed.
   void contest_differences(size_t piece) {
-    for (const size_t origin : mine_.origins[piece]) {
+    for (const size_t origin : std::views::keys(mine_.origins[piece])) {
       if (origin == piece) continue;
-      const Feature source(*family_[origin].base), own(*mine_.features[piece]);
-      for (const std::string& name : changed_fields(source, own).properties) {
-        spend(1us);
-        if (!same_field(source, own, name))
-          result_.members[piece].contested.push_back(pointer_to_property(name));
-      }
+      for (const std::string& name : differences(*family_[origin].base, *mine_.features[piece]))
+        result_.members[piece].contested.push_back(pointer_to_property(name));
     }
   }
 
-  // Those with an origin in common. Where a piece has several, their places choose, but leave none out.
-  // Places say nothing of a stretch that has been moved. So if a piece has ground that the other side lacks,
-  // and a relative has ground that no piece has, that relative is among its suspects, which come second.
-  [[nodiscard]] std::pair<Pairs, Pairs> counterparts() const {
-    Pairs related(count_), touching(count_), touched_by(count_), suspects(count_);
-    for (size_t i = 0; i < count_; ++i) {
-      for (const size_t origin : shaper().origins[i])
-        related[i].insert(other().heirs[origin].begin(), other().heirs[origin].end());
-      for (const size_t under : related[i]) {
-        spend(100ns);
-        if (related[i].size() > 1 &&
-            !share_ground(Feature(*shaper().features[i]), Feature(*other().features[under])))
-          continue;
-        touching[i].insert(under);
-        touched_by[under].insert(i);
+  // The other side's features that have an origin in common with it. Those that only may have, say nothing of
+  // its fields.
+  Links under(size_t piece) {
+    if (twins_) return {{(*twins_)[piece], true}};
+    Links all;
+    for (const auto& [origin, is_sure] : shaper().origins[piece]) {
+      const Links& heirs = other().heirs[origin];
+      const bool is_affordable = heirs.size() < 2 || (pairs_ += heirs.size()) <= kMostPairs;
+      for (const auto& [heir, is_heir] : heirs | std::views::take(is_affordable ? heirs.size() : 1)) {
+        spend(200ns);
+        if (is_heir) all[heir] |= is_sure && is_affordable;
+        if (result_.keeps_my_shapes && heir != piece)
+          result_.sources[piece][family_[heir].id] |= is_sure && is_heir && is_affordable;
       }
     }
-    std::vector<std::optional<bool>> has_gained(count_), has_lost(count_);
-    for (size_t i = 0; i < count_; ++i) {
-      if (touching[i].empty()) continue;
-      std::erase_if(related[i], [&](size_t under) {
-        if (touched_by[under].empty() || touching[i].contains(under)) return false;
-        if (strays(has_gained[i], *shaper().features[i], other(), touching[i]) &&
-            strays(has_lost[under], *other().features[under], shaper(), touched_by[under]) &&
-            enforced("moved-pieces"))
-          suspects[i].insert(under);
-        return true;
-      });
-    }
-    return {std::move(related), std::move(suspects)};
-  }
-
-  // Whether a feature lies partly off those members of a side. `known` keeps the answer.
-  static bool strays(std::optional<bool>& known, const Bytes& feature, const Side& side,
-                     const std::set<size_t>& members) {
-    if (known) return *known;
-    std::vector<Feature> others;
-    others.reserve(members.size());
-    for (const size_t member : members) others.emplace_back(*side.features[member]);
-    return known.emplace(lies_partly_off(Feature(feature), others));
+    if (family_[piece].base && other().features[piece]) all[piece] = true;
+    return all;
   }
 
   // What the fields of a feature on the other side started from. A join has begun with its own.
   [[nodiscard]] const Bytes& base_of(size_t under) const {
-    return *family_[family_[under].base ? under : *other().origins[under].begin()].base;
+    const Links& origins = other().origins[under];
+    if (family_[under].base) return *family_[under].base;
+    return origins.empty() ? *other().features[under] : *family_[origins.begin()->first].base;
   }
 
-  // Gives a piece the changes to the fields of `under`, which is one of `all` that lie under it, or of
-  // the `suspects` that may. Those can make a value contested, but not keep it from the piece.
-  void lay(size_t under, const std::set<size_t>& all, const std::set<size_t>& suspects, size_t piece) {
-    Merged& merged = result_.members[piece];
-    const Bytes own = *merged.feature;
-    const Bytes& changed = *other().features[under];
-    spend(2us + per_kilobyte(30us, Feature(own).properties().size() + Feature(changed).properties().size()));
-    const Bytes base = with_properties(Feature(own), Feature(base_of(under)).properties());
-    const Bytes laid = with_properties(Feature(own), Feature(changed).properties());
-    FieldSet yielding;
-    for (const std::string& name : family_[piece].defaults) {
-      spend(2us);
-      if (result_.keeps_my_shapes && same_field(Feature(own), Feature(*family_[piece].mine), name) &&
-          !same_field(Feature(base), Feature(laid), name))
-        yielding.properties.insert(name);
-    }
-    Merged fields = result_.keeps_my_shapes
-                        ? merge_changes(base, lay_over(Feature(own), Feature(base), yielding), laid)
-                        : merge_changes(base, laid, own);
-    std::ranges::move(fields.contested, std::back_inserter(merged.contested));
-
-    // A value that was given to only a part of the piece cannot stand for all of it. Where the rest had it
-    // all along, the shaper has changed it there, and may have meant to.
-    FieldSet partial;
-    for (const std::string& name : changed_fields(Feature(own), Feature(*fields.feature)).properties) {
-      const auto lacks_it = [&](size_t one) {
+  void lay_changes(size_t piece) {
+    const Links all = under(piece);
+    std::map<std::string, Offer> offers;
+    for (const auto& [one, is_sure] : all) {
+      const Bytes& changed = *other().features[one];
+      if (!changes_[one]) changes_[one] = differences(base_of(one), changed);
+      for (const std::string& name : *changes_[one]) {
         spend(1us);
-        return !same_field(Feature(*other().features[one]), Feature(changed), name);
-      };
-      if (all.size() + suspects.size() == 1 || same_field(Feature(own), Feature(*fields.feature), name) ||
-          !enforced("joins-keep-fixes"))
-        continue;
-      const auto was_not_given_it = [&](size_t one) {
-        return lacks_it(one) || same_field(Feature(base_of(one)), Feature(changed), name);
-      };
-      const bool is_partial = std::ranges::any_of(all, was_not_given_it);
-      if (is_partial || std::ranges::any_of(suspects, lacks_it))
-        merged.contested.push_back(pointer_to_property(name));
-      if (is_partial && result_.keeps_my_shapes) partial.properties.insert(name);
+        Offer& offer = offers.try_emplace(name, one, is_sure).first->second;
+        ++offer.count;
+        offer.is_divided |= !same_field(Feature(changed), Feature(*other().features[offer.from]), name);
+        if (one == piece || (is_sure && !offer.is_sure)) std::tie(offer.from, offer.is_sure) = std::pair(one, true);
+      }
     }
-    merged.feature = lay_over(Feature(*fields.feature), Feature(own), partial);
+    const bool is_certain = std::ranges::all_of(std::views::values(all), std::identity());
+    for (const auto& [name, offer] : offers)
+      lay(name, offer, piece, is_certain && (offer.count == all.size() || !enforced("joins-keep-fixes")));
+  }
+
+  // `is_everywhere` if the change was made to all that lies under the piece.
+  void lay(const std::string& name, const Offer& offer, size_t piece, bool is_everywhere) {
+    if (offer.from != piece && !enforced("fields-reach-pieces")) return;
+    Merged& merged = result_.members[piece];
+    const Bytes base = field_of(base_of(offer.from), name), own = field_of(*merged.feature, name);
+    const Bytes changed = field_of(*other().features[offer.from], name);
+    const bool is_default = family_[piece].defaults.contains(name);
+    const Merged field = result_.keeps_my_shapes ? merge_changes(base, is_default ? base : own, changed)
+                                                 : merge_changes(base, changed, own);
+    std::ranges::copy(field.contested, std::back_inserter(merged.contested));
+    const bool differs = !same_field(Feature(*field.feature), Feature(own), name);
+
+    const bool is_its_own = offer.from == piece || (twins_ && !(keys_.contains(name) && family_[piece].base));
+    const bool was_empty = same_field(Feature(base), Feature(*make_feature({}, "null")), name);
+    // A key passes only to the piece that has taken over the old one.
+    const bool may_pass = offer.is_sure && !twins_ && (!keys_.contains(name) || (!was_empty && same_field(Feature(base), Feature(own), name)));
+    const bool is_plain = is_everywhere && !offer.is_divided &&
+                          (is_its_own || (may_pass && (!was_empty || is_copy(piece, offer.from))));
+    if (!is_plain && (differs || offer.is_divided)) merged.contested.push_back(pointer_to_property(name));
+    // A neighbour keeps its own value, unless mine has no other place.
+    const bool i_insist = !result_.keeps_my_shapes && may_pass && !(family_[piece].base && family_[offer.from].theirs);
+    if (differs && (is_plain || is_its_own || i_insist)) {
+      spend(per_kilobyte(2us, merged.feature->size()));
+      merged.feature = lay_over(Feature(*merged.feature), Feature(*field.feature), {.properties = {name}});
+    }
+  }
+
+  // Whether a piece has the values of its source, as that was or as it is. Or else it may be another thing.
+  [[nodiscard]] bool is_copy(size_t piece, size_t source) const {
+    const auto is_excused = [&](const std::string& name) {
+      return keys_.contains(name) || family_[piece].defaults.contains(name);
+    };
+    const auto is_like = [&](const Bytes& one) {
+      return std::ranges::all_of(differences(one, *shaper().features[piece]), is_excused);
+    };
+    const std::optional<Bytes>& kept = shaper().features[source];
+    return is_like(base_of(source)) || (kept && is_like(*kept));
   }
 
   // Where the sources of two equal joins differed, neither side has left the field as it was.
   void contest_rival_joins(size_t own, size_t piece) {
     Merged& merged = result_.members[piece];
-    const Feature mine(*mine_.features[own]), theirs(*theirs_.features[piece]);
     FieldSet chosen;
-    for (const std::string& name : changed_fields(mine, theirs).properties) {
+    for (const std::string& name : differences(*mine_.features[own], *theirs_.features[piece])) {
       const auto differs = [&](size_t origin) {
         spend(1us);
         return !same_field(Feature(*family_[origin].base), Feature(base_of(own)), name);
       };
-      if (same_field(mine, theirs, name) || std::ranges::none_of(mine_.origins[own], differs)) continue;
+      if (!mine_.origins[own].empty() && std::ranges::none_of(std::views::keys(mine_.origins[own]), differs)) continue;
       merged.contested.push_back(pointer_to_property(name));
       chosen.properties.insert(name);
     }
-    merged.feature = lay_over(Feature(*merged.feature), mine, chosen);
-  }
-
-  // A field that they have changed on a feature which both sides keep merges as if that were in no family.
-  void keep_own_changes(size_t piece, const std::set<size_t>& all) {
-    const Relative& one = family_[piece];
-    Merged& merged = result_.members[piece];
-    if (!one.base || !one.mine || !one.theirs) return;
-    // Of rival splits, each may have left its id to another part.
-    if (!all.contains(piece) && theirs_.heirs[piece].size() > 1) return;
-    spend(2us + per_kilobyte(30us, one.base->size() + one.mine->size() + one.theirs->size()));
-    const Bytes alone = *merge_changes(one.base, one.mine, one.theirs).feature;
-    const Feature base(*one.base), theirs(*one.theirs);
-    FieldSet kept;
-    for (const std::string& name : changed_fields(Feature(*merged.feature), Feature(alone)).properties) {
-      // My change of a feature that they no longer have can land only on what has taken its place.
-      const auto has_no_other_place = [&](size_t under) {
-        spend(1us);
-        return !result_.keeps_my_shapes && !family_[under].theirs &&
-               !same_field(Feature(base_of(under)), Feature(*family_[under].mine), name);
-      };
-      spend(2us);
-      if (same_field(base, theirs, name) || same_field(Feature(*merged.feature), Feature(alone), name) ||
-          std::ranges::any_of(all, has_no_other_place))
-        continue;
-      // Without its base, any value may be a change of theirs. That is no reason for a further clash.
-      const std::string place = pointer_to_property(name);
-      if (one.is_unseen && std::ranges::count(merged.contested, place) == 0) continue;
-      merged.contested.push_back(place);
-      kept.properties.insert(name);
-    }
-    merged.feature = lay_over(Feature(*merged.feature), Feature(alone), kept);
+    merged.feature = lay_over(Feature(*merged.feature), Feature(*mine_.features[own]), chosen);
   }
 
   const Family& family_;
-  size_t count_;
+  const std::set<std::string>& keys_;
+  size_t count_, pairs_ = 0;
   Side mine_, theirs_;
+  std::optional<std::vector<size_t>> twins_;
+  std::vector<std::optional<std::set<std::string>>> changes_;  // To the fields, on the other side.
   FamilyMerge result_;
 };
 
@@ -363,8 +303,9 @@ std::vector<Family> families_among(std::vector<Relative> relatives) {
     Relative& one = relatives[i];
     if (!one.mine) one.my_sources.clear();
     if (!one.theirs) one.their_sources.clear();
-    for (std::set<FeatureId>* sources : {&one.my_sources, &one.their_sources}) {
-      std::erase_if(*sources, [&](FeatureId id) {
+    for (Sources* sources : {&one.my_sources, &one.their_sources}) {
+      std::erase_if(*sources, [&](const auto& tie) {
+        const FeatureId id = tie.first;
         const auto source = std::ranges::lower_bound(relatives, id, {}, &Relative::id);
         if (id == one.id || source == relatives.end() || source->id != id || !source->base) return true;
         heads[head_of(source - relatives.begin())] = head_of(i);
@@ -387,33 +328,15 @@ std::set<std::string> FamilyMerge::contested() const {
   return places;
 }
 
-FamilyMerge merge_family(const Family& family) {
-  Merger merger(family);
-  std::optional<Family> rest = merger.without_redrawn_neighbours();
-  if (!rest) return merger.run();
-  FamilyMerge whole{.sources = std::vector<std::set<FeatureId>>(family.size()), .keeps_my_shapes = true};
-  for (const Relative& one : family) {
-    spend(2us);
-    whole.members.push_back(merge_changes(one.base, one.mine, one.theirs));
-  }
-  for (const Family& part : families_among(*std::move(rest))) {
-    FamilyMerge merge = Merger(part).run();
-    for (size_t i = 0; i < part.size(); ++i) {
-      const size_t place = std::ranges::lower_bound(family, part[i].id, {}, &Relative::id) - family.begin();
-      whole.members[place] = std::move(merge.members[i]);
-      whole.sources[place] = std::move(merge.sources[i]);
-    }
-  }
-  return whole;
+FamilyMerge merge_family(const Family& family, const std::set<std::string>& keys) {
+  return Merger(family, keys).run();
 }
 
 Duration cost_to_merge(const Family& family) {
   Duration cost{};
   for (const Relative& one : family) {
     for (const std::optional<Bytes>* side : {&one.base, &one.mine, &one.theirs}) {
-      if (*side)
-        cost += 2us + per_kilobyte(may_contain(Feature(**side), GeometryType::polygon) ? 300us : 30us,
-                                   (*side)->size());
+      if (*side) cost += 2us + per_kilobyte(10us, (*side)->size());
     }
   }
   return cost;

@@ -2,19 +2,21 @@
 // what becomes of pieces: workspaces, reverts, syncs and imports all come here.
 #pragma once
 
+#include <map>
 #include <set>
 
 #include "map/feature/merge.h"
 
 namespace varde {
 
+using Sources = std::map<FeatureId, bool>;  // With whether the tie is sure.
+
 struct Relative {
   FeatureId id;
   std::optional<Bytes> base, mine, theirs;
   // The other members whose ground in the base it has, on each side. Empty on a side that lacks it.
-  std::set<FeatureId> my_sources, their_sources;
-  // Its shape in the base is not known, and I have kept that. `base` and `mine` have no geometry, and of the
-  // fields only those that I have changed.
+  Sources my_sources, their_sources;
+  // Its shape in the base is not known. `base` and `mine` have only what I have changed.
   bool is_unseen = false;
   bool is_in_doubt = false;        // They may have cut pieces from it that are no longer remembered.
   bool is_stale = false;           // I drew it before the base had their last changes to its sources.
@@ -29,18 +31,19 @@ using Family = std::vector<Relative>;  // In the order of their ids.
 std::vector<Family> families_among(std::vector<Relative> relatives);
 
 struct FamilyMerge {
-  // What "mine" makes of each. If both sides have changed shapes, and differently, all take mine, except a
-  // neighbour that they have drawn anew. Any that thus loses a shape of theirs has that contested.
+  // What "mine" makes of each. All have the shapes of one side, and any that thus loses a shape of theirs has
+  // that contested.
   std::vector<Merged> members;
-  std::vector<std::set<FeatureId>> sources;  // Of each: those of theirs whose ground it takes.
+  std::vector<Sources> sources;  // Of each: those of theirs whose ground it may take.
   bool keeps_my_shapes = false;              // An unseen member is then to be as I have it, and is as theirs.
 
   [[nodiscard]] std::set<std::string> contested() const;
 };
 
-// The ground is divided as one side has it. Each piece then gets the other side's changes to the fields of
-// what lies under it. It calls spend().
-FamilyMerge merge_family(const Family& family);
+// The ground is divided as one side has it. A piece gets the other side's change of a field if that side has
+// made it to all that has a source in common with the piece. No coordinate is read. `keys` are the fields of
+// unique keys. It calls spend().
+FamilyMerge merge_family(const Family& family, const std::set<std::string>& keys);
 Duration cost_to_merge(const Family& family);
 
 }  // namespace varde

@@ -1,323 +1,428 @@
 #include "map/pieces/ground.h"
 
 #include <cmath>
-#include <set>
+#include <numeric>
+#include <ranges>
 
+#include "base/allowance.h"
 #include "map/feature/geometry_traits.h"
-#include "map/feature/json.h"
-#include "map/geo/geos.h"
+#include "map/feature/merge.h"
+#include "map/feature/patch.h"
+#include "map/geo/box_index.h"
+#include "map/pieces/edges.h"
 
 namespace varde {
 namespace {
 
-using geos::Geos;
-using Area = geos::Owned<GEOSGeometry>;
+constexpr double kNear = 5;         // In metres.
+constexpr double kLevel = 10;  // Features whose heights are further apart lie above one another.
+constexpr double kLeastShare = 0.1;  // Of a box, for a polygon that lies deep within another to be near it.
+constexpr int64_t kRoundingSteps = 2;  // Of the grid.
 
-constexpr Duration kEdge = 40ns;
-constexpr double kReachInDegrees = 5e-7, kReachInMetres = 0.05;  // Clients round a cut, or make it on screen.
-constexpr double kLevel = 10;     // Features whose heights are further apart lie above one another.
-constexpr double kSliver = 0.01;  // Of the smaller of two areas, which neighbours may share by rounding.
-// What must pass to tie a feature that lies mostly elsewhere: this many reaches, or their square. Of an area
-// that comes or goes also this share, since one that is drawn anew overlaps its neighbours a little.
-constexpr double kLeastReaches = 20, kLeastShare = 0.05;
-constexpr uint32_t kSteps = 2;  // Of the grid. No less than the reach, in degrees or in metres.
+// The budget. A feature looks for no more doubts than it takes to be asked about.
+constexpr size_t kMostDoubts = 8, kMostNeighbours = 64, kMostBytes = 32 << 20;
+constexpr size_t kEdgesToCut = 50'000, kEdgesToCutForEach = 8;
+constexpr int64_t kSteps = 2'000'000, kStepsForEach = 200;
 
-double reach_in(const Box& box) {
-  return Box{-360, -90, 360, 90}.contains(box) ? kReachInDegrees : kReachInMetres;
+std::optional<Box> box_of(const std::optional<Bytes>& side) {
+  return side && Feature(*side).has_geometry() ? std::optional(from_grid(Feature(*side).box())) : std::nullopt;
 }
 
-// A vertex that a feature has gained.
-struct Novelty {
-  Key key;
-  Vertex vertex;
-  size_t owner;
-};
-
-// A feature's polygons, or else its lines.
-class Ground {
- public:
-  explicit Ground(const std::optional<Bytes>& feature) {
-    if (!feature) return;
-    Geometry whole = Feature(*feature).geometry();
-    for (const GeometryType type : {GeometryType::polygon, GeometryType::line_string}) {
-      for_each_primitive(whole, [&](Geometry& primitive) {
-        if (primitive.type == type) shape_.parts.push_back({type, std::move(primitive.paths)});
-      });
-      if (shape_.parts.empty()) continue;
-      shape_.type =
-          type == GeometryType::polygon ? GeometryType::multi_polygon : GeometryType::multi_line_string;
-      break;
-    }
-    for (const Geometry& part : shape_.parts) {
-      for (const Path& path : part.paths) {
-        spend(kEdge * path.size());
-        if (edges_.empty()) edges_.reserve(path.size());
-        for (size_t i = 1; i < path.size(); ++i) edges_.emplace_back(path[i - 1], path[i]);
-      }
-    }
-    for_each_vertex(shape_, [&](const Vertex& vertex) {
-      if (!vertex.has_z() || vertex.z == 0) return;  // A GIS writes zero for none.
-      lowest_ = std::min(lowest_, vertex.z);
-      highest_ = std::max(highest_, vertex.z);
-    });
-    if (const std::optional<Box> box = envelope(shape_)) reach_ = reach_in(*box);
-  }
-
-  [[nodiscard]] GeometryType type() const { return shape_.type; }
-  [[nodiscard]] bool is_area() const { return shape_.type == GeometryType::multi_polygon; }
-
-  // Its length, or its area.
-  double size() {
-    if (is_area()) return size_of(area());
-    double length = 0;
-    for (const auto& [from, to] : edges_) length += std::hypot(to.x - from.x, to.y - from.y);
-    return length;
-  }
-  [[nodiscard]] double least_size() const { return std::pow(kLeastReaches * reach_, is_area() ? 2 : 1); }
-
-  // How much of that lies on `whole`, and on none of `others`.
-  double size_on(Ground& whole, std::initializer_list<Ground*> others) {
-    if (type() != whole.type() || edges_.empty() || is_above(whole) || whole.is_above(*this)) return 0;
-    if (is_area()) {
-      Area common = overlay(GEOSIntersection_r, area(), whole.area());
-      for (Ground* other : others) {
-        if (other->is_area() && size_of(common) > 0)
-          common = overlay(GEOSDifference_r, valid(common.get()), other->area());
-      }
-      return size_of(common);
-    }
-    double shared = 0;
-    for (const auto& [from, to] : edges_) {
-      const double own = std::hypot(to.x - from.x, to.y - from.y);
-      std::vector<double> cuts{0, 1};
-      whole.add_cuts({from, to}, cuts);
-      for (Ground* other : others) other->add_cuts({from, to}, cuts);
-      std::ranges::sort(cuts);
-      for (size_t i = 1; i < cuts.size(); ++i) {
-        const Edge stretch{point_on({from, to}, cuts[i - 1]), point_on({from, to}, cuts[i])};
-        const auto has_it = [&](Ground* other) { return !other->is_area() && other->has_edge(stretch); };
-        if (whole.has_edge(stretch) && std::ranges::none_of(others, has_it))
-          shared += own * (cuts[i] - cuts[i - 1]);
-      }
-    }
-    return shared;
-  }
-
-  // Wherever two lines share a stretch, an edge of one begins on the other, and sets off along it.
-  bool sets_off_along(Ground& other) const {
-    const auto follows = [&](const Vertex& from, const Vertex& to) {
-      const double length = std::hypot(to.x - from.x, to.y - from.y);
-      const double share = length == 0 ? 0 : std::min(4 * other.reach_ / length, 0.5);
-      return share > 0 && other.is_near(from) &&
-             other.is_near({from.x + share * (to.x - from.x), from.y + share * (to.y - from.y)});
-    };
-    return std::ranges::any_of(edges_, [&](const Edge& edge) {
-      return follows(edge.first, edge.second) || follows(edge.second, edge.first);
-    });
-  }
-
-  // Whether it runs from an end that only `whole` has to one that only `except` has, by whatever course.
-  [[nodiscard]] bool fills_gap(const Ground& whole, const Ground& except) const {
-    const Ends own = ends(), outer = whole.ends(), inner = except.ends();
-    if (own.size() != 2 || is_above(whole) || whole.is_above(*this)) return false;
-    const auto spans = [&](const auto& far, const auto& near) {
-      return outer.count(far) > inner.count(far) && inner.count(near) > outer.count(near);
-    };
-    return spans(*own.begin(), *own.rbegin()) || spans(*own.rbegin(), *own.begin());
-  }
-
-  bool reaches_outline_of(Ground& other) const {
-    return std::ranges::any_of(edges_, [&](const Edge& edge) { return other.is_near(edge.first); });
-  }
-
-  // Whether it has a vertex on the other's line or outline that `former` lacks.
-  bool has_new_vertex_on(Ground& other, Ground& former) const {
-    const auto is_one = [&](const Vertex& vertex) {
-      return other.is_near(vertex) && !former.has_vertex(vertex);
-    };
-    return std::ranges::any_of(edges_,
-                               [&](const Edge& edge) { return is_one(edge.first) || is_one(edge.second); });
-  }
-
-  void for_each_vertex_not_of(Ground& former, FunctionRef<void(const Vertex&)> visit) const {
-    for_each_vertex(shape_, [&](const Vertex& vertex) {
-      if (!former.has_vertex(vertex)) visit(vertex);
-    });
-  }
-
-  // `index` has the places of `novelties`.
-  [[nodiscard]] std::set<size_t> owners_of_those_near(const BoxIndex& index,
-                                                      std::span<const Novelty> novelties) const {
-    std::set<size_t> owners;
-    for (const Edge& edge : edges_) {
-      spend(4 * kEdge);
-      index.search(to_grid(box_of(edge).grown(reach_)), [&](size_t place) {
-        if (place_on(edge, novelties[place].vertex)) owners.insert(novelties[place].owner);
-      });
-    }
-    return owners;
-  }
-
- private:
-  using Edge = std::pair<Vertex, Vertex>;
-
-  using Ends = std::multiset<std::pair<double, double>>;
-
-  [[nodiscard]] Ends ends() const {
-    Ends all;
-    for (const Geometry& line : is_area() ? std::span<const Geometry>() : shape_.parts) {
-      spend(4 * kEdge);
-      for (const Vertex& end : {line.paths[0].front(), line.paths[0].back()}) all.emplace(end.x, end.y);
-    }
-    return all;
-  }
-  [[nodiscard]] bool has_heights() const { return lowest_ <= highest_; }
-  [[nodiscard]] bool is_above(const Ground& other) const {
-    return has_heights() && other.has_heights() && lowest_ > other.highest_ + kLevel;
-  }
-
-  static Area overlay(decltype(GEOSIntersection_r) operation, const Area& a, const Area& b) {
-    Area result(a && b ? operation(Geos::handle(), a.get(), b.get()) : nullptr);
-    spend({});
-    return result;
-  }
-  // Its polygons only, since an overlay takes no mixture.
-  static Area valid(const GEOSGeometry* geometry) {
-    const geos::Owned<GEOSMakeValidParams> method(GEOSMakeValidParams_create_r(Geos::handle()));
-    GEOSMakeValidParams_setMethod_r(Geos::handle(), method.get(), GEOS_MAKE_VALID_STRUCTURE);
-    GEOSMakeValidParams_setKeepCollapsed_r(Geos::handle(), method.get(), 0);
-    Geometry polygons{GeometryType::multi_polygon};
-    geos::append_primitives(geometry, polygons.parts);
-    std::erase_if(polygons.parts, [](const Geometry& part) { return part.type != GeometryType::polygon; });
-    const Area built(geos::build(polygons));
-    Area result(GEOSMakeValidWithParams_r(Geos::handle(), built.get(), method.get()));
-    spend({});
-    return result;
-  }
-  static double size_of(const Area& area) {
-    double size = 0;
-    if (area) GEOSArea_r(Geos::handle(), area.get(), &size);
-    return size;
-  }
-  const Area& area() {
-    if (!area_) area_ = valid(Area(geos::build(shape_)).get());
-    return area_;
-  }
-
-  bool has_edge(const Edge& edge) {
-    return is_near(edge.first) && is_near(edge.second) && is_near(midpoint(edge.first, edge.second));
-  }
-
-  static Vertex point_on(const Edge& edge, double share) {
-    const auto& [a, b] = edge;
-    return {a.x + share * (b.x - a.x), a.y + share * (b.y - a.y)};
-  }
-
-  // How far along the edge a point is, if it is within reach.
-  [[nodiscard]] std::optional<double> place_on(const Edge& edge, const Vertex& point) const {
-    spend(kEdge);
-    const auto& [a, b] = edge;
-    const double dx = b.x - a.x, dy = b.y - a.y, px = point.x - a.x, py = point.y - a.y;
-    const double squared = dx * dx + dy * dy;
-    const double along = squared == 0 ? 0 : std::clamp((px * dx + py * dy) / squared, 0.0, 1.0);
-    return std::hypot(px - along * dx, py - along * dy) <= reach_ ? std::optional(along) : std::nullopt;
-  }
-
-  static Box box_of(const Edge& edge) {
-    const auto& [a, b] = edge;
-    return Box{a.x, a.y, a.x, a.y}.merged({b.x, b.y, b.x, b.y});
-  }
-
-  void for_each_edge_near(const Edge& edge, FunctionRef<void(const Edge&)> visit) {
-    for (; indexed_ < edges_.size(); ++indexed_) index_.add(to_grid(box_of(edges_[indexed_])));
-    index_.search(to_grid(box_of(edge).grown(reach_)), [&](size_t place) { visit(edges_[place]); });
-    spend(4 * kEdge);
-  }
-
-  bool is_near(const Vertex& point) {
-    bool found = false;
-    for_each_edge_near({point, point}, [&](const Edge& own) { found = found || place_on(own, point); });
-    return found;
-  }
-
-  bool has_vertex(const Vertex& point) {
-    constexpr size_t kFewEdges = 64;  // Quicker to look through than to index.
-    const auto is_it = [&](const Vertex& vertex) { return vertex.x == point.x && vertex.y == point.y; };
-    const auto has_it = [&](const Edge& own) { return is_it(own.first) || is_it(own.second); };
-    if (edges_.size() <= kFewEdges) {
-      spend(2 * kEdge);
-      return std::ranges::any_of(edges_, has_it);
-    }
-    bool found = false;
-    for_each_edge_near({point, point}, [&](const Edge& own) { found |= has_it(own); });
-    return found;
-  }
-
-  // Where its vertices lie within another's edge.
-  void add_cuts(const Edge& edge, std::vector<double>& cuts) {
-    for_each_edge_near(edge, [&](const Edge& own) {
-      for (const Vertex& vertex : {own.first, own.second}) {
-        const std::optional<double> place = place_on(edge, vertex);
-        if (place && *place > 0 && *place < 1) cuts.push_back(*place);
-      }
-    });
-  }
-
-  Geometry shape_;
-  std::vector<Edge> edges_;
-  double reach_ = kReachInDegrees, lowest_ = kFar, highest_ = -kFar;
-  BoxIndex index_;
-  size_t indexed_ = 0;
-  Area area_;
-};
-
-bool share_a_value(Feature a, Feature b) {
-  std::map<BytesView, BytesView> values;
-  for (const json::Member& member : json::members(a.properties())) values[member.key] = member.value;
-  return std::ranges::any_of(json::members(b.properties()), [&](const json::Member& member) {
-    return member.value != "null" && values[member.key] == member.value;
-  });
-}
-
-GridBox box_around(const Bytes& feature) {
-  const GridBox box = Feature(feature).box();
-  if (!Feature(feature).has_geometry()) return box;
-  return {std::max(box.min_x, kSteps) - kSteps, std::max(box.min_y, kSteps) - kSteps,
-          std::min(box.max_x + kSteps, kGridMax), std::min(box.max_y + kSteps, kGridMax)};
+Box box_of(const Reshaping& one) {
+  const std::optional<Box> before = box_of(one.before), after = box_of(one.after);
+  return before && after ? before->merged(*after) : before.value_or(after.value_or(Box{}));
 }
 
 size_t bytes_of(const Reshaping& one) {
   return (one.before ? one.before->size() : 0) + (one.after ? one.after->size() : 0);
 }
 
-// Of a part that is added or deleted. `other` is the feature that `under` is the ground of.
-bool is_tied(const std::optional<Bytes>& part, Feature other, Ground& under, Ground& except) {
-  Ground ground(part);
-  const double passed = ground.size_on(under, {&except});
-  if (passed > 0 && passed > ground.size() / 2) {
-    // A house is no piece of the wood that was cleared for it.
-    return !ground.is_area() || share_a_value(Feature(*part), other) || ground.reaches_outline_of(under);
-  }
-  const bool is_enough = passed > ground.least_size() &&
-                         (!ground.is_area() || passed > kLeastShare * std::min(ground.size(), under.size()));
-  return (is_enough || ground.fills_gap(under, except)) && share_a_value(Feature(*part), other);
+bool has_polygons(const Reshaping& one) {
+  return may_contain(Feature(box_of(one.before) ? *one.before : *one.after), GeometryType::polygon);
 }
 
-double size_on_any(Ground& ground, std::span<const Feature> others) {
-  double shared = 0;
-  for (const Feature other : others) {
-    Ground under(Bytes(other.bytes()));
-    shared += ground.size_on(under, {});
-  }
-  return shared;
+// Whether the piece has no value that the source lacks, and if need be all that it has.
+bool has_values_of(Feature source, Feature piece, bool needs_all) {
+  static const Bytes blank = *make_feature({}, "null");
+  spend(1us + per_kilobyte(10us, source.properties().size() + piece.properties().size()));
+  return source.properties() == piece.properties() ||
+         std::ranges::all_of(changed_fields(source, piece).properties, [&](const std::string& name) {
+           spend(1us);
+           return same_field(source, piece, name) || (!needs_all && same_field(Feature(blank), piece, name));
+         });
 }
+
+struct Heights {
+  double lowest = kFar, highest = -kFar;
+
+  void add(const Vertex& vertex) {
+    if (!vertex.has_z() || vertex.z == 0) return;  // A GIS writes zero for none.
+    lowest = std::min(lowest, vertex.z);
+    highest = std::max(highest, vertex.z);
+  }
+  [[nodiscard]] bool is_apart_from(const Heights& other) const {
+    return lowest <= highest && other.lowest <= other.highest &&
+           std::max(lowest, other.lowest) > std::min(highest, other.highest) + kLevel;
+  }
+};
+
+// For the lines of a change, or for its polygons.
+class Recogniser {
+ public:
+  Recogniser(std::span<const SharedReshaping> change, bool of_polygons) : of_polygons_(of_polygons) {
+    for (const SharedReshaping& one : change) {
+      spend(4 * kGeometryStep);
+      if (has_polygons(*one) != of_polygons) continue;
+      const Box box = box_of(*one);
+      members_.push_back({one.get(), one->kind(), box, kNear * metre_in(box), first_key(to_grid(box))});
+    }
+    std::ranges::sort(members_, {}, [](const Member& one) { return std::pair(one.place, one.change->id); });
+    groups_.resize(members_.size());
+    std::iota(groups_.begin(), groups_.end(), 0);
+    steps_ = kSteps + kStepsForEach * std::ssize(members_);
+  }
+
+  void run(Transfers& found) {
+    pair_equal_shapes();
+    settle_the_lonely();
+    find_exact_ties();
+    find_doubts();
+    for (const auto& [link, tie] : links_) {
+      const Member &source = members_[link.first], &heir = members_[link.second];
+      if (!source.heights.is_apart_from(heir.heights)) found[{source.change->id, heir.change->id}] = tie;
+    }
+  }
+
+ private:
+  using Link = std::pair<uint32_t, uint32_t>;  // A source and an heir.
+
+  struct Member {
+    const Reshaping* change;
+    Reshaping::Kind kind;
+    Box box;
+    double near;
+    Key place;
+    bool is_settled = false;        // All that it has lost or gained is accounted for.
+    bool is_unclear = false;        // Another has lost or gained the same edge.
+    bool has_twin = false;          // It replaces one with nearly its box, or is replaced by one.
+    double growth = 0, passed = 0;  // Of its size, and the length that has gone to others.
+    Heights heights{};
+    std::array<std::vector<Edge>, 2> rest{};  // The edges that are left over, by whether they are gained.
+
+    [[nodiscard]] bool stays() const { return change->before && change->after; }
+  };
+
+  // The members of some kinds that are not settled, by their boxes.
+  class Index {
+   public:
+    Index(std::span<const Member> all, uint8_t kinds) {
+      for (uint32_t i = 0; i < all.size(); ++i) {
+        if (all[i].is_settled || (all[i].kind & kinds) == 0) continue;
+        boxes_.add(to_grid(all[i].box));
+        members_.push_back(i);
+      }
+    }
+    bool any_near(const Member& one, FunctionRef<bool(uint32_t)> holds) const {
+      spend(4 * kGeometryStep);
+      return boxes_.any_of(to_grid(one.box.grown(one.near)), [&](size_t place) { return holds(members_[place]); });
+    }
+
+   private:
+    BoxIndex boxes_;
+    std::vector<uint32_t> members_;
+  };
+
+  uint32_t group_of(uint32_t member) {
+    while (groups_[member] != member) member = groups_[member] = groups_[groups_[member]];
+    return member;
+  }
+  void unite(uint32_t one, uint32_t other) { groups_[group_of(one)] = group_of(other); }
+
+  [[nodiscard]] bool is_copy(Link link, bool needs_all) const {
+    return has_values_of(Feature(*members_[link.first].change->before), Feature(*members_[link.second].change->after), needs_all);
+  }
+
+  // As when a layer is loaded anew.
+  void pair_equal_shapes() {
+    std::map<BytesView, std::array<std::vector<std::pair<BytesView, uint32_t>>, 2>> by_shape;
+    for (uint32_t i = 0; i < members_.size(); ++i) {
+      if (members_[i].stays()) continue;
+      const Reshaping& one = *members_[i].change;
+      const Feature feature(one.after ? *one.after : *one.before);
+      spend(8 * kGeometryStep);
+      by_shape[packed_geometry_of(feature)][one.after ? 1 : 0].emplace_back(feature.properties(), i);
+    }
+    for (auto& [gone, come] : std::views::values(by_shape)) {
+      if (gone.empty() || come.empty()) continue;
+      std::ranges::sort(gone);
+      std::ranges::sort(come);
+      for (size_t i = 0; i < std::max(gone.size(), come.size()); ++i) {
+        const Link link{gone[i % gone.size()].second, come[i % come.size()].second};
+        links_[link] = is_copy(link, true) ? Tie::whole : Tie::doubtful;
+        members_[link.first].is_settled = members_[link.second].is_settled = true;
+      }
+    }
+  }
+
+  void settle_the_lonely() {
+    const Index all(members_, 0xff);
+    for (Member& one : members_) {
+      size_t seen = 0;
+      one.is_settled = one.is_settled || !all.any_near(one, [&](uint32_t other) {
+        return ++seen > kMostNeighbours ||
+               (&members_[other] != &one && (Reshaping::partners_of(one.kind) & members_[other].kind) != 0);
+      });
+    }
+  }
+
+  void find_exact_ties() {
+    size_t bytes = 0;
+    for (const Member& one : members_) bytes += one.is_settled ? 0 : bytes_of(*one.change);
+    if (bytes > kMostBytes) {
+      steps_ = 0;
+      return;
+    }
+    std::vector<Edge> edges;
+    for (uint32_t i = 0; i < members_.size(); ++i) {
+      Member& one = members_[i];
+      if (one.is_settled) continue;
+      for (const bool is_gained : {false, true}) {
+        const std::optional<Bytes>& side = is_gained ? one.change->after : one.change->before;
+        const Geometry shape = side ? Feature(*side).geometry() : Geometry();
+        one.growth += (is_gained ? 1 : -1) * add_edges(shape, of_polygons_, i, is_gained, edges);
+        for_each_vertex(shape, [&](const Vertex& vertex) { one.heights.add(vertex); });
+      }
+    }
+    const auto passes = [this](const Edge& edge, auto losers, auto gainers) { return pass(edge, losers, gainers); };
+    cancel(edges, passes);
+    if (edges.size() <= kEdgesToCut + kEdgesToCutForEach * members_.size()) {
+      if (auto cut = spending_at_most(kGeometryStep * steps_, [&] { return cut_at_ends(edges); })) {
+        edges = *std::move(cut);
+        cancel(edges, passes);
+      }
+    }
+    for (const Edge& edge : edges) members_[edge.owner].rest[edge.is_gained ? 1 : 0].push_back(edge);
+    if (of_polygons_) {
+      judge_polygons(edges);
+    } else {
+      judge_lines();
+      doubt_extensions(edges);
+    }
+    doubt_replacements();
+  }
+
+  bool pass(const Edge& edge, std::span<const uint32_t> losers, std::span<const uint32_t> gainers) {
+    bool has_passed = false;
+    const size_t fewer = std::min(losers.size(), gainers.size()), more = std::max(losers.size(), gainers.size());
+    for (size_t i = 0; i < more * std::min(fewer, kMostDoubts); ++i) {
+      const size_t one = i % more, other = (one + i / more) % fewer;
+      const Link link = losers.size() == more ? Link{losers[one], gainers[other]} : Link{losers[other], gainers[one]};
+      Member &source = members_[link.first], &heir = members_[link.second];
+      if ((Reshaping::partners_of(source.kind) & heir.kind) == 0) continue;
+      spend(kGeometryStep);
+      has_passed = true;
+      heir.is_unclear |= losers.front() != losers.back() || gainers.front() != gainers.back() ||
+                         gainers.size() > losers.size();
+      source.passed += edge.length();
+      exact_.insert(link);
+      unite(link.first, link.second);
+    }
+    return has_passed;
+  }
+
+  // A line that is only trimmed is still that line.
+  void judge_lines() {
+    for (const Link& link : exact_) {
+      const Member &source = members_[link.first], &heir = members_[link.second];
+      const bool is_whole = source.rest[0].empty() || (!heir.stays() && source.passed > -source.growth / 2);
+      links_[link] = !heir.rest[1].empty() || heir.is_unclear ? Tie::doubtful : is_whole ? Tie::whole : Tie::sure;
+    }
+  }
+
+  // Of two lines that stay, one has drawn back from a place from which the other is extended.
+  void doubt_extensions(std::span<const Edge> edges) {
+    std::map<std::pair<Edge::End, uint32_t>, int> gains;
+    for (const Edge& edge : edges) {
+      if (!members_[edge.owner].stays() || !step(8)) continue;
+      for (const Edge::End end : {edge.from, edge.to}) gains[{end, edge.owner}] += edge.is_gained ? 1 : -1;
+    }
+    std::map<Edge::End, uint32_t> leavers;
+    for (const auto& [place, gain] : gains) {
+      if (gain < 0 && members_[place.second].growth < 0) leavers.emplace(place.first, place.second);
+    }
+    for (const auto& [place, gain] : gains) {
+      const auto leaver = leavers.find(place.first);
+      if (gain > 0 && leaver != leavers.end() && members_[place.second].growth > 0)
+        links_.try_emplace({leaver->second, place.second}, Tie::doubtful);
+    }
+  }
+
+  // A new border is gained, and a dissolved one lost, by the polygons on both its sides. Where all cancels, it
+  // is still plain whose ground is whose only if one is split, or some are joined, or there are just two.
+  void judge_polygons(std::span<const Edge> edges) {
+    std::vector<uint32_t> open;
+    for (size_t i = 0; i < edges.size(); ++i) {
+      const Edge &one = edges[i], &other = edges[std::min(i + 1, edges.size() - 1)];
+      if (one.from == other.from && one.to == other.to && one.inside != other.inside &&
+          one.is_gained == other.is_gained) {
+        unite(one.owner, edges[++i].owner);
+      } else {
+        open.push_back(one.owner);
+      }
+    }
+    std::map<uint32_t, std::vector<uint32_t>> groups;
+    for (uint32_t i = 0; i < members_.size(); ++i) {
+      if (members_[i].is_unclear) open.push_back(i);
+      if (!members_[i].is_settled) groups[group_of(i)].push_back(i);
+    }
+    for (const uint32_t member : open) groups.erase(group_of(member));
+    for (const Link& link : exact_) {
+      const auto group = groups.find(group_of(link.first));
+      links_[link] = group != groups.end() && group->second.size() == 2 ? Tie::whole : Tie::doubtful;
+    }
+    for (const std::vector<uint32_t>& group : std::views::values(groups)) {
+      for (const Reshaping::Kind parts : {Reshaping::added, Reshaping::deleted}) {
+        const auto is_no_part = [&](uint32_t member) { return members_[member].kind != parts; };
+        if (std::ranges::count_if(group, is_no_part) != 1) continue;
+        const uint32_t whole = *std::ranges::find_if(group, is_no_part);
+        for (const uint32_t part : group) {
+          members_[part].is_settled = true;
+          if (part != whole) links_[parts == Reshaping::added ? Link{whole, part} : Link{part, whole}] = Tie::whole;
+        }
+      }
+    }
+  }
+
+  // Where no feature stays, only values tell pieces from something else that takes the old one's place.
+  void doubt_replacements() {
+    std::vector<bool> goes_on(members_.size());
+    std::vector<size_t> sizes(members_.size());
+    for (uint32_t i = 0; i < members_.size(); ++i) ++sizes[group_of(i)];
+    for (const auto& [link, tie] : links_) {
+      if (goes_on[group_of(link.first)] || group_of(link.first) != group_of(link.second)) continue;
+      goes_on[group_of(link.first)] =
+          members_[link.first].stays() || members_[link.second].stays() || is_copy(link, sizes[group_of(link.first)] == 2);
+    }
+    for (auto& [link, tie] : links_) {
+      if (group_of(link.first) == group_of(link.second) && !goes_on[group_of(link.first)]) tie = Tie::doubtful;
+    }
+  }
+
+  void find_doubts() {
+    using enum Reshaping::Kind;
+    const Index gone(members_, deleted), come(members_, added), staying(members_, reshaped | shifted);
+    for (uint32_t i = 0; i < members_.size(); ++i) {
+      if (!members_[i].is_settled && members_[i].kind == added && has_changed(members_[i], true)) find_twin(i, gone);
+    }
+    for (uint32_t i = 0; i < members_.size(); ++i) {
+      const Member& one = members_[i];
+      if (one.is_settled || one.has_twin) continue;
+      if (one.kind != deleted) doubt_those_near(i, gone, true);
+      if (one.kind != added) doubt_those_near(i, come, false);
+      if (!one.stays()) doubt_those_near(i, staying, one.kind == added);
+    }
+  }
+
+  // Or a town that is drawn anew would be one clash.
+  void find_twin(uint32_t heir, const Index& gone) {
+    Member& one = members_[heir];
+    size_t seen = 0;
+    gone.any_near(one, [&](uint32_t source) {
+      Member& other = members_[source];
+      if (other.has_twin || !one.box.grown(one.near).contains(other.box) ||
+          !other.box.grown(one.near).contains(one.box))
+        return ++seen > kMostNeighbours;
+      links_.try_emplace({source, heir}, Tie::doubtful);
+      return one.has_twin = other.has_twin = true;
+    });
+  }
+
+  void doubt_those_near(uint32_t member, const Index& others, bool is_heir) {
+    if (!has_changed(members_[member], is_heir)) return;
+    size_t found = 0;
+    others.any_near(members_[member], [&](uint32_t other) {
+      const Link link = is_heir ? Link{other, member} : Link{member, other};
+      if (!links_.contains(link) && !may_have_passed(link)) return false;
+      links_.try_emplace(link, Tie::doubtful);
+      return ++found == kMostDoubts;
+    });
+  }
+
+  [[nodiscard]] bool has_changed(const Member& one, bool by_gaining) const {
+    return of_polygons_ || steps_ <= 0 || !one.rest[by_gaining ? 1 : 0].empty();
+  }
+
+  // False once the budget is used up. All that could be near then counts as near.
+  bool step(size_t count = 1) {
+    spend(kGeometryStep * count / 4);
+    return (steps_ -= static_cast<int64_t>(count)) > 0;
+  }
+
+  bool may_have_passed(Link link) {
+    const Member &source = members_[link.first], &heir = members_[link.second];
+    if (!step(4)) return true;
+    if (!has_changed(source, false) || !has_changed(heir, true)) return false;
+    return (is_within(link) || is_near(source, heir)) && (!source.stays() || has_moved(source, false, heir)) &&
+           (!heir.stays() || has_moved(heir, true, source));
+  }
+
+  // A house that is drawn in a deleted field is not.
+  bool is_within(Link link) {
+    const auto area_of = [](const Box& box) { return (box.max_x - box.min_x) * (box.max_y - box.min_y); };
+    const Box &a = members_[link.first].box, &b = members_[link.second].box;
+    return of_polygons_ && (a.contains(b) || b.contains(a)) &&
+           (group_of(link.first) == group_of(link.second) ||
+            std::min(area_of(a), area_of(b)) > kLeastShare * std::max(area_of(a), area_of(b)));
+  }
+
+  // Any edge of a polygon that has changed may bound what it lost or gained.
+  bool is_near(const Member& source, const Member& heir) {
+    const auto edges_of = [&](const Member& one, size_t side, const Member& other) {
+      std::vector<const Edge*> edges;
+      for (const std::vector<Edge>& some : of_polygons_ ? std::span(one.rest) : std::span(one.rest).subspan(side, 1)) {
+        step(some.size() / 4);
+        for (const Edge& edge : some) {
+          if (edge.box().touches(other.box.grown(one.near))) edges.push_back(&edge);
+        }
+      }
+      return edges;
+    };
+    const std::vector<const Edge*> gained = edges_of(heir, 1, source);
+    return !gained.empty() && std::ranges::any_of(edges_of(source, 0, heir), [&](const Edge* lost) {
+      const Box around = lost->box().grown(heir.near);
+      return !step(1 + gained.size() / 4) || std::ranges::any_of(gained, [&](const Edge* edge) {
+        return edge->box().touches(around) && edge->distance_to(*lost) <= heir.near;
+      });
+    });
+  }
+
+  // Of one that stays: whether it has done more than to mend its course.
+  bool has_moved(const Member& one, bool by_gaining, const Member& other) {
+    if ((by_gaining ? one.growth : -one.growth) > std::abs(other.growth) / 2) return true;
+    const std::vector<Edge>& opposite = one.rest[by_gaining ? 0 : 1];
+    const auto is_far = [&](Edge::End point) {
+      return std::ranges::none_of(opposite, [&](const Edge& edge) { return step() && edge.distance_to(point) <= one.near; });
+    };
+    return std::ranges::any_of(one.rest[by_gaining ? 1 : 0], [&](const Edge& edge) {
+      return is_far(edge.from) || is_far(edge.to) ||
+             is_far({std::midpoint(edge.from.x, edge.to.x), std::midpoint(edge.from.y, edge.to.y)});
+    });
+  }
+
+  bool of_polygons_;
+  std::vector<Member> members_;   // In the order of their places.
+  std::vector<uint32_t> groups_;  // Of those that have an edge in common.
+  std::set<Link> exact_;          // Those between which an edge has passed.
+  std::map<Link, Tie> links_;
+  int64_t steps_ = 0;
+};
 
 }  // namespace
 
 Reshaping::Kind Reshaping::kind_of(std::optional<Feature> before, std::optional<Feature> after) {
   if (!before || !after) return before ? deleted : added;
   const GridBox old = before->box(), box = after->box();
-  const auto keeps = [](int64_t size, int64_t old_size) { return std::abs(size - old_size) <= kSteps; };
+  const auto keeps = [](int64_t size, int64_t old_size) { return std::abs(size - old_size) <= kRoundingSteps; };
   return old != box && keeps(box.max_x - box.min_x, old.max_x - old.min_x) &&
                  keeps(box.max_y - box.min_y, old.max_y - old.min_y) && !old.contains(box) &&
                  !box.contains(old)
@@ -326,9 +431,8 @@ Reshaping::Kind Reshaping::kind_of(std::optional<Feature> before, std::optional<
 }
 
 GridBox Reshaping::box() const {
-  const auto has_one = [](const std::optional<Bytes>& side) { return side && Feature(*side).has_geometry(); };
-  if (has_one(before) && has_one(after)) return box_around(*before).merged(box_around(*after));
-  return box_around(has_one(before) || !after ? *before : *after);
+  const Box own = box_of(*this);
+  return to_grid(own.grown(kNear * metre_in(own)));
 }
 
 uint8_t Reshaping::partners_of(uint8_t kinds) {
@@ -349,116 +453,12 @@ bool moves_ground(std::optional<Feature> before, std::optional<Feature> after) {
   return (before && has_ground(*before)) || (after && has_ground(*after));
 }
 
-bool share_ground(Feature a, Feature b) {
-  if (!a.has_geometry() || !b.has_geometry() || packed_geometry_of(a) == packed_geometry_of(b)) return true;
-  if (!a.box().touches(b.box())) return false;
-  Ground one(Bytes(a.bytes())), other(Bytes(b.bytes()));
-  if (!one.is_area() || !other.is_area()) return one.sets_off_along(other) || other.sets_off_along(one);
-  return one.size_on(other, {}) > kSliver * std::min(one.size(), other.size());
-}
-
-bool lies_mostly_off(Feature one, std::span<const Feature> others) {
-  Ground ground(Bytes(one.bytes()));
-  return size_on_any(ground, others) < ground.size() / 2;
-}
-
-bool lies_partly_off(Feature one, std::span<const Feature> others) {
-  Ground ground(Bytes(one.bytes()));
-  const double size = ground.size();
-  return size - size_on_any(ground, others) >
-         std::max(ground.least_size(), ground.is_area() ? kSliver * size : 0);
-}
-
-Duration cost_to_find_neighbours(const Reshaping& one) {
-  return one.before && one.after ? 2us + per_kilobyte(30us, bytes_of(one)) : 0ns;
-}
-
-// By vertices and edges, since the boxes of contours or of a fan of lines all meet.
-Neighbours neighbours_among(std::span<const SharedReshaping> all) {
-  const auto stays = [](const SharedReshaping& one) { return one->before && one->after; };
-  const auto cell_of = [](const Vertex& at) { return to_grid(Box{at.x, at.y, at.x, at.y}); };
-  std::vector<Novelty> novelties;
-  for (size_t owner = 0; owner < all.size(); ++owner) {
-    if (!stays(all[owner])) continue;
-    Ground former(all[owner]->before);
-    Ground(all[owner]->after).for_each_vertex_not_of(former, [&](const Vertex& vertex) {
-      novelties.push_back({first_key(cell_of(vertex)), vertex, owner});
-    });
-  }
-  std::ranges::sort(novelties, {}, &Novelty::key);
-  BoxIndex index;
-  for (const Novelty& novelty : novelties) index.add(cell_of(novelty.vertex));
-
-  Neighbours found;
-  for (const SharedReshaping& whole : all) {
-    if (!stays(whole) || novelties.empty()) continue;
-    const auto is_anothers = [&](size_t place) { return all[novelties[place].owner]->id != whole->id; };
-    spend(4 * kEdge);
-    const Box box = from_grid(Feature(*whole->before).box());
-    if (!index.any_of(to_grid(box.grown(reach_in(box))), is_anothers)) continue;
-    const uint8_t partners = Reshaping::partners_of(whole->kind());
-    for (const size_t owner : Ground(whole->before).owners_of_those_near(index, novelties)) {
-      if (all[owner]->id != whole->id && (partners & all[owner]->kind()) != 0)
-        found[whole->id].push_back(all[owner]);
-    }
-  }
+Transfers find_ties(std::span<const SharedReshaping> change) {
+  Transfers found;
+  for (const bool of_polygons : {false, true}) Recogniser(change, of_polygons).run(found);
   return found;
 }
 
-// An overlay of polygons cannot be cut short on the loop, and takes long if their rings cross often.
-Duration Suspicion::cost() const {
-  const bool is_area =
-      may_contain(Feature(whole->before ? *whole->before : *whole->after), GeometryType::polygon);
-  Duration sum = per_kilobyte(10us, bytes_of(*whole));
-  for (const auto* others : {&parts, &neighbours}) {
-    for (const SharedReshaping& one : *others) {
-      sum += is_area ? 50us + per_kilobyte(300us, bytes_of(*whole) + bytes_of(*one))
-                     : 1us + per_kilobyte(30us, bytes_of(*one));
-    }
-  }
-  return sum;
-}
-
-std::vector<Transfer> Suspicion::links() const {
-  std::vector<Transfer> found;
-  Ground before(whole->before), after(whole->after);
-  for (const SharedReshaping& part : parts) {
-    if (!part->before) {
-      if (is_tied(part->after, Feature(*whole->before), before, after))
-        found.push_back({whole->id, part->id});
-    } else if (is_tied(part->before, Feature(*whole->after), after, before)) {
-      found.push_back({part->id, whole->id});
-    }
-  }
-  for (const SharedReshaping& one : neighbours) {
-    Ground former(one->before), ground(one->after);
-    if (ground.has_new_vertex_on(before, former) &&
-        ground.size_on(before, {&after, &former}) > ground.least_size())
-      found.push_back({whole->id, one->id});
-  }
-  return found;
-}
-
-void Recogniser::add(SharedReshaping one) {
-  if (one->before && one->after) return;
-  index_.add(one->box());
-  parts_.push_back(std::move(one));
-}
-
-Suspicion Recogniser::around(SharedReshaping whole) const {
-  Suspicion suspicion{std::move(whole)};
-  const Reshaping& own = *suspicion.whole;
-  if (const auto found = neighbours_.find(own.id); found != neighbours_.end())
-    suspicion.neighbours = found->second;
-  for (const bool has_lost : {true, false}) {
-    const std::optional<Bytes>& side = has_lost ? own.before : own.after;
-    if (!side || !has_ground(Feature(*side))) continue;
-    index_.search(Feature(*side).box(), [&](size_t place) {
-      const SharedReshaping& other = parts_[place];
-      if (other->id != own.id && other->before.has_value() != has_lost) suspicion.parts.push_back(other);
-    });
-  }
-  return suspicion;
-}
+Duration cost_to_find_ties(const Reshaping& one) { return 2us + per_kilobyte(20us, bytes_of(one)); }
 
 }  // namespace varde

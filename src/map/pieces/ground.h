@@ -7,7 +7,6 @@
 #include <span>
 
 #include "map/feature/feature.h"
-#include "map/geo/box_index.h"
 
 namespace varde {
 
@@ -23,7 +22,7 @@ struct Reshaping {
   [[nodiscard]] Kind kind() const {
     return kind_of(std::optional<Feature>(before), std::optional<Feature>(after));
   }
-  [[nodiscard]] GridBox box() const;
+  [[nodiscard]] GridBox box() const;  // With all that is near it.
   // The kinds with which a feature of one of these can exchange ground.
   static uint8_t partners_of(uint8_t kinds);
 };
@@ -34,45 +33,19 @@ struct Transfer {
   FeatureId source, heir;
   auto operator<=>(const Transfer&) const = default;
 };
+enum class Tie : uint8_t {
+  doubtful,  // A guess, which may only ask.
+  sure,
+  whole,  // Sure, and the source's sure heirs stand for all that it has lost.
+};
+using Transfers = std::map<Transfer, Tie>;
 
 bool has_ground(Feature feature);                                                // Perhaps. It is cheap.
 bool moves_ground(std::optional<Feature> before, std::optional<Feature> after);  // Likewise.
-// Whether they have a stretch or an area in common. True if either has no geometry. It calls spend().
-bool share_ground(Feature a, Feature b);
-// Whether more than half of it lies on none of the others. It calls spend().
-bool lies_mostly_off(Feature one, std::span<const Feature> others);
-// Likewise, whether more of it does than rounding would explain.
-bool lies_partly_off(Feature one, std::span<const Feature> others);
 
-// The features that may lie on what one other feature has lost or gained.
-struct Suspicion {
-  SharedReshaping whole;
-  std::vector<SharedReshaping> parts;       // They are added or deleted.
-  std::vector<SharedReshaping> neighbours;  // They stay, and so does the whole.
-
-  [[nodiscard]] size_t size() const { return parts.size() + neighbours.size(); }
-  [[nodiscard]] Duration cost() const;
-  [[nodiscard]] std::vector<Transfer> links() const;  // It calls spend().
-};
-
-// For each feature that stays, the others that stay and have a new vertex on its former line or outline.
-using Neighbours = std::map<FeatureId, std::vector<SharedReshaping>>;
-Neighbours neighbours_among(std::span<const SharedReshaping> all);  // It calls spend().
-Duration cost_to_find_neighbours(const Reshaping& one);
-
-// Finds the suspicions among the features of one change to one collection.
-class Recogniser {
- public:
-  explicit Recogniser(Neighbours neighbours) : neighbours_(std::move(neighbours)) {}
-
-  static Key place_of(const Reshaping& one) { return first_key(one.box()); }
-  void add(SharedReshaping one);                                // In the order of their places.
-  [[nodiscard]] Suspicion around(SharedReshaping whole) const;  // Once all are added.
-
- private:
-  Neighbours neighbours_;
-  std::vector<SharedReshaping> parts_;
-  BoxIndex index_;
-};
+// Among the features of one change to one collection. Its work and its result grow only in step with the
+// change: what would take more is in doubt. It calls spend().
+Transfers find_ties(std::span<const SharedReshaping> change);
+Duration cost_to_find_ties(const Reshaping& one);
 
 }  // namespace varde

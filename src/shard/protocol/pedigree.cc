@@ -1,5 +1,7 @@
 #include "shard/protocol/pedigree.h"
 
+#include <ranges>
+
 #include "base/effort.h"
 #include "base/hash.h"
 #include "map/feature/geometry_traits.h"
@@ -15,6 +17,31 @@ constexpr size_t kMostEvents = 1000, kMostEarlierBytes = 1 << 20;
 uint64_t hash_of_shape(Feature feature) {
   charge(per_kilobyte(100ns, feature.bytes().size()));
   return hash64(packed_geometry_of(feature));
+}
+
+void Ties::relate(Relations Ties::* side, FeatureId id, const Bytes& client_id, bool sure) {
+  if (!doubts) {
+    doubts.emplace();
+    for (const Relations* known : {&sources, &heirs})
+      std::ranges::copy(std::views::keys(*known), std::inserter(*doubts, doubts->end()));
+  }
+  if (sure) {
+    doubts->erase(id);
+  } else if (!sources.contains(id) && !heirs.contains(id)) {
+    doubts->insert(id);
+  }
+  (this->*side)[id] = client_id;
+}
+
+void Ties::fit_to(Format format) {
+  if (format >= kDoubtsFormat) return;
+  const auto fit = [](auto& one) {
+    const Doubts doubts = std::exchange(one.doubts, std::nullopt);
+    if (doubts && std::ranges::any_of(*doubts, [&](FeatureId id) { return one.sources.contains(id); }))
+      one.is_new = false;
+  };
+  fit(*this);
+  std::ranges::for_each(steps, fit);
 }
 
 void Ties::add(Step step) {

@@ -12,12 +12,14 @@
 
 namespace varde {
 
-inline constexpr Format kPiecesFormat = 6;
+inline constexpr Format kPiecesFormat = 6, kDoubtsFormat = 7;
 
 inline Layer ties_layer(WorkspaceId space, CollectionId c) { return {space, Layer::Kind::ties, c}; }
 inline Layer pedigree_layer(CollectionId collection) { return ties_layer(kLiveMap, collection); }
 
 using Relations = std::map<FeatureId, Bytes>;  // With their client ids.
+// The relations that are only guessed. Nothing in what is older than kDoubtsFormat, where any may be.
+using Doubts = std::optional<std::set<FeatureId>>;
 
 struct Ties {
   // What one write in a workspace did. A version that is older than `at` has not seen it.
@@ -25,6 +27,8 @@ struct Ties {
     Timestamp at{};
     Relations sources, heirs;
     bool is_new = false;
+    Doubts doubts;
+    static constexpr std::tuple kAdded{Added{kDoubtsFormat, &Step::doubts}};
     bool operator==(const Step&) const = default;
   };
 
@@ -38,7 +42,15 @@ struct Ties {
   Timestamp forgotten{};       // It had too many steps, and has dropped those up to this time.
   bool is_of_a_place = false;  // Not of a feature. See coordinator/rules/junctions.h.
   std::vector<std::pair<uint64_t, uint64_t>> ends;  // Of a deleted line, likewise. The bits of doubles.
+  Doubts doubts;
+  static constexpr std::tuple kAdded{Added{kDoubtsFormat, &Ties::doubts}};
   bool operator==(const Ties&) const = default;
+
+  [[nodiscard]] bool is_sure(FeatureId relation) const { return doubts && !doubts->contains(relation); }
+  // Adds to its sources or its heirs. A tie that is sure stays so.
+  void relate(Relations Ties::* side, FeatureId id, const Bytes& client_id, bool sure);
+  // Before it is written. An older node takes every tie for sure, but asks about a piece that is not new.
+  void fit_to(Format format);
 
   [[nodiscard]] bool is_needed() const {
     return !sources.empty() || !heirs.empty() || is_stated || former || !steps.empty();

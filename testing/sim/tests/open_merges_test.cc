@@ -1,6 +1,5 @@
-// The races behind check::OpenStep, each at its smallest.
+// Races that were once merged wrongly, each at its smallest.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "check/rehearsal.h"
 #include "sim/stage.h"
@@ -39,7 +38,6 @@ class Races : public testing::Test {
   User user_{recorder_, 1, /*uses_token=*/false};
   TrackLayer layer_{"races", recorder_.options};
 };
-using OpenMerges = Races;
 
 TEST_F(Races, APlainSplitAndAFixMergeUnaskedByEveryWay) {
   const Rehearsal::Drawing split = just({Kind::split, 0, 4});
@@ -52,29 +50,29 @@ TEST_F(Races, APlainSplitAndAFixMergeUnaskedByEveryWay) {
   EXPECT_EQ(verdict(), "");
 }
 
-TEST_F(OpenMerges, AnAdjustedSplitDoesNotLoseAFix) {
+TEST_F(Races, AnAdjustedSplitDoesNotLoseAFix) {
   const Stroke split{
       .kind = Kind::split, .track = kWindingTrack, .place = 1, .renames = true, .is_adjusted = true};
   play({{}, fix(0, 5, kWindingTrack), {just(split)}}, Way::sync);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(verdict(), ""), "invariant 1");
+  EXPECT_EQ(verdict(), "");
 }
 
-TEST_F(OpenMerges, AReplacementDoesNotInheritAFix) {
+TEST_F(Races, AReplacementDoesNotInheritAFix) {
   play({{}, fix(0, 5), {just({.kind = Kind::replacement, .fix = {{0, 1, 7}}})}}, Way::workspace);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(verdict(), ""), "two different things");
+  EXPECT_EQ(verdict(), "");
 }
 
-TEST_F(OpenMerges, ARevertOfAFixStaysOffAStretchThatWasJoinedAndMovedSince) {
+TEST_F(Races, ARevertOfAFixStaysOffAStretchThatWasJoinedAndMovedSince) {
   const Rehearsal race{{just({Kind::split, kWindingTrack, 4})},
                        fix(0, 5, kWindingTrack),
                        {just({Kind::border, kWindingTrack, 4, 5}), just({Kind::move, kWindingTrack, 5})}};
   stage_.cluster.run(rehearse_revert(user_, layer_, race));
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(verdict(), ""), "invariant 1");
+  EXPECT_EQ(verdict(), "");
 }
 
-TEST_F(OpenMerges, MineGivesOneMapByEveryWay) {
+TEST_F(Races, MineGivesOneMapByEveryWay) {
   const Rehearsal race{{just({Kind::split, 0, 9}), fix(0, 4)}, fix(0, 5), {just({Kind::border, 0, 9, 2})}};
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(agree(play(race, Way::workspace), play(race, Way::sync))), "agree");
+  EXPECT_TRUE(agree(play(race, Way::workspace), play(race, Way::sync)));
 }
 
 }  // namespace

@@ -6,7 +6,7 @@
 #include "bench/oracle.h"
 #include "bench/traffic.h"
 #include "map/feature/feature.h"
-#include "map/pieces/ground.h"
+#include "map/pieces/edges.h"
 
 namespace varde::bench {
 namespace {
@@ -175,7 +175,16 @@ TEST_F(OracleOfOneBlock, ARoadInheritsOnlyAFixOfOneThatItRunsAlong) {
   const auto first_shape = [&](bool along) {
     const Bytes under = map.feature(next, {});
     uint32_t shape = 1;
-    while (share_ground(Feature(map.feature(road, {shape})), Feature(under)) != along) ++shape;
+    const auto runs_along = [&] {
+      std::vector<Edge> edges;
+      add_edges(Feature(under).geometry(), false, 0, false, edges);
+      add_edges(Feature(map.feature(road, {shape})).geometry(), false, 1, true, edges);
+      edges = cut_at_ends(edges);
+      bool shares_one = false;
+      cancel(edges, [&](const Edge&, auto, auto) { return shares_one = true; });
+      return shares_one;
+    };
+    while (runs_along() != along) ++shape;
     return shape;
   };
   // The listing gives the redrawn road the survey that its neighbour has, or has been given.
