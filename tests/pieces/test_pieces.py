@@ -44,6 +44,7 @@ METRE = 1e-5
         (ROAD, KEPT, line((8, 0), (6, METRE / 1000), n=1), "sure"),
         (ROAD, KEPT, line((8, 0), (6, METRE / 100), n=1), "doubtful"),
         (ROAD, KEPT, line((4, 0), (8, 0), (8, 3), n=1), "doubtful"),
+        (ROAD, KEPT, line((4, 0), (8, 0), (8, 3), path=1), "none"),
         (ROAD, KEPT, line((5, 4 * METRE), (7, 4 * METRE), n=1), "doubtful"),
         (ROAD, KEPT, line((5, 6 * METRE), (7, 6 * METRE), n=1), "none"),
         (ROAD, KEPT, line((1, 0), (3, 0), n=1), "none"),

@@ -62,13 +62,13 @@ def test_my_value_replaces_a_third_on_their_piece_on_my_word(cluster):
     assert roads.stored("limit") == [("a", 30, WEST), ("a", 30, EAST), ("b", 50, B)]
 
 
-def test_the_values_of_a_rival_split_are_taken_or_named(cluster):
-    for cut, limit in ((100, 50), (280, 50), (300.5, 30)):
+def test_the_values_of_a_rival_split_are_named(cluster):
+    for cut in (100, 280, 300.5):
         roads, layer, _ = begin(cluster)
         split(layer, cut)
         roads.commit(reshaping(roads.ids["a"], WEST), piece(EAST, 30))
-        assert "drops limit = 30" in keep(layer, "mine")  # From some of its ground, at least.
-        mine = [("a", 50, [(0, 0), (cut, 0)]), ("a", limit, [(cut, 0), (400, 0)]), ("b", 50, B)]
+        assert "drops limit = 30" in keep(layer, "mine")
+        mine = [("a", 50, [(0, 0), (cut, 0)]), ("a", 50, [(cut, 0), (400, 0)]), ("b", 50, B)]
         assert roads.stored("limit") == sorted(mine, key=repr)
 
 

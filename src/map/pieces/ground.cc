@@ -6,6 +6,7 @@
 
 #include "base/allowance.h"
 #include "map/feature/geometry_traits.h"
+#include "map/feature/json.h"
 #include "map/feature/merge.h"
 #include "map/feature/patch.h"
 #include "map/geo/box_index.h"
@@ -52,6 +53,23 @@ bool has_values_of(Feature source, Feature piece, bool needs_all) {
          });
 }
 
+// As a path has that is drawn where a road was. False if either has none.
+bool have_only_other_values(Feature a, Feature b) {
+  const auto names_in = [](Feature one) {
+    spend(1us + per_kilobyte(10us, one.properties().size()));
+    std::vector<std::string> names;
+    for (const json::Member& member : json::members(one.properties())) {
+      if (member.value != "null") names.push_back(json::unquote(member.key));
+    }
+    return names;
+  };
+  const std::vector<std::string> names = names_in(a);
+  return !names.empty() && !names_in(b).empty() && std::ranges::none_of(names, [&](const std::string& name) {
+    spend(1us);
+    return same_field(a, b, name);
+  });
+}
+
 struct Heights {
   double lowest = kFar, highest = -kFar;
 
@@ -89,7 +107,9 @@ class Recogniser {
     find_doubts();
     for (const auto& [link, tie] : links_) {
       const Member &source = members_[link.first], &heir = members_[link.second];
-      if (!source.heights.is_apart_from(heir.heights)) found[{source.change->id, heir.change->id}] = tie;
+      const bool is_stranger = tie == Tie::doubtful && source.stays() && !heir.stays() &&
+                               have_only_other_values(Feature(*source.change->before), Feature(*heir.change->after));
+      if (!is_stranger && !source.heights.is_apart_from(heir.heights)) found[{source.change->id, heir.change->id}] = tie;
     }
   }
 
@@ -248,11 +268,11 @@ class Recogniser {
     }
     std::map<Edge::End, uint32_t> leavers;
     for (const auto& [place, gain] : gains) {
-      if (gain < 0 && members_[place.second].growth < 0) leavers.emplace(place.first, place.second);
+      if (gain == -1 && members_[place.second].growth < 0) leavers.emplace(place.first, place.second);
     }
     for (const auto& [place, gain] : gains) {
       const auto leaver = leavers.find(place.first);
-      if (gain > 0 && leaver != leavers.end() && members_[place.second].growth > 0)
+      if (gain == 1 && leaver != leavers.end() && members_[place.second].growth > 0)
         links_.try_emplace({leaver->second, place.second}, Tie::doubtful);
     }
   }
