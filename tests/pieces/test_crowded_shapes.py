@@ -37,7 +37,12 @@ def comb(teeth, is_turned):
     for i in range(0, 2 * teeth, 2):
         ring += [(i, 2 * teeth), (i + 1, 2 * teeth), (i + 1, -1), (i + 2, -1)]
     ring.append((2 * teeth, -2))
-    return polygon(*((370000 + (y + 0.25 if is_turned else x), 6680000 + (x + 0.25 if is_turned else y)) for x, y in ring))
+    return polygon(
+        *(
+            (370000 + (y + 0.25 if is_turned else x), 6680000 + (x + 0.25 if is_turned else y))
+            for x, y in ring
+        )
+    )
 
 
 def shuttle(aside):
@@ -63,7 +68,9 @@ def test_a_crowded_replacement_lands_and_still_meets_a_fix(live, shapes):
     ids = live.commit(*(insert(name, one) for one in shapes(False)), headers=METRES)["ids"]
     fixer = live.workspace()
     fixer.commit(update(name, ids[0], fixed=True))
-    live.commit(*(delete(name, id) for id in ids), *(insert(name, one) for one in shapes(True)), headers=METRES)
+    live.commit(
+        *(delete(name, id) for id in ids), *(insert(name, one) for one in shapes(True)), headers=METRES
+    )
     [clash] = fixer.get("/conflicts")["conflicts"]
     assert clash["pieces"]
 
@@ -93,7 +100,9 @@ def test_a_large_polygon_that_is_cut_into_tiles_gives_them_all_a_fix(live):
 
 def test_a_fix_is_asked_about_after_thousands_are_joined_and_split_again(live, roads):
     def stretches(aside):
-        return [line((max(n - aside, 0) / 1000, 0), ((n + 1 - aside) / 1000, 0), speed=80) for n in range(5000)]
+        return [
+            line((max(n - aside, 0) / 1000, 0), ((n + 1 - aside) / 1000, 0), speed=80) for n in range(5000)
+        ]
 
     ids = live.add(roads, *stretches(0))
     fixer = live.workspace()

@@ -63,7 +63,10 @@ def test_a_stretch_that_passes_to_a_neighbour_and_is_bent_asks_about_a_fix(live,
     first, second = live.add(roads, line((0, 0), (1, 0), (2, 0), n=1), line((2, 0), (3, 0), n=1))
     me = live.workspace()
     me.commit(update(roads, first, n=2))
-    live.commit(redraw(roads, first, line((0, 0), (1, METRE))), redraw(roads, second, line((1, METRE), (2, 0), (3, 0))))
+    live.commit(
+        redraw(roads, first, line((0, 0), (1, METRE))),
+        redraw(roads, second, line((1, METRE), (2, 0), (3, 0))),
+    )
     assert [clash["contested"] for clash in me.get("/conflicts")["conflicts"]] == [["/properties/n"]]
 
 

@@ -53,13 +53,23 @@ METRE = 1e-5
         (ROAD, line((0, 0), (4, 1)), line((4, 1), (8, 0), n=1), "doubtful"),
         (ROAD, line((0, 0), (4, 2 * METRE), (8, 0)), line((4, 2 * METRE), (4, 1), n=1), "none"),
         (line((0, 0), (4, 0), (0, 0), n=1), KEPT, line((4, 0), (0, 0), n=1), "sure"),
-        (line((0, 0, 5), (8, 0, 9), n=1), line((0, 0, 5), (4, 0, 7)), line((4, 0, 7), (8, 0, 9), n=1), "sure"),
+        (
+            line((0, 0, 5), (8, 0, 9), n=1),
+            line((0, 0, 5), (4, 0, 7)),
+            line((4, 0, 7), (8, 0, 9), n=1),
+            "sure",
+        ),
         (line((0, 0, 5), (8, 0, 9), n=1), line((0, 0, 5), (4, 0, 7)), line((4, 0, -9), (8, 0, -9)), "none"),
         (WOOD, HALF, area(4, 0, 8, 8, n=1), "sure"),
         (WOOD, HALF, area(4, 0, 8, 8 + METRE, n=1), "doubtful"),
         (WOOD, HALF, area(6, 0, 11, 8, n=1), "doubtful"),
         (WOOD, HALF, area(5, 1, 6, 2, n=1), "none"),
-        (WOOD, area(0, 0, 8, 8, area(5, 1, 6, 2)["geometry"]["coordinates"][0]), area(5, 1, 6, 2, n=1), "sure"),
+        (
+            WOOD,
+            area(0, 0, 8, 8, area(5, 1, 6, 2)["geometry"]["coordinates"][0]),
+            area(5, 1, 6, 2, n=1),
+            "sure",
+        ),
     ],
 )
 def test_the_rule(live, roads, whole, kept, added, tie):

@@ -472,7 +472,9 @@ def overrule(edit):
     ],
     ids=["it took ground", "it gave ground"],
 )
-def test_mine_takes_all_my_shapes_and_contests_a_neighbour_that_they_have_drawn_anew(live, my_first, their_first, their_second):
+def test_mine_takes_all_my_shapes_and_contests_a_neighbour_that_they_have_drawn_anew(
+    live, my_first, their_first, their_second
+):
     first, second, redraw, courses = pair_of_roads(live)
     edit = live.workspace()
     edit.commit(redraw(first, *my_first))

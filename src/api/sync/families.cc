@@ -180,7 +180,8 @@ class Families {
         head = std::min(head.value_or(place->second), place->second);
     }
     if (!head) co_return;
-    FamilyMerge merge = co_await merge_without_stalling(call_.env, call_.catalog.view(), collection, family, steps_[*head].edit.filler);
+    FamilyMerge merge = co_await merge_without_stalling(call_.env, call_.catalog.view(), collection, family,
+                                                        steps_[*head].edit.filler);
     std::set<std::string> contested = merge.contested();
     doubt_unknown_bases(collection, *family, contested);
     const std::string name = steps_[*head].edit.collection;

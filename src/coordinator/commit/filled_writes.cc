@@ -76,7 +76,8 @@ Task<Status> Rewriter::add_consequences(View view, std::optional<FindHeirs> find
   };
   CO_TRY(co_await run(view, steps_, note));
   Consequences::Heirs heirs;
-  if (cuts_.is_watching()) heirs = CO_TRY(co_await (find_heirs ? (*find_heirs)() : cuts_.legacies(context_.env)));
+  if (cuts_.is_watching())
+    heirs = CO_TRY(co_await (find_heirs ? (*find_heirs)() : cuts_.legacies(context_.env)));
   CO_TRY(co_await consequences->work_out(view, cuts_, heirs, deadline_));
   consequences_ = std::move(consequences);
   if (consequences_->all().empty()) co_return Done{};

@@ -86,7 +86,8 @@ Task<Result<std::map<CollectionId, Transfers>>> Cuts::links(Env& env) const {
   size_t stated = 0;
   for (const Statement& one : std::views::values(stated_)) stated += one.sources.size();
   if (const size_t most = kStatedTies + kStatedTiesPerWrite * writes_; stated > most)
-    co_return fail(Errc::too_large, R"(these writes may name {} features in all in "splitFrom" and "joinedFrom")", most);
+    co_return fail(Errc::too_large,
+                   R"(these writes may name {} features in all in "splitFrom" and "joinedFrom")", most);
   std::map<CollectionId, Transfers> all;
   Meter meter(env);
   for (const auto& [collection, moved] : moved_) {

@@ -161,7 +161,8 @@ class Tracer {
 std::set<std::string> unique_fields(const CatalogView& catalog, CollectionId id) {
   std::set<std::string> fields;
   const Collection* collection = catalog.collection_with(id);
-  for (const Rules* rules : collection != nullptr ? collection->binding_rules() : std::vector<const Rules*>()) {
+  for (const Rules* rules :
+       collection != nullptr ? collection->binding_rules() : std::vector<const Rules*>()) {
     for (const Index& index : rules->indexes) {
       if (index.unique) fields.insert(index.fields.begin(), index.fields.end());
     }
@@ -170,7 +171,8 @@ std::set<std::string> unique_fields(const CatalogView& catalog, CollectionId id)
 }
 
 // Each piece keeps its own UUID and measures. One that my changes reach gets my time and name.
-FamilyMerge merge_around_generated(const Family& family, const std::set<std::string>& keys, const rules::Filler& filler) {
+FamilyMerge merge_around_generated(const Family& family, const std::set<std::string>& keys,
+                                   const rules::Filler& filler) {
   Family bare = family;
   std::optional<Feature> edited;
   for (size_t i = 0; i < bare.size(); ++i) {
@@ -214,13 +216,15 @@ Task<std::vector<Family>> families_without_stalling(Env& env, std::vector<Relati
   co_return co_await run_whole(env, cost, std::move(group));
 }
 
-Task<FamilyMerge> merge_without_stalling(Env& env, const CatalogView& catalog, CollectionId collection, std::shared_ptr<const Family> family,
+Task<FamilyMerge> merge_without_stalling(Env& env, const CatalogView& catalog, CollectionId collection,
+                                         std::shared_ptr<const Family> family,
                                          std::shared_ptr<const rules::Filler> filler) {
   std::set<std::string> keys = unique_fields(catalog, collection);
   const Duration cost = cost_to_merge(*family);
   if (!is_too_long(env, cost)) charge(cost);
   auto merge = [family = std::move(family), keys = std::move(keys), filler = std::move(filler)] {
-    return filler->generated().empty() ? merge_family(*family, keys) : merge_around_generated(*family, keys, *filler);
+    return filler->generated().empty() ? merge_family(*family, keys)
+                                       : merge_around_generated(*family, keys, *filler);
   };
   co_return co_await run_whole(env, cost, std::move(merge));
 }

@@ -14,11 +14,11 @@ Task<Result<std::map<FeatureKey, Pedigree>>> read_pedigrees(Reader& reader,
 
 // Of one feature that is tied to another.
 struct Descent {
-  Sources sources;  // As they were when the edit was made, through any number of commits.
-  bool is_new = false;          // It was born a piece since then.
-  bool is_in_doubt = false;     // As in Relative.
-  Timestamp since{};            // From when it counts.
-  Timestamp first{};            // Of its events since then, if it has any.
+  Sources sources;           // As they were when the edit was made, through any number of commits.
+  bool is_new = false;       // It was born a piece since then.
+  bool is_in_doubt = false;  // As in Relative.
+  Timestamp since{};         // From when it counts.
+  Timestamp first{};         // Of its events since then, if it has any.
   Bytes client_id;
   std::optional<Row> own_ties;  // In the workspace whose edits are merged.
 };
@@ -52,7 +52,8 @@ struct Tracing {
 Task<Result<Descents>> trace_descents(Reader& reader, Tracing tracing);
 
 Task<std::vector<Family>> families_without_stalling(Env& env, std::vector<Relative> relatives);
-Task<FamilyMerge> merge_without_stalling(Env& env, const CatalogView& catalog, CollectionId collection, std::shared_ptr<const Family> family,
+Task<FamilyMerge> merge_without_stalling(Env& env, const CatalogView& catalog, CollectionId collection,
+                                         std::shared_ptr<const Family> family,
                                          std::shared_ptr<const rules::Filler> filler);
 
 }  // namespace varde

@@ -58,7 +58,8 @@ class Tier {
     for (auto& [id, one] : known_) {
       if (meter_.spent()) co_await meter_.refill();
       charge(200ns);
-      if (one.is_in_base && (*one.is_in_base || one.before.sources.empty())) one.ties.is_new = !*one.is_in_base;
+      if (one.is_in_base && (*one.is_in_base || one.before.sources.empty()))
+        one.ties.is_new = !*one.is_in_base;
       if (one.ties.sources.empty()) draft_.record.stale_pieces.erase({collection_, id});
       Ties written = one.ties;
       written.fit_to(format());
@@ -139,7 +140,8 @@ class Tier {
     co_return co_await add_edits(ids);
   }
 
-  // A split that comes in several requests is exact only with its last piece, which need not touch the others.
+  // A split that comes in several requests is exact only with its last piece, which need not touch the
+  // others.
   Task<Status> add_the_doubted() {
     std::set<FeatureId> ids;
     for (const Known& one : std::views::values(known_)) {
@@ -235,9 +237,9 @@ class Tier {
       charge(200ns);
       const auto [source, heir] = next->first;
       const Ties &giver = known_.at(source).ties, &taker = known_.at(heir).ties;
-      const bool is_needless =
-          next->second == Tie::doubtful && !moved_.contains(source) &&
-          (!moved_.contains(heir) || explained.contains(heir) || (has_sure(giver, giver.heirs) && has_sure(taker, taker.sources)));
+      const bool is_needless = next->second == Tie::doubtful && !moved_.contains(source) &&
+                               (!moved_.contains(heir) || explained.contains(heir) ||
+                                (has_sure(giver, giver.heirs) && has_sure(taker, taker.sources)));
       next = is_needless ? from_base_.erase(next) : std::next(next);
     }
   }
@@ -270,7 +272,8 @@ class Tier {
         if (links == &from_base_ && (cuts_.is_stated({collection_, heir}) || to.ties.is_stated)) continue;
         const bool is_sure = tie != Tie::doubtful;
         // An older node would give it its source's fixes, but asks about one that is stale.
-        const bool may_be_misread = format() < kDoubtsFormat && !is_sure && !*to.is_in_base && to.ties.sources.empty();
+        const bool may_be_misread =
+            format() < kDoubtsFormat && !is_sure && !*to.is_in_base && to.ties.sources.empty();
         if (*from.is_in_base) to.ties.relate(&Ties::sources, source, from.client_id, is_sure);
         for (const auto& [earlier, client_id] : from.before.sources) {
           if (links == &recent_ && earlier != heir)
@@ -314,7 +317,8 @@ class Tier {
     for (auto& [id, step] : steps) {
       if (meter_.spent()) co_await meter_.refill();
       // A workspace's writes are serial, so this one is the next.
-      known_.at(id).ties.add({draft_.at() + 1ns, std::move(step.sources), std::move(step.heirs), step.is_new, std::move(step.doubts)});
+      known_.at(id).ties.add({draft_.at() + 1ns, std::move(step.sources), std::move(step.heirs), step.is_new,
+                              std::move(step.doubts)});
     }
   }
 
@@ -344,7 +348,8 @@ class Tier {
       if (meter_.spent()) co_await meter_.refill();
       charge(Duration(100ns) * (1 + one.ties.sources.size() + one.before.sources.size()));
       for (const FeatureId source : std::views::keys(one.ties.sources)) {
-        if (!one.before.sources.contains(source) || one.before.is_sure(source) != one.ties.is_sure(source)) changed.push_back({{source, id}, true});
+        if (!one.before.sources.contains(source) || one.before.is_sure(source) != one.ties.is_sure(source))
+          changed.push_back({{source, id}, true});
       }
       for (const FeatureId source : std::views::keys(one.before.sources)) {
         if (!one.ties.sources.contains(source)) changed.push_back({{source, id}, false});
@@ -388,8 +393,8 @@ Task<Status> tie_writes(Reader& reader, Draft& draft, const Cuts& cuts,
   co_return Done{};
 }
 
-Task<Result<Legacies>> heirs_after(
-    Reader& reader, Draft draft, const Cuts& cuts, const std::map<CollectionId, uint8_t>& earlier) {
+Task<Result<Legacies>> heirs_after(Reader& reader, Draft draft, const Cuts& cuts,
+                                   const std::map<CollectionId, uint8_t>& earlier) {
   Legacies legacies;
   auto all = CO_TRY(co_await cuts.links(reader.env()));
   for (auto& [collection, links] : all) {

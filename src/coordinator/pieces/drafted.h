@@ -13,7 +13,7 @@ Task<Status> tie_writes(Reader& reader, Draft& draft, const Cuts& cuts,
                         const std::map<CollectionId, uint8_t>& earlier);
 // Instead, and before it has been given them: who would then have the ground of each feature that they
 // delete.
-Task<Result<Legacies>> heirs_after(
-    Reader& reader, Draft draft, const Cuts& cuts, const std::map<CollectionId, uint8_t>& earlier);
+Task<Result<Legacies>> heirs_after(Reader& reader, Draft draft, const Cuts& cuts,
+                                   const std::map<CollectionId, uint8_t>& earlier);
 
 }  // namespace varde

@@ -258,7 +258,8 @@ Task<Result<Kindred>> Lander::kindred_of(const Draft& draft, Timestamp up_to,
       kin.head = *head;
       kin.format = context_.catalog.format();
       kin.filler = filler_of(kin.collection);
-      kin.merge = co_await merge_without_stalling(context_.env, context_.catalog.view(), kin.collection, kin.family, kin.filler);
+      kin.merge = co_await merge_without_stalling(context_.env, context_.catalog.view(), kin.collection,
+                                                  kin.family, kin.filler);
       kindred.add(std::move(kin));
     }
   }

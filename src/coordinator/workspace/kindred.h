@@ -19,7 +19,7 @@ struct Kin {
   std::vector<Rows> rows;  // Of each member.
   std::shared_ptr<const rules::Filler> filler;
   Format format = 0;  // Of the cluster.
-  size_t head = 0;  // The member that names the clash. Both sides have changed it.
+  size_t head = 0;    // The member that names the clash. Both sides have changed it.
 
   [[nodiscard]] FeatureKey key_of(size_t member) const { return {collection, (*family)[member].id}; }
   [[nodiscard]] bool was_written_after(Timestamp at) const;  // In the workspace.

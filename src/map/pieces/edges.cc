@@ -8,7 +8,8 @@
 namespace varde {
 namespace {
 
-constexpr double kRounding = 0.002;  // In metres. A cut, and a cut of its piece, may each be a millimetre off.
+constexpr double kRounding =
+    0.002;  // In metres. A cut, and a cut of its piece, may each be a millimetre off.
 
 Box box_of(Edge::End point) { return {point.x, point.y, point.x, point.y}; }
 
@@ -33,12 +34,15 @@ void add(Edge edge, std::vector<Edge>& edges) {
 
 // A sliver that is no wider than rounding has become one edge with its polygon on both sides.
 std::vector<Edge> without_spikes(std::vector<Edge> edges) {
-  const auto all_but_side = [](const Edge& edge) { return std::tie(edge.owner, edge.is_gained, edge.from, edge.to); };
+  const auto all_but_side = [](const Edge& edge) {
+    return std::tie(edge.owner, edge.is_gained, edge.from, edge.to);
+  };
   spend(2 * kGeometryStep * edges.size());
   std::ranges::sort(edges, {}, all_but_side);
   std::vector<Edge> kept;
   for (const Edge& edge : edges) {
-    if (!kept.empty() && all_but_side(kept.back()) == all_but_side(edge) && kept.back().inside != edge.inside) {
+    if (!kept.empty() && all_but_side(kept.back()) == all_but_side(edge) &&
+        kept.back().inside != edge.inside) {
       kept.pop_back();
     } else {
       kept.push_back(edge);
@@ -87,7 +91,8 @@ double Edge::length() const { return std::hypot(to.x - from.x, to.y - from.y); }
 
 double Edge::distance_to(End point) const {
   const double place = along(*this, point), share = place > 0 ? std::min(place, 1.0) : 0;
-  const double dx = point.x - from.x - share * (to.x - from.x), dy = point.y - from.y - share * (to.y - from.y);
+  const double dx = point.x - from.x - share * (to.x - from.x),
+               dy = point.y - from.y - share * (to.y - from.y);
   return std::sqrt(dx * dx + dy * dy);
 }
 
@@ -96,12 +101,14 @@ double Edge::distance_to(const Edge& other) const {
     return turn(a.from, a.to, b.from) * turn(a.from, a.to, b.to) < 0;
   };
   if (parts(*this, other) && parts(other, *this)) return 0;
-  return std::min({distance_to(other.from), distance_to(other.to), other.distance_to(from), other.distance_to(to)});
+  return std::min(
+      {distance_to(other.from), distance_to(other.to), other.distance_to(from), other.distance_to(to)});
 }
 
 double metre_in(const Box& box) { return Box{-360, -90, 360, 90}.contains(box) ? 1e-5 : 1; }
 
-double add_edges(const Geometry& shape, bool of_polygons, uint32_t owner, bool is_gained, std::vector<Edge>& edges) {
+double add_edges(const Geometry& shape, bool of_polygons, uint32_t owner, bool is_gained,
+                 std::vector<Edge>& edges) {
   using enum Edge::Inside;
   double size = 0;
   for_each_primitive(shape, [&](const Geometry& part) {
@@ -148,7 +155,8 @@ void cancel(std::vector<Edge>& edges, Passes passes) {
     const Edge edge = *next;
     losers.clear();
     gainers.clear();
-    for (; next != edges.end() && next->from == edge.from && next->to == edge.to && next->inside == edge.inside;
+    for (;
+         next != edges.end() && next->from == edge.from && next->to == edge.to && next->inside == edge.inside;
          ++next) {
       if (next->is_gained && !losers.empty() && losers.back() == next->owner) {
         losers.pop_back();

@@ -52,7 +52,8 @@ struct Side {
     return std::ranges::any_of(std::views::values(heirs[member]), std::identity());
   }
   [[nodiscard]] bool has_sure_origins(size_t member) const {
-    return !origins[member].empty() && std::ranges::all_of(std::views::values(origins[member]), std::identity());
+    return !origins[member].empty() &&
+           std::ranges::all_of(std::views::values(origins[member]), std::identity());
   }
 };
 
@@ -121,8 +122,8 @@ class Merger {
     return side;
   }
 
-  // Mine for each of theirs, if both sides have made just the same shapes. Only sure pieces may differ in their
-  // ids.
+  // Mine for each of theirs, if both sides have made just the same shapes. Only sure pieces may differ in
+  // their ids.
   [[nodiscard]] std::optional<std::vector<size_t>> twins() const {
     const auto is_the_same = [&](size_t i) { return same_shape(family_[i].mine, family_[i].theirs); };
     std::multimap<BytesView, size_t> own;
@@ -141,12 +142,14 @@ class Merger {
     return own.empty() ? std::optional(std::move(twins)) : std::nullopt;
   }
 
-  // Those that one side has changed and the other has deleted, with no sure heir. Returns whether there is one.
+  // Those that one side has changed and the other has deleted, with no sure heir. Returns whether there is
+  // one.
   bool contest_homeless(std::optional<Bytes> Relative::* changed, const Side& deleter) {
     bool found = false;
     for (size_t i = 0; i < count_; ++i) {
       const Relative& one = family_[i];
-      if (!one.base || !(one.*changed) || deleter.has_sure_heir(i) || differences(*one.base, *(one.*changed)).empty())
+      if (!one.base || !(one.*changed) || deleter.has_sure_heir(i) ||
+          differences(*one.base, *(one.*changed)).empty())
         continue;
       result_.members[i].contested.emplace_back("");
       found = true;
@@ -212,7 +215,8 @@ class Merger {
         Offer& offer = offers.try_emplace(name, one, is_sure).first->second;
         ++offer.count;
         offer.is_divided |= !same_field(Feature(changed), Feature(*other().features[offer.from]), name);
-        if (one == piece || (is_sure && !offer.is_sure)) std::tie(offer.from, offer.is_sure) = std::pair(one, true);
+        if (one == piece || (is_sure && !offer.is_sure))
+          std::tie(offer.from, offer.is_sure) = std::pair(one, true);
       }
     }
     const bool is_certain = std::ranges::all_of(std::views::values(all), std::identity());
@@ -235,12 +239,15 @@ class Merger {
     const bool is_its_own = offer.from == piece || (twins_ && !(keys_.contains(name) && family_[piece].base));
     const bool was_empty = same_field(Feature(base), Feature(*make_feature({}, "null")), name);
     // A key passes only to the piece that has taken over the old one.
-    const bool may_pass = offer.is_sure && !twins_ && (!keys_.contains(name) || (!was_empty && same_field(Feature(base), Feature(own), name)));
+    const bool may_pass =
+        offer.is_sure && !twins_ &&
+        (!keys_.contains(name) || (!was_empty && same_field(Feature(base), Feature(own), name)));
     const bool is_plain = is_everywhere && !offer.is_divided &&
                           (is_its_own || (may_pass && (!was_empty || is_copy(piece, offer.from))));
     if (!is_plain && (differs || offer.is_divided)) merged.contested.push_back(pointer_to_property(name));
     // A neighbour keeps its own value, unless mine has no other place.
-    const bool i_insist = !result_.keeps_my_shapes && may_pass && !(family_[piece].base && family_[offer.from].theirs);
+    const bool i_insist =
+        !result_.keeps_my_shapes && may_pass && !(family_[piece].base && family_[offer.from].theirs);
     if (differs && (is_plain || is_its_own || i_insist)) {
       spend(per_kilobyte(2us, merged.feature->size()));
       merged.feature = lay_over(Feature(*merged.feature), Feature(*field.feature), {.properties = {name}});
@@ -268,7 +275,8 @@ class Merger {
         spend(1us);
         return !same_field(Feature(*family_[origin].base), Feature(base_of(own)), name);
       };
-      if (!mine_.origins[own].empty() && std::ranges::none_of(std::views::keys(mine_.origins[own]), differs)) continue;
+      if (!mine_.origins[own].empty() && std::ranges::none_of(std::views::keys(mine_.origins[own]), differs))
+        continue;
       merged.contested.push_back(pointer_to_property(name));
       chosen.properties.insert(name);
     }

@@ -35,7 +35,7 @@ struct FamilyMerge {
   // that contested.
   std::vector<Merged> members;
   std::vector<Sources> sources;  // Of each: those of theirs whose ground it may take.
-  bool keeps_my_shapes = false;              // An unseen member is then to be as I have it, and is as theirs.
+  bool keeps_my_shapes = false;  // An unseen member is then to be as I have it, and is as theirs.
 
   [[nodiscard]] std::set<std::string> contested() const;
 };

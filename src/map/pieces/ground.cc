@@ -15,9 +15,9 @@
 namespace varde {
 namespace {
 
-constexpr double kNear = 5;         // In metres.
-constexpr double kLevel = 10;  // Features whose heights are further apart lie above one another.
-constexpr double kLeastShare = 0.1;  // Of a box, for a polygon that lies deep within another to be near it.
+constexpr double kNear = 5;            // In metres.
+constexpr double kLevel = 10;          // Features whose heights are further apart lie above one another.
+constexpr double kLeastShare = 0.1;    // Of a box, for a polygon that lies deep within another to be near it.
 constexpr int64_t kRoundingSteps = 2;  // Of the grid.
 
 // The budget. A feature looks for no more doubts than it takes to be asked about.
@@ -26,7 +26,8 @@ constexpr size_t kEdgesToCut = 50'000, kEdgesToCutForEach = 8;
 constexpr int64_t kSteps = 2'000'000, kStepsForEach = 200;
 
 std::optional<Box> box_of(const std::optional<Bytes>& side) {
-  return side && Feature(*side).has_geometry() ? std::optional(from_grid(Feature(*side).box())) : std::nullopt;
+  return side && Feature(*side).has_geometry() ? std::optional(from_grid(Feature(*side).box()))
+                                               : std::nullopt;
 }
 
 Box box_of(const Reshaping& one) {
@@ -107,9 +108,11 @@ class Recogniser {
     find_doubts();
     for (const auto& [link, tie] : links_) {
       const Member &source = members_[link.first], &heir = members_[link.second];
-      const bool is_stranger = tie == Tie::doubtful && source.stays() && !heir.stays() &&
-                               have_only_other_values(Feature(*source.change->before), Feature(*heir.change->after));
-      if (!is_stranger && !source.heights.is_apart_from(heir.heights)) found[{source.change->id, heir.change->id}] = tie;
+      const bool is_stranger =
+          tie == Tie::doubtful && source.stays() && !heir.stays() &&
+          have_only_other_values(Feature(*source.change->before), Feature(*heir.change->after));
+      if (!is_stranger && !source.heights.is_apart_from(heir.heights))
+        found[{source.change->id, heir.change->id}] = tie;
     }
   }
 
@@ -144,7 +147,8 @@ class Recogniser {
     }
     bool any_near(const Member& one, FunctionRef<bool(uint32_t)> holds) const {
       spend(4 * kGeometryStep);
-      return boxes_.any_of(to_grid(one.box.grown(one.near)), [&](size_t place) { return holds(members_[place]); });
+      return boxes_.any_of(to_grid(one.box.grown(one.near)),
+                           [&](size_t place) { return holds(members_[place]); });
     }
 
    private:
@@ -159,7 +163,8 @@ class Recogniser {
   void unite(uint32_t one, uint32_t other) { groups_[group_of(one)] = group_of(other); }
 
   [[nodiscard]] bool is_copy(Link link, bool needs_all) const {
-    return has_values_of(Feature(*members_[link.first].change->before), Feature(*members_[link.second].change->after), needs_all);
+    return has_values_of(Feature(*members_[link.first].change->before),
+                         Feature(*members_[link.second].change->after), needs_all);
   }
 
   // As when a layer is loaded anew.
@@ -213,7 +218,9 @@ class Recogniser {
         for_each_vertex(shape, [&](const Vertex& vertex) { one.heights.add(vertex); });
       }
     }
-    const auto passes = [this](const Edge& edge, auto losers, auto gainers) { return pass(edge, losers, gainers); };
+    const auto passes = [this](const Edge& edge, auto losers, auto gainers) {
+      return pass(edge, losers, gainers);
+    };
     cancel(edges, passes);
     if (edges.size() <= kEdgesToCut + kEdgesToCutForEach * members_.size()) {
       if (auto cut = spending_at_most(kGeometryStep * steps_, [&] { return cut_at_ends(edges); })) {
@@ -233,10 +240,12 @@ class Recogniser {
 
   bool pass(const Edge& edge, std::span<const uint32_t> losers, std::span<const uint32_t> gainers) {
     bool has_passed = false;
-    const size_t fewer = std::min(losers.size(), gainers.size()), more = std::max(losers.size(), gainers.size());
+    const size_t fewer = std::min(losers.size(), gainers.size()),
+                 more = std::max(losers.size(), gainers.size());
     for (size_t i = 0; i < more * std::min(fewer, kMostDoubts); ++i) {
       const size_t one = i % more, other = (one + i / more) % fewer;
-      const Link link = losers.size() == more ? Link{losers[one], gainers[other]} : Link{losers[other], gainers[one]};
+      const Link link =
+          losers.size() == more ? Link{losers[one], gainers[other]} : Link{losers[other], gainers[one]};
       Member &source = members_[link.first], &heir = members_[link.second];
       if ((Reshaping::partners_of(source.kind) & heir.kind) == 0) continue;
       spend(kGeometryStep);
@@ -255,7 +264,9 @@ class Recogniser {
     for (const Link& link : exact_) {
       const Member &source = members_[link.first], &heir = members_[link.second];
       const bool is_whole = source.rest[0].empty() || (!heir.stays() && source.passed > -source.growth / 2);
-      links_[link] = !heir.rest[1].empty() || heir.is_unclear ? Tie::doubtful : is_whole ? Tie::whole : Tie::sure;
+      links_[link] = !heir.rest[1].empty() || heir.is_unclear ? Tie::doubtful
+                     : is_whole                               ? Tie::whole
+                                                              : Tie::sure;
     }
   }
 
@@ -277,8 +288,8 @@ class Recogniser {
     }
   }
 
-  // A new border is gained, and a dissolved one lost, by the polygons on both its sides. Where all cancels, it
-  // is still plain whose ground is whose only if one is split, or some are joined, or there are just two.
+  // A new border is gained, and a dissolved one lost, by the polygons on both its sides. Where all cancels,
+  // it is still plain whose ground is whose only if one is split, or some are joined, or there are just two.
   void judge_polygons(std::span<const Edge> edges) {
     std::vector<uint32_t> open;
     for (size_t i = 0; i < edges.size(); ++i) {
@@ -307,7 +318,8 @@ class Recogniser {
         const uint32_t whole = *std::ranges::find_if(group, is_no_part);
         for (const uint32_t part : group) {
           members_[part].is_settled = true;
-          if (part != whole) links_[parts == Reshaping::added ? Link{whole, part} : Link{part, whole}] = Tie::whole;
+          if (part != whole)
+            links_[parts == Reshaping::added ? Link{whole, part} : Link{part, whole}] = Tie::whole;
         }
       }
     }
@@ -320,11 +332,12 @@ class Recogniser {
     for (uint32_t i = 0; i < members_.size(); ++i) ++sizes[group_of(i)];
     for (const auto& [link, tie] : links_) {
       if (goes_on[group_of(link.first)] || group_of(link.first) != group_of(link.second)) continue;
-      goes_on[group_of(link.first)] =
-          members_[link.first].stays() || members_[link.second].stays() || is_copy(link, sizes[group_of(link.first)] == 2);
+      goes_on[group_of(link.first)] = members_[link.first].stays() || members_[link.second].stays() ||
+                                      is_copy(link, sizes[group_of(link.first)] == 2);
     }
     for (auto& [link, tie] : links_) {
-      if (group_of(link.first) == group_of(link.second) && !goes_on[group_of(link.first)]) tie = Tie::doubtful;
+      if (group_of(link.first) == group_of(link.second) && !goes_on[group_of(link.first)])
+        tie = Tie::doubtful;
     }
   }
 
@@ -332,7 +345,8 @@ class Recogniser {
     using enum Reshaping::Kind;
     const Index gone(members_, deleted), come(members_, added), staying(members_, reshaped | shifted);
     for (uint32_t i = 0; i < members_.size(); ++i) {
-      if (!members_[i].is_settled && members_[i].kind == added && has_changed(members_[i], true)) find_twin(i, gone);
+      if (!members_[i].is_settled && members_[i].kind == added && has_changed(members_[i], true))
+        find_twin(i, gone);
     }
     for (uint32_t i = 0; i < members_.size(); ++i) {
       const Member& one = members_[i];
@@ -382,7 +396,8 @@ class Recogniser {
     const Member &source = members_[link.first], &heir = members_[link.second];
     if (!step(4)) return true;
     if (!has_changed(source, false) || !has_changed(heir, true)) return false;
-    return (is_within(link) || is_near(source, heir)) && (!source.stays() || has_moved(source, false, heir)) &&
+    return (is_within(link) || is_near(source, heir)) &&
+           (!source.stays() || has_moved(source, false, heir)) &&
            (!heir.stays() || has_moved(heir, true, source));
   }
 
@@ -399,7 +414,8 @@ class Recogniser {
   bool is_near(const Member& source, const Member& heir) {
     const auto edges_of = [&](const Member& one, size_t side, const Member& other) {
       std::vector<const Edge*> edges;
-      for (const std::vector<Edge>& some : of_polygons_ ? std::span(one.rest) : std::span(one.rest).subspan(side, 1)) {
+      for (const std::vector<Edge>& some :
+           of_polygons_ ? std::span(one.rest) : std::span(one.rest).subspan(side, 1)) {
         step(some.size() / 4);
         for (const Edge& edge : some) {
           if (edge.box().touches(other.box.grown(one.near))) edges.push_back(&edge);
@@ -421,7 +437,8 @@ class Recogniser {
     if ((by_gaining ? one.growth : -one.growth) > std::abs(other.growth) / 2) return true;
     const std::vector<Edge>& opposite = one.rest[by_gaining ? 0 : 1];
     const auto is_far = [&](Edge::End point) {
-      return std::ranges::none_of(opposite, [&](const Edge& edge) { return step() && edge.distance_to(point) <= one.near; });
+      return std::ranges::none_of(
+          opposite, [&](const Edge& edge) { return step() && edge.distance_to(point) <= one.near; });
     };
     return std::ranges::any_of(one.rest[by_gaining ? 1 : 0], [&](const Edge& edge) {
       return is_far(edge.from) || is_far(edge.to) ||
@@ -442,7 +459,9 @@ class Recogniser {
 Reshaping::Kind Reshaping::kind_of(std::optional<Feature> before, std::optional<Feature> after) {
   if (!before || !after) return before ? deleted : added;
   const GridBox old = before->box(), box = after->box();
-  const auto keeps = [](int64_t size, int64_t old_size) { return std::abs(size - old_size) <= kRoundingSteps; };
+  const auto keeps = [](int64_t size, int64_t old_size) {
+    return std::abs(size - old_size) <= kRoundingSteps;
+  };
   return old != box && keeps(box.max_x - box.min_x, old.max_x - old.min_x) &&
                  keeps(box.max_y - box.min_y, old.max_y - old.min_y) && !old.contains(box) &&
                  !box.contains(old)
