@@ -262,7 +262,10 @@ export class Editor {
       .of(write, draft, undone)
       .catch((error) => {
         if (error.status === 409) this.layers.load(); // It shows a vertex that has moved.
-        throw error.status ? new Error(`${undone}: ${error.message.replace(/^write(s\[0]| 0): /, "")}`) : error;
+        if (!error.status) throw error;
+        const names = (error.problem?.conflicts ?? []).slice(0, 5).map(({ collection, id }) => `${collection} ${id}`);
+        const advice = names.length ? ` (${names.join(", ")}). Look at that, and open the feature again.` : "";
+        throw new Error(`${undone}: ${error.message.replace(/^write(s\[0]| 0): /, "")}${advice}`);
       })
       .finally(() => this.#show());
     if (!isWritten) {

@@ -311,6 +311,8 @@ struct Whereabouts;  // In coordinator/workspace/whereabouts.h.
 
 struct Traced;  // In coordinator/pieces/traced.h.
 struct Sight;
+struct OwnTies;    // In coordinator/workspace/own_ties.h.
+struct Oversight;  // In coordinator/rules/oversights.h.
 struct FeatureKey;
 
 struct IndexReport;
@@ -355,10 +357,17 @@ class Database {
   // The features that splits and joins have tied to the seeds, each after the time that is given for it.
   Task<Result<Traced>> trace(Session& session, WorkspaceId workspace,
                              const std::map<FeatureKey, Sight>& seeds, Instant deadline);
+  // A workspace's base, and which of these features have ties in it.
+  Task<Result<OwnTies>> own_ties(Session& session, WorkspaceId workspace,
+                                 std::span<const FeatureKey> features, Instant deadline);
   // What a request may take beyond others, if it must ask every shard.
   [[nodiscard]] Duration time_for_all_shards() const;
   [[nodiscard]] std::shared_ptr<MemoryAccount> open_account() const;
   Task<Result<Outcome>> commit(Session& session, Transaction transaction, Instant deadline);
+  [[nodiscard]] bool has_references(CollectionId collection) const;  // Its own, or those of others to it.
+  // Those for which its commit would be refused now. It writes and records nothing.
+  Task<Result<std::vector<Oversight>>> oversights_of(Session& session, const Transaction& transaction,
+                                                     Instant deadline);
   Task<Result<FeedPage>> changes(Session& session, Feed feed);
   Task<Result<Difference>> compare(Session& session, Comparison comparison);
   // Remembered as long as retry keys are, or with the history of a collection that it changed. It asks every

@@ -1,11 +1,7 @@
 """Open bugs of the answer "mine" beside references and joints."""
 
-from contextlib import suppress
-
-import pytest
 from known import fails_from_here
-from pieces.test_ways import Direct, InCheckout, InWorkspace, Track
-from tablet import client
+from pieces.test_ways import Direct, InWorkspace, Track
 
 from fields.test_filled import change
 from fields.test_given_up import answer
@@ -19,19 +15,6 @@ def three_roads(cluster):
     Direct(track).split(6, start=3)
     Signs(track.live, track.name, "cascade", historySeconds=3600).put_up(track.at(6))
     return track
-
-
-@pytest.mark.parametrize("on_delete", ["cascade", "clear"])
-def test_a_syncs_mine_keeps_a_sign_that_a_colleague_put_on_their_piece(request, cluster, tmp_path, on_delete):
-    track = Track(cluster, historySeconds=3600)
-    signs, me = Signs(track.live, track.name, on_delete), InCheckout(track, tmp_path)
-    me.edit(0, ((None, 5), {}))
-    Direct(track).split(6)
-    signs.put_up(track.at(6))
-    with suppress(client.RuleBroken):  # As a workspace is refused.
-        me.land("mine")
-    fails_from_here(request, "the piece is deleted, with all that follows from that")
-    assert any(signs.roads())
 
 
 def test_theirs_gives_up_the_signs_that_mine_brought_back(request, cluster):

@@ -97,8 +97,8 @@ def test_they_follow_the_largest_piece_even_if_deletions_are_refused(cluster):
 def test_the_largest_of_the_pieces_that_copy_a_uuid_gets_it_and_the_signs(cluster, way, kind):
     track = Track(cluster, kind, schema=SCHEMA)
     signs = Signs(track.live, track.name, "cascade", "uuid")
-    whole, me = track.at(0), way(track)
-    signs.put_up(whole)
+    signs.put_up(whole := track.at(0))
+    me = way(track)
     pieces = [track.new(stretch, **whole["properties"]) for stretch in [(0, 1), (1, 6), (6, 8)]]
     me.write(delete(track.name, whole["id"]), *pieces)
     assert way is Direct or not me.land()

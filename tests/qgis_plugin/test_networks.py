@@ -181,3 +181,20 @@ def test_what_was_snapped_to_an_edit_that_is_given_up_does_not_land_loose(cluste
 
 def test_nor_does_it_from_a_workspace(cluster):
     give_up_an_end_that_a_road_was_snapped_to(cluster, 600, is_in_workspace=True)
+
+
+def test_a_deletion_asks_about_a_sign_that_a_colleague_has_just_put_on_the_road(cluster):
+    for is_in_workspace in (False, True):
+        roads = network(cluster)
+        signs = signs_on(roads, "cascade")
+        layer = roads.layer()
+        layer.deleteFeature(edit(layer)["b"])
+        [newer] = signs.add(road((50, 50), (50, 60), name="yield", road=roads.ids["b"]))
+        if is_in_workspace:
+            press("New…", "Newer")
+        refused(layer)
+        [finding] = panel().refused.findings
+        assert finding.id == newer and finding.sides["Theirs"]["properties"]["name"] == "yield"
+        answer(panel().refused, "Keep mine")
+        press("Save again")
+        assert not layer.isModified() and not signs.stored(workspace=workspace()), layer.commitErrors()

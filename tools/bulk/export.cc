@@ -127,6 +127,12 @@ class Export {
       if (!cursor.empty()) request.target += "&cursor=" + cursor;
       return block_on(io, client.fetch(std::move(request)));
     };
+    const auto read_base = [&]() -> Result<Bytes> {
+      if (options_.workspace.empty()) return Bytes();
+      const std::string target = "/workspaces/" + api::percent_encode(options_.workspace);
+      return Bytes(json::find(TRY(block_on(io, client.fetch(json_request("GET", target)))), R"("base")"));
+    };
+    const Bytes base = TRY(read_base());
     if (!options_.by_line) text_ = document_start(collection_);
     // The cluster makes each page while the one before is written.
     for (auto next = std::async(std::launch::deferred, fetch, std::string()); next.valid();) {
@@ -138,6 +144,8 @@ class Export {
         TRY(check_units(options_.bbox, collection_));
       TRY(write_page(page, output));
     }
+    if (const Result<Bytes> after = read_base(); !base.empty() && after && *after == base)
+      workspace_base_ = base;
     return write_stream(output, options_.by_line ? separator_ : "\n]}\n");
   }
 
@@ -184,10 +192,10 @@ class Export {
 
   [[nodiscard]] Bytes about() const {
     return fmt::format(
-        R"({{"cluster":{},"collection":{},"crs":{},"snapshot":{},"bbox":{},"filter":{},"workspace":{},"names":{},"columns":{},"spelt":{}}})",
+        R"({{"cluster":{},"collection":{},"crs":{},"snapshot":{},"bbox":{},"filter":{},"workspace":{},"base":{},"names":{},"columns":{},"spelt":{}}})",
         json::quote(cluster_name_), json::quote(collection_.name), json::quote(collection_.crs),
         json::quote(snapshot_), json::quote(options_.bbox), json::quote(options_.filter),
-        json::quote(options_.workspace), names_, columns_, spelt_);
+        json::quote(options_.workspace), workspace_base_, names_, columns_, spelt_);
   }
 
   Status report() {
@@ -204,7 +212,8 @@ class Export {
   std::string cluster_name_, snapshot_;
   std::optional<ExportBaseWriter> base_;
   Bytes text_, names_ = "{}", columns_ = "{}", spelt_ = "{}";
-  std::string_view separator_;  // Empty before the first feature.
+  Bytes workspace_base_ = R"("")";  // As JSON. It stays empty if a rebase comes between.
+  std::string_view separator_;      // Empty before the first feature.
 };
 
 }  // namespace

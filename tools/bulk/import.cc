@@ -346,9 +346,13 @@ class Import {
 
   LoadMode load_mode() {
     Headers joints;
-    if (const ExportBase* base = edits_ ? edits_->base() : nullptr;
-        base != nullptr && !base->about("snapshot").empty())
-      joints.emplace_back("varde-seen", json::unquote(base->about("snapshot")));
+    const auto about = [&](std::string_view member) {
+      const BytesView value = edits_ && edits_->has_base() ? edits_->base()->about(member) : BytesView();
+      return value.empty() ? std::string() : json::unquote(value);
+    };
+    if (!about("snapshot").empty()) joints.emplace_back("varde-seen", about("snapshot"));
+    if (!about("workspace").empty())
+      joints.emplace_back("varde-drawn-in", about("workspace") + ":" + about("base"));
     if (!options_.part_ends.empty() && !options_.atomic)
       joints.emplace_back("varde-parts", options_.part_ends);
     return {workspace_,

@@ -6,6 +6,7 @@
 #include "bulk/earlier_rounds.h"
 #include "bulk/progress.h"
 #include "bulk/repeats.h"
+#include "map/feature/json.h"
 #include "map/feature/merge.h"
 
 namespace varde {
@@ -175,7 +176,13 @@ Async<Status> Loader::send(std::string retry_key, std::span<const LoadRecord> ba
     co_return reason;
   }
   note_outcome(batch, Landed::no);
-  if (reply.status == 409 && std::ranges::any_of(batch, has_new_id)) {
+  // It has overlooked what a reference ties to it. A sync tells more, and takes an answer.
+  const bool is_clash = reply.status == 409 && !json::find(reply.body, R"("conflicts")").empty();
+  if (is_clash && batch.size() == 1) {
+    const Result<bool> is_done = co_await merge_with_pieces(batch);
+    if (CO_TRY(is_done)) co_return Done{};
+  }
+  if (reply.status == 409 && !is_clash && std::ranges::any_of(batch, has_new_id)) {
     if (batch.size() == 1) co_return co_await pass_over(batch.front());
     const Result<std::vector<LoadRecord>> rest = co_await without_stored(batch);
     if (!rest) co_return rest.error();
@@ -289,7 +296,7 @@ Async<Result<bool>> Loader::merge_with_pieces(std::span<const LoadRecord> record
     if (!reply) co_return reply.error();
     if (reply->status == 200) {
       for (const std::string& id : deleted)
-        print_note(fmt::format("--overwrite deletes {}, a piece that is not in the file", id));
+        print_note(fmt::format("--overwrite deletes {}, which is not in the file", id));
       co_return true;
     }
     Error reason = error_of(*reply);

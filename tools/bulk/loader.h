@@ -41,7 +41,7 @@ struct LoadMode {
   std::string session;         // and a token from its beginning.
   FileEdits* edits = nullptr;  // Is told what becomes of each record.
   bool adds_missing = false;   // An upsert with a FeatureId that no feature has is added with that.
-  Headers joints;              // Varde-Seen and Varde-Parts, if it has any.
+  Headers joints;              // Varde-Seen, Varde-Drawn-In and Varde-Parts, if it has any.
   rules::Filler filler;        // As in CollectionShape.
 };
 

@@ -81,7 +81,7 @@ SyncedEdits::SyncedEdits(std::string collection, std::span<const LoadRecord> rec
 }
 
 // Each is JSON, or empty for none.
-void SyncedEdits::set(const std::string& id, BytesView etag, BytesView was, BytesView mine) {
+void SyncedEdits::set(const std::string& id, BytesView etag, BytesView was, BytesView mine, BytesView seen) {
   edits_.erase(name_of_client_id(id));
   if (was.empty() && mine.empty()) return;
   json::ObjectWriter edit;
@@ -89,6 +89,7 @@ void SyncedEdits::set(const std::string& id, BytesView etag, BytesView was, Byte
   for (const json::Member& member : {json::Member{R"("collection")", collection},
                                      {R"("id")", id},
                                      {R"("etag")", etag},
+                                     {R"("seen")", seen},
                                      {R"("was")", was},
                                      {R"("mine")", mine}}) {
     if (!member.value.empty()) edit.add(member);
@@ -108,10 +109,23 @@ Result<SyncedEdits::Clashes> SyncedEdits::overrule(BytesView refusal, const Expo
   Clashes clashes;
   std::set<std::string> places, pieces;
   std::vector<simdjson::dom::element> members;
+  std::set<std::string> related;
+  bool is_reshaped = false, is_only_related = true;
   for (const simdjson::dom::element clash : listed) {
     members.push_back(clash);
     for (const std::string_view place : clash["contested"])
       places.emplace(place.empty() ? "the feature" : place);
+    is_only_related &= clash["related"].is_array() && !clash["pieces"].is_array();
+    is_reshaped |= clash["reshaped"].is_bool();
+    if (clash["related"].is_array()) {
+      clashes.has_pieces = true;
+      seen_ = std::max(seen_, simdjson::minify(clash["seen"]));
+      for (const simdjson::dom::element one : clash["related"]) {
+        const std::string name =
+            fmt::format("{} of {}", simdjson::minify(one["id"]), simdjson::minify(one["collection"]));
+        (one["merged"].is_null() ? clashes.deleted : related).insert(name);
+      }
+    }
     if (!clash["pieces"].is_array()) continue;
     clashes.has_pieces = true;
     for (const simdjson::dom::element piece : clash["pieces"]) {
@@ -146,13 +160,20 @@ Result<SyncedEdits::Clashes> SyncedEdits::overrule(BytesView refusal, const Expo
     const std::string id = simdjson::minify(member["id"]);
     const auto own = own_.find(name_of_client_id(id));
     set(id, text_of("etag"), text_of("theirs"),
-        is_merged(member) || own == own_.end() ? text_of("merged") : own->second);
+        is_merged(member) || own == own_.end() ? text_of("merged") : own->second, seen_);
   };
   if (!shows_more) std::ranges::for_each(members, answer);
+  clashes.has_pieces |= is_reshaped;
   clashes.description =
-      fmt::format("both the file and the map have changed {} since the export", fmt::join(places, ", "));
+      is_reshaped ? "the map has changed its /geometry since the export, so the edit may be for other ground"
+                  : fmt::format("both the file and the map have changed {} since the export",
+                                fmt::join(places, ", "));
+  if (is_only_related)
+    clashes.description = "the map has changed what a reference ties to it since the export";
   if (!pieces.empty())
     clashes.description += fmt::format(", in it or in its pieces {}", fmt::join(pieces, ", "));
+  if (!related.empty())
+    clashes.description += fmt::format(". It also concerns {}, by a reference", fmt::join(related, ", "));
   if (!clashes.deleted.empty() && clashes.is_answered)
     clashes.description += fmt::format(". --overwrite would delete {}", fmt::join(clashes.deleted, ", "));
   if (!clashes.is_answered)

@@ -33,7 +33,7 @@ class SyncedEdits {
   [[nodiscard]] Bytes body() const;
 
   struct Clashes {
-    bool has_pieces = false;
+    bool has_pieces = false;  // Or anything else that only the cluster knows of.
     bool is_answered = true;  // False if "mine" would need a feature that neither side knows.
     std::string description;
     std::set<std::string> deleted;  // What colleagues have on the map, and "mine" takes from it.
@@ -42,9 +42,10 @@ class SyncedEdits {
   Result<Clashes> overrule(BytesView refusal, const ExportBase* base);
 
  private:
-  void set(const std::string& id, BytesView etag, BytesView was, BytesView mine);
+  void set(const std::string& id, BytesView etag, BytesView was, BytesView mine, BytesView seen = {});
 
   std::string collection_;
+  std::string seen_;                    // As JSON: up to when clashes have shown what references tie to them.
   std::map<std::string, Bytes> edits_;  // By name.
   std::map<std::string, Bytes> own_;    // As the file has them, in GeoJSON.
 };

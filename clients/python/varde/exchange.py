@@ -94,9 +94,14 @@ def _spell(edit: Edit, is_whole: bool) -> Json:
     return spelt
 
 
-def body_of(edits: Sequence[Edit], are_whole: bool = False) -> str:
+def body_of(edits: Sequence[Edit], answers: Mapping[str, Json] = {}, are_whole: bool = False) -> str:
+    """`answers` has further members for some, by "collection/name"."""
     whole = range(len(edits)) if are_whole else _perhaps_cut(edits)
-    return to_json({"edits": [_spell(edit, place in whole) for place, edit in enumerate(edits)]})
+    spelt = [
+        _spell(edit, place in whole) | answers.get(f"{edit.collection}/{edit.name}", {})
+        for place, edit in enumerate(edits)
+    ]
+    return to_json({"edits": spelt})
 
 
 def _runs(edits: Sequence[Edit], tries: int = 2) -> Iterator[tuple[list[Edit], int]]:

@@ -222,6 +222,7 @@ class _Sync:
         self._named = set(answers)  # `keep` is never for these.
         self._download = _Download(transport, self._state["area"], ledger.holdings(), ledger.largest_shapes())
         self._result = Synced()
+        self._has_renewed = False  # The workspace of its edits.
 
     def run(self) -> Synced:
         try:
@@ -247,12 +248,16 @@ class _Sync:
             self._state["seen"] = seen if result.unsent or result.waiting else None
             if not result.unsent:
                 self._state.pop("sharing", None)
+                self._state.pop("answers", None)
         return result
 
     def _seen(self) -> str | None:
         """The map that the oldest unsent edit may have been drawn on."""
         times = [about["since"] for about in self._state["layers"].values() if about["since"]]
         return self._state.get("seen") or min(times, default=None)
+
+    def _body_of(self, edits: Sequence[Edit], are_whole: bool = False) -> str:
+        return body_of(edits, self._state.get("answers", {}), are_whole)
 
     def _step(self) -> bool:
         """Returns whether all the edits that it found have got as far as they can."""
@@ -284,7 +289,7 @@ class _Sync:
         batch = self._state["batch"]
         if batch is None:
             return self._receive()
-        is_current: bool = not is_repeat or batch["body"] == body_of(edits)
+        is_current: bool = not is_repeat or batch["body"] == self._body_of(edits)
         if "workspace" in batch:
             # A workspace would take the edits whatever map it is in, so the file is shown to the map first.
             if not self._download.introductions and not self._receive():
@@ -329,7 +334,7 @@ class _Sync:
         """So that all are listed at once."""
         known = {(one["collection"], str(one["id"])) for one in unseen}
         others = [edit for edit in edits if edit[:2] not in known]
-        if not 0 < len(others) <= _MOST_EDITS or _is_too_large(body := body_of(others)):
+        if not 0 < len(others) <= _MOST_EDITS or _is_too_large(body := self._body_of(others)):
             return []
         return self._clashes_of(body)
 
@@ -349,7 +354,7 @@ class _Sync:
     def _new_batch(self, edits: Sequence[Edit], after: str, **more: object) -> Json | None:
         if not edits:
             return None
-        body, more["is_long"] = body_of(edits), len(edits) > _MOST_EDITS
+        body, more["is_long"] = self._body_of(edits), len(edits) > _MOST_EDITS
         return {"key": self._ledger.new_key(body), "after": after, "body": body, "edits": edits, **more}
 
     def _set_batch(self, edits: Sequence[Edit] = (), after: str = "", **more: object) -> None:
@@ -379,7 +384,7 @@ class _Sync:
         edits = _edits_of(batch)
         with self._ledger.transaction():
             self._ledger.note_landed(edits, commit)
-            self._state |= {"batch": None, "listed": {}, "snapped": {}}
+            self._state |= {"batch": None, "listed": {}, "snapped": {}, "answers": {}}
         self._download.snapshot = None
         self._result.sent += len(edits)
         self._result.commit = commit
@@ -414,7 +419,7 @@ class _Sync:
         if len(members) == 1 or all("merged" in one for one in members):
             return clash
         known = [edits.get((clash["collection"], str(one["id"]))) for one in members]
-        body = body_of([edit for edit in known if edit and (edit.base or edit.mine)], are_whole=True)
+        body = self._body_of([edit for edit in known if edit and (edit.base or edit.mine)], are_whole=True)
         again = (one for one in self._clashes_of(body) if one["id"] == clash["id"] and "pieces" in one)
         return next(again, clash)
 
@@ -425,6 +430,7 @@ class _Sync:
         clashes = [self._merged_in_full(one, edits) for one in problem["conflicts"]]
         left, listed, dropped = [], {}, set()
         given_up: list[Edit] = []
+        answers = dict(self._state.get("answers", {}))
         meant, causes = self._ledger.copies.answers(), set()
         for one in clashes:
             key = one["collection"], str(one["id"])
@@ -435,10 +441,13 @@ class _Sync:
             sides = {name: _with_sides(each, edits[name]) for name, each in members.items() if name in edits}
             clash = Clash.parse(sides[key] | {"pieces": list(sides.values())[1:]})
             if self._crs:
-                clash = in_system(clash, self._state["layers"][edit.collection]["epsg"], self._crs)
+                systems = {each["collection"]: each["epsg"] for each in one.get("related", ())}
+                systems[edit.collection] = self._state["layers"][edit.collection]["epsg"]
+                clash = in_system(clash, systems, self._crs)
             # An answer holds only for the clash as it was listed.
             keep, shown = self._answers.pop(key, "merge"), [one.get("etag"), one["contested"]]
             shown += [[str(piece["id"]), piece.get("etag")] for piece in one.get("pieces", ())]
+            shown[1] = shown[1] + [one["seen"]] if "seen" in one else shown[1]
             if one.get("sentByCopy") and keep != "theirs" and meant.get(label, "") == one.get("etag"):
                 keep = "mine"
             elif key not in self._named:
@@ -462,6 +471,10 @@ class _Sync:
             else:
                 for name, each in sides.items():
                     own = edits.pop(name)
+                    if keep == "theirs":
+                        answers.pop("/".join(name), None)
+                    elif "seen" in one:
+                        answers["/".join(name)] = {"seen": one["seen"]}
                     given_up += [own] * (keep == "theirs")
                     is_known = own.base or own.mine or "merged" in members[name]
                     if is_known and (keep == "mine" or name not in unedited):
@@ -493,6 +506,7 @@ class _Sync:
                     and any(one.get("sentByCopy") for one in problem["conflicts"])
                 )
                 self._ledger.copies.note_answers(meant, is_whole)
+            self._state["answers"] = answers
             # A doubt must outlive this sync, or the next would send those edits as if for the first time.
             doubted = list(edits.values()) if problem.get("inDoubt") else []
             self._state |= {
@@ -575,6 +589,8 @@ class _Sync:
             self._set_batch(_edits_of(batch), batch["after"])
         elif reply.status in (409, 410):
             self._discard(batch, "must be rebased")
+        elif self._has_outdated_references(reply):
+            self._discard(batch, "is older than a colleague's work on what its references concern")
         elif not is_current and self._discard(batch):
             pass
         elif reply.status == 403 and (about := send("GET", root).checked()):
@@ -587,6 +603,13 @@ class _Sync:
         else:
             reply.checked()
         return False
+
+    def _has_outdated_references(self, reply: Reply) -> bool:
+        """A new workspace then lists that as a clash. Each sync tries that once."""
+        if self._has_renewed or all(one["rule"] != "reference" for one in reply.json.get("violations", ())):
+            return False
+        self._has_renewed = True
+        return True
 
     def _discard(self, batch: Json, need: str = "") -> bool:
         """Drops the batch with its workspace. Returns False if that has gone, and so may have landed.
@@ -652,7 +675,7 @@ class _Sync:
         for part in in_parts(_edits_of(batch), _PART_BYTES):
             # The cluster tells the parts apart by their bodies.
             tries = Tries(batch["key"])
-            reply = self._send(body_of(part), f"{root}/sync", query, tries, lambda one: one.was_let_in)
+            reply = self._send(self._body_of(part), f"{root}/sync", query, tries, lambda one: one.was_let_in)
             if reply.status != 200:
                 refusals.append(reply)
             if reply.status not in (200, 409):

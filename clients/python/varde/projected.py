@@ -2,6 +2,7 @@
 so pyproj transforms them, and only those geometries that are looked at."""
 
 import re
+from collections.abc import Mapping
 from dataclasses import replace
 from functools import lru_cache, partial
 from typing import Any
@@ -27,12 +28,13 @@ def _transformed(geometry: Json, epsg: int, crs: str) -> Json:
     return dict(with_positions(geometry, lambda position: (*move(*position[:2]), *position[2:])))
 
 
-def in_system(clash: Clash, epsg: int, crs: str) -> Clash:
-    if re.split("[:/]", crs)[-1].replace("CRS84", "4326") == str(epsg):
-        return clash
+def in_system(clash: Clash, systems: Mapping[str, int], crs: str) -> Clash:
+    """`systems` has the EPSG code of each collection."""
+    epsg = systems[clash.collection]
+    is_there = re.split("[:/]", crs)[-1].replace("CRS84", "4326") == str(epsg)
     sides: dict[str, Any] = {
         name: side.with_geometry_from(partial(_transformed, side.geometry, epsg, crs))
         for name in ("base", "mine", "theirs", "merged")
-        if (side := getattr(clash, name)) and side.geometry
+        if (side := getattr(clash, name)) and side.geometry and not is_there
     }
-    return replace(clash, pieces=tuple(in_system(piece, epsg, crs) for piece in clash.pieces), **sides)
+    return replace(clash, pieces=tuple(in_system(piece, systems, crs) for piece in clash.pieces), **sides)

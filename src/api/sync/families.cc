@@ -41,7 +41,6 @@ class Families {
       : call_(call), steps_(steps), names_(names), meter_(call.env) {}
 
   Task<Status> merge(Instant deadline) {
-    const bool is_preview = CO_TRY(call_.flag("preview", false));
     std::map<FeatureKey, Sight> seeds;
     std::set<CollectionId> with_stale_shapes;
     for (size_t i = 0; i < steps_.size(); ++i) {
@@ -50,9 +49,7 @@ class Families {
       const Step& step = steps_[i];
       if (!is_stale(step)) continue;
       if (step.edit.base_geometry) with_stale_shapes.insert(names_[i].first);
-      const OfflineEdit& edit = step.edit;
-      if (const std::optional<Timestamp> since = edit.etag ? edit.etag : edit.since)
-        seeds[key_of(i)] = {*since, edit.whole ? hash_of_shape(Feature(edit.whole->first)) : 0, is_preview};
+      if (step.sight) seeds[key_of(i)] = *step.sight;
     }
     if (seeds.empty() && with_stale_shapes.empty()) co_return Done{};
     Traced traced = CO_TRY(co_await call_.database.trace(call_.session, call_.workspace, seeds, deadline));

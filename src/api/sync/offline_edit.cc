@@ -43,6 +43,7 @@ void take_whole_sides(OfflineEdit& edit, Bytes was) {
 Result<OfflineEdit> parse_sides(const JsonObject& object, OfflineEdit edit) {
   edit.etag = TRY(parse_etag(object, "etag"));
   edit.since = TRY(parse_etag(object, "since"));
+  edit.seen = TRY(parse_etag(object, "seen"));
   edit.sources = TRY(read_sources(object));
   if (const auto given = TRY(object.find<JsonElement>("base"))) {
     const JsonObject base = TRY(JsonObject::of(*given, "a base", {"properties", "geometryHash"}));
@@ -101,7 +102,7 @@ Result<std::vector<OfflineEdit>> parse_offline_edits(std::string_view body) {
   for (const JsonElement element : elements) {
     const JsonObject object = TRY(JsonObject::of(
         element, "an edit",
-        {"collection", "id", "etag", "since", "base", "was", "mine", "splitFrom", "joinedFrom"}));
+        {"collection", "id", "etag", "since", "seen", "base", "was", "mine", "splitFrom", "joinedFrom"}));
     const std::string collection(TRY(object.require<std::string_view>("collection")));
     const Bytes id = TRY(object.require<JsonId>("id")).json;
     Result<OfflineEdit> edit = parse_sides(object, {collection, id});

@@ -14,6 +14,7 @@ struct OfflineEdit {
   std::optional<Bytes> base, mine;
   std::optional<std::string> base_geometry;  // Its hash, if the edit changes or deletes it.
   std::optional<Timestamp> since;            // Without an ETag: a time at which the map had its base.
+  std::optional<Timestamp> seen;             // As in Transaction::Answers.
   // The base and `mine` with all their parts, if the client has sent them so.
   std::optional<std::pair<Bytes, std::optional<Bytes>>> whole;
   std::optional<std::vector<Bytes>> sources;    // As in Stated.

@@ -9,7 +9,9 @@
 #include "api/read/resume_token.h"
 #include "api/sync/clashes.h"
 #include "api/sync/families.h"
+#include "api/sync/related.h"
 #include "api/sync/siblings.h"
+#include "api/sync/sights.h"
 #include "api/write/edit.h"
 #include "api/write/keys.h"
 #include "coordinator/commit/writes.h"
@@ -83,6 +85,9 @@ class Push {
     for (uint64_t round = 0;; ++round) {
       if (found) found = co_await merge();
       if (found) found = co_await find_shared();
+      // A commit looks for them by itself, and one that finds any counts as overtaken.
+      if (found && (round > 0 || withdraws || std::ranges::any_of(steps_, &Step::clashes)))
+        found = co_await find_oversights();
       if (!found) {
         if (!is_gone(call_, found.error())) co_return found.error();
         // An earlier try may have landed before it went, and no later one may land in a successor.
@@ -110,6 +115,7 @@ class Push {
     CO_TRY(co_await name_features());
     CO_TRY(co_await merge());
     if (too_much_) co_return names_too_much();
+    CO_TRY(co_await find_oversights());
     std::vector<SyncClash> merges = co_await describe([](const Step& step) { return step.is_merged(); });
     const HttpResponse reply = respond(200, JsonText::object({{"collections", JsonText::array({})}}));
     co_return co_await with_clashes(call_, reply, "merges", std::move(merges));
@@ -182,7 +188,28 @@ class Push {
     co_return !tried->is_ours || tried->at <= call_.catalog.view().retries_horizon + kAnswerWithin;
   }
 
+  // A clash must be of one moment, and pieces are traced after the edited features have been read.
   Task<Status> merge() {
+    while (true) {
+      CO_TRY(co_await merge_once());
+      std::vector<FeatureName> names;
+      std::vector<std::optional<Timestamp>> before;
+      for (size_t i = 0; i < steps_.size(); ++i) {
+        if (!steps_[i].is_in_family || steps_[i].is_unedited) continue;
+        names.push_back(names_[i]);
+        before.push_back(steps_[i].version);
+      }
+      if (names.empty()) co_return Done{};
+      std::vector<std::optional<Timestamp>> after(names.size());
+      const auto note = [&](size_t place, Feature /*feature*/, Timestamp version) { after[place] = version; };
+      CO_TRY(co_await call_.database.look_up(call_.session, call_.workspace, names, note, deadline_));
+      if (after == before) co_return Done{};
+      if (call_.env.now() >= deadline_)
+        co_return Error{Errc::overloaded, "other commits kept changing the edited features"};
+    }
+  }
+
+  Task<Status> merge_once() {
     std::erase_if(steps_, [](const Step& step) { return step.is_unedited; });
     names_.resize(steps_.size());
     for (Step& step : steps_) step = {std::move(step.edit)};
@@ -207,7 +234,13 @@ class Push {
         step = merged(std::move(step));
       }
     }
-    co_return co_await merge_families(call_, steps_, names_, deadline_);
+    CO_TRY(co_await find_sights(call_, steps_, names_, deadline_));
+    CO_TRY(co_await merge_families(call_, steps_, names_, deadline_));
+    for (Step& step : steps_) {
+      for (const size_t relative : step.relatives) step.is_reshaped |= steps_[relative].is_reshaped;
+      if (step.is_reshaped && (step.writes || step.writes_pieces)) step.contest("/geometry");
+    }
+    co_return Done{};
   }
 
   Task<Status> find_shared() {
@@ -219,6 +252,28 @@ class Push {
       co_await meter_.pace();
       step.is_shared = siblings_.have_sent(step.edit, step.theirs, step.merged.feature);
     }
+    co_return Done{};
+  }
+
+  // As if every clash were answered "mine". Whatever else is wrong with the edits, their commit will tell.
+  Task<Status> find_oversights() {
+    if (call_.session.seen == kNever) co_return Done{};
+    // No fence tells a listing of a reference that has just been set.
+    const auto deletes = [](const Step& step) { return step.writes && !step.merged.feature; };
+    if (std::ranges::any_of(steps_, &Step::clashes) && std::ranges::any_of(steps_, deletes))
+      std::ignore = co_await call_.catalog.refresh(call_.env.now() + kCatalogPatience);
+    std::set<CollectionId> collections;
+    for (const FeatureName& name : names_) collections.insert(name.first);
+    if (std::ranges::none_of(collections, [&](CollectionId id) { return call_.database.has_references(id); }))
+      co_return Done{};
+    const Result<Transaction> transaction = co_await as_transaction();
+    Result<std::vector<Oversight>> found = std::vector<Oversight>();
+    if (transaction) found = co_await call_.database.oversights_of(call_.session, *transaction, deadline_);
+    if (!transaction || !found) {
+      const Error& error = transaction ? found.error() : transaction.error();
+      co_return is_final(error) ? Status(Done{}) : error;
+    }
+    co_await contest_oversights(call_.env, *std::move(found), steps_, names_);
     co_return Done{};
   }
 
@@ -262,20 +317,32 @@ class Push {
     }
   }
 
+  Task<Result<Transaction>> as_transaction() {
+    // The writes are checked as those of a binary transaction, whose coordinates are the stored ones too.
+    const HttpRequest request{.method = "POST",
+                              .headers = {{"content-type", std::string(binary::kMediaType)}}};
+    Call inner{static_cast<const Services&>(call_), request, call_.session};
+    inner.workspace = call_.workspace;
+    const auto add = [this](Edit& edit) { return add_writes(edit); };
+    Edit edit(inner);
+    CO_TRY(co_await edit.fill(add));
+    Transaction transaction = std::move(edit.transaction);
+    co_await depend_on_unwritten(transaction);
+    transaction.answers.is_sync = true;
+    for (size_t i = 0; i < steps_.size(); ++i) {
+      if (meter_.spent()) co_await meter_.refill();
+      charge(20ns);
+      if (steps_[i].edit.seen) transaction.answers.seen[names_[i]] = *steps_[i].edit.seen;
+    }
+    co_return transaction;
+  }
+
   // Gives what the round's record says, which an earlier try may have made.
   Task<Result<Outcome>> commit(uint64_t round, std::optional<Error> refusal) {
     Transaction transaction{.workspace = call_.workspace};
     if (!refusal) {
-      // The writes are checked as those of a binary transaction, whose coordinates are the stored ones too.
-      const HttpRequest request{.method = "POST",
-                                .headers = {{"content-type", std::string(binary::kMediaType)}}};
-      Call inner{static_cast<const Services&>(call_), request, call_.session};
-      inner.workspace = call_.workspace;
-      const auto add = [this](Edit& edit) { return add_writes(edit); };
-      Edit edit(inner);
-      if (const Status filled = co_await edit.fill(add)) {
-        transaction = std::move(edit.transaction);
-        co_await depend_on_unwritten(transaction);
+      if (Result<Transaction> filled = co_await as_transaction()) {
+        transaction = *std::move(filled);
       } else if (is_final(filled.error()) && !filled.is(Errc::deleted)) {
         refusal = as_recorded(filled.error());
       } else {
@@ -352,13 +419,15 @@ class Push {
       std::vector<JsonText> pieces;
       for (const size_t relative : step.relatives)
         pieces.push_back(co_await describe_piece(steps_[relative]));
-      clashes.push_back({JsonText::object({{"collection", step.edit.collection},
-                                           {"pieces", pieces.empty() ? JsonText() : JsonText(pieces)},
-                                           {"id", JsonText::raw(step.edit.id)},
-                                           {"contested", step.merged.contested},
-                                           {"sentByCopy", step.is_shared ? JsonText(true) : JsonText()},
-                                           {"etag", step.version ? format_etag(*step.version) : JsonText()}}),
-                         step.is_in_family ? step.theirs : std::move(step.theirs),
+      std::vector<JsonText::Member> about{{"collection", step.edit.collection},
+                                          {"pieces", pieces.empty() ? JsonText() : JsonText(pieces)},
+                                          {"id", JsonText::raw(step.edit.id)},
+                                          {"contested", step.merged.contested},
+                                          {"reshaped", step.is_reshaped ? JsonText(true) : JsonText()},
+                                          {"sentByCopy", step.is_shared ? JsonText(true) : JsonText()},
+                                          {"etag", step.version ? format_etag(*step.version) : JsonText()}};
+      std::ranges::move(co_await describe_related(call_, step), std::back_inserter(about));
+      clashes.push_back({JsonText::object(about), step.is_in_family ? step.theirs : std::move(step.theirs),
                          step.is_in_family ? step.merged.feature : std::move(step.merged.feature),
                          step.is_in_family ? !step.is_as_held : has_theirs});
     }

@@ -2,6 +2,8 @@
 #pragma once
 
 #include "api/sync/offline_edit.h"
+#include "coordinator/outlook.h"
+#include "coordinator/pieces/descent.h"
 #include "map/pieces/ground.h"
 
 namespace varde::api {
@@ -13,12 +15,16 @@ struct Step {
   Merged merged;
   bool writes = false;
   bool is_shared = false;  // Another copy of the file has sent what it writes, and the map has gone on.
+  Related related;         // What references tie to it or its family, and its writer has not seen.
+  Timestamp newest_related{};
   // The rest is for features that are tied by splits or joins.
-  bool is_unedited = false;       // The batch does not name it. Its `edit` has only its name.
-  bool is_in_family = false;      // It was merged together with others.
-  bool is_as_held = false;        // "mine" makes it what the client has, which is not known here.
-  Timestamp tied_at{};            // Of such a one: its first split or join that the batch has not seen.
-  bool writes_pieces = false;     // It names a family of which some member is written.
+  std::optional<Sight> sight;  // From where the ties of others are traced, if they are.
+  bool is_reshaped = false;    // The map has another shape, and nothing tells which ground the edit was for.
+  bool is_unedited = false;    // The batch does not name it. Its `edit` has only its name.
+  bool is_in_family = false;   // It was merged together with others.
+  bool is_as_held = false;     // "mine" makes it what the client has, which is not known here.
+  Timestamp tied_at{};         // Of such a one: its first split or join that the batch has not seen.
+  bool writes_pieces = false;  // It names a family of which some member is written.
   std::vector<size_t> relatives;  // The other steps of the family that it names.
 
   [[nodiscard]] bool meets_its_base() const { return edit.base ? version && version == edit.etag : !theirs; }
@@ -32,6 +38,9 @@ struct Step {
   }
   [[nodiscard]] bool moves_ground() const {
     return varde::moves_ground(std::optional<Feature>(theirs), std::optional<Feature>(merged.feature));
+  }
+  void contest(const std::string& place) {
+    if (std::ranges::count(merged.contested, place) == 0) merged.contested.push_back(place);
   }
   void become(Merged result) {
     merged = std::move(result);

@@ -115,10 +115,13 @@ Reply exchange(Call& call) {
     if (copy.holdings.empty()) co_return Error{Errc::invalid, "a sync needs the parameter collections"};
     co_return co_await pull_changes(call, std::move(copy), {}, deadline);
   }
-  // The commit must come after all that the client has seen.
+  // The commit must come after all that the client has seen. Its edits are no newer than its holdings.
+  const bool tells_what_it_saw = call.session.seen != kNever;
   for (const Holding& holding : copy.holdings) {
-    if (holding.since != kNever)
-      call.session.token = std::max(call.session.token.value_or(kNever), holding.since);
+    if (holding.since == kNever) continue;
+    call.session.token = std::max(call.session.token.value_or(kNever), holding.since);
+    if (!tells_what_it_saw && (call.session.seen == kNever || holding.since < call.session.seen))
+      call.session.seen = holding.since;
   }
   Pushed pushed = CO_TRY(co_await push_edits(call, std::move(obstacle)));
   if (pushed.refusal) co_return *std::move(pushed.refusal);

@@ -113,8 +113,75 @@ void Rewriter::follow_deletion(Rewrite& state) {
     state.image.reset();
     state.fields = {.all = true};
   }
+  note_if_unseen(state, consequence);
   if (state.fields.all) return;
   for (const std::string& field : std::views::keys(consequence.values)) state.fields.properties.insert(field);
+}
+
+Timestamp Rewriter::seen_for(const FeatureKey& key) const {
+  const auto shown = transaction_.answers.seen.find({key.collection, key.id});
+  return std::max(session_.seen, shown == transaction_.answers.seen.end() ? kNever : shown->second);
+}
+
+// In a workspace, Authorship guards what its editors have written. A reference that passes to an heir is
+// kept.
+void Rewriter::note_if_unseen(const Rewrite& state, const Consequence& consequence) {
+  const std::optional<Row>& theirs = state.was.base;
+  if (!oversights_ || !theirs || (state.conditional && !transaction_.answers.is_sync)) return;
+  Write scratch;
+  const Write& deletion = transaction_.at(consequence.write, scratch);
+  const FeatureKey own{deletion.collection, deletion.id.value()};
+  std::vector<std::string> cleared;
+  for (const auto& [field, value] : consequence.values) {
+    if (value == "null") cleared.push_back(field);
+  }
+  const Timestamp seen = seen_for(own);
+  if (theirs->version > seen && (consequence.erases || !cleared.empty()))
+    oversights_->note_deletion({Oversight::Kind::deletion, own, {}, state.key, *theirs, state.image},
+                               std::move(cleared), seen);
+}
+
+void Rewriter::note_references(Rewrite& state, const std::shared_ptr<const Ruling>& ruling) {
+  const auto before = state.was.visible() ? std::optional(state.was.visible()->feature()) : std::nullopt;
+  const std::optional<Feature> after(state.image);
+  const bool is_by_rule = consequences_ && consequences_->all().contains(state.key);
+  if (oversights_) {
+    const auto seen = [&](const std::string& /*field*/) { return seen_for(state.key); };
+    const auto is_confirmed = [&](const std::string& /*field*/) {
+      return state.conditional && !transaction_.answers.is_sync;
+    };
+    oversights_->note({state.key, before, after, seen, is_confirmed, is_by_rule}, ruling);
+  }
+  if (!view_.overlay || context_.catalog.format() < kOversightsFormat) return;
+  // The landing looks again, at what has changed since this base.
+  FieldSet named;
+  Write scratch;
+  for (const Step& step : std::ranges::equal_range(steps_, state.key, {}, &Step::key)) {
+    if (step.write != kConsequence) named.add(transaction_.at(step.write, scratch).patch.fields());
+  }
+  for (const Referral& referral : ruling->referrals) {
+    if (referral.to == state.key.collection && before && moves_ground(before, after))
+      state.provenance.decided_on.try_emplace(Oversights::kShape, view_.overlay->base);
+    if (referral.from == state.key.collection && after &&
+        (!before || named.properties.contains(referral.field) ||
+         !same_field(*before, *after, referral.field)))
+      state.provenance.decided_on[referral.field] = view_.overlay->base;
+  }
+}
+
+Task<Result<std::vector<Oversight>>> Rewriter::oversights(std::vector<Premise>& premises) {
+  if (!oversights_ || oversights_->empty()) co_return std::vector<Oversight>();
+  CO_TRY(co_await session_.hold(Session::Need::kept, oversights_->bytes(), deadline_));
+  TiesByFeature ties;
+  if (cuts_.is_watching() && !oversights_->reshaped().empty())
+    ties = CO_TRY(co_await cuts_.ties(context_.env));
+  View view = view_;
+  if (!view.overlay) view.time = ReadTime::exactly(context_.clock.now());
+  Reader reader(context_, deadline_);
+  std::vector<Query> reads;
+  std::vector<Oversight> found = CO_TRY(co_await oversights_->find(reader, view, ties, reads));
+  for (Query& read : reads) premises.push_back({std::move(read), view.time.at});
+  co_return found;
 }
 
 // What the server has filled in is no value that two features have in common.

@@ -86,6 +86,13 @@ struct Transaction {
     };
     std::vector<Expected> features;
   } unwritten;
+  // Of a sync, whose conditions are the server's own and tell nothing of what its writer has seen.
+  struct Answers {
+    static constexpr bool kLeftOutOfEncoding = true;
+    bool is_sync = false;
+    // For some of its features: up to when the writer has been shown what references tie to them.
+    std::map<std::pair<CollectionId, FeatureId>, Timestamp> seen;
+  } answers;
 
   void add(Write&& write);
   [[nodiscard]] size_t size() const { return writes.size() + more.size(); }

@@ -180,6 +180,7 @@ class ShortTransaction {
       }
       context_.clock.observe(receipts_.back().at);
       oldest = std::min(oldest, receipts_.back().at);
+      read_at_.emplace_back(receipts_.back().at, receipts_.back().overlay.value_or(OverlayView{}).base);
       if (may_be_wide) areas.push_back(Predicate::area_of(receipts_.back().query));
     }
     if (session_.seen == kNever && !receipts_.empty() && transaction_.workspace == kLiveMap)
@@ -367,10 +368,13 @@ class ShortTransaction {
     co_return co_await check_sources_were_seen(all);
   }
 
+  [[nodiscard]] bool has_narrow_receipts() const {
+    return std::ranges::any_of(receipts_, [](const Receipt& one) { return one.query.fields.has_value(); });
+  }
+
   // Pieces take over all the fields of their source, also those that its receipts have left out.
   Task<Status> check_sources_were_seen(const TiesByFeature& all) {
-    if (std::ranges::none_of(receipts_, [](const Receipt& one) { return one.query.fields.has_value(); }))
-      co_return Done{};
+    if (!has_narrow_receipts()) co_return Done{};
     Conflicts conflicts;
     Meter meter(context_.env);
     for (const auto& [key, ties] : all) {
@@ -378,20 +382,49 @@ class ShortTransaction {
       if (ties.heirs.empty() || source.unchecked == kNever) continue;
       co_await meter.pace();
       charge(Duration(100ns) * receipts_.size());
+      // A workspace shows a version of the live map only once its base has reached that.
+      const bool is_of_the_base =
+          transaction_.workspace != kLiveMap && source.unchecked == source.base_version;
       std::optional<Timestamp> seen;
-      for (const Receipt& receipt : receipts_) {
-        const Query& read = receipt.query;
+      for (size_t i = 0; i < receipts_.size(); ++i) {
+        const Query& read = receipts_[i].query;
+        const auto [at, base] = read_at_[i];
         const GridBox box = Feature(*source.change->before).box();
         if (read.collection == key.collection && !read.ids_only &&
             (read.id ? read.id == key.id : Predicate::area_of(read).touches(box)))
-          seen = std::max(seen.value_or(kNever), read.fields ? receipt.at : kForever);
+          seen = std::max(seen.value_or(kNever), !read.fields ? kForever : is_of_the_base ? base : at);
       }
       if (seen && *seen < source.unchecked)
         conflicts.list.push_back({key.collection, key.id, source.client_id(), Conflict::Change::updated});
     }
-    if (conflicts.list.empty()) co_return Done{};
+    co_return refuse_for(std::move(conflicts));
+  }
+
+  // A receipt that shows the other feature counts as having seen it, whatever the oldest one's time is.
+  Task<Status> check_nothing_is_overlooked(View present, std::vector<Premise>& premises) {
+    constexpr size_t kMostListed = 1000;
+    const std::vector<Oversight> oversights = CO_TRY(co_await rewriter_.oversights(premises));
+    Conflicts conflicts;
+    std::set<FeatureKey> listed;
+    Meter meter(context_.env);
+    for (const Oversight& one : oversights) {
+      co_await meter.pace();
+      charge(200ns + Duration(20ns) * receipts_.size());
+      const bool is_shown = CO_TRY(co_await has_receipt_for(one.other, one.theirs));
+      if (is_shown || !listed.insert(one.other).second) continue;
+      conflicts.list.push_back(
+          {one.other.collection, one.other.id, Bytes(one.theirs.feature().client_id()), one.change});
+      if (listed.size() == kMostListed) break;
+    }
+    if (!conflicts.list.empty()) CO_TRY(co_await renew_receipts(present));
+    co_return refuse_for(std::move(conflicts));
+  }
+
+  Status refuse_for(Conflicts conflicts) {
+    if (conflicts.list.empty()) return Done{};
     outcome_.refused = std::move(conflicts);
-    co_return Error{Errc::conflict};
+    advance(session_, context_.clock.now());
+    return Error{Errc::conflict};
   }
 
   Task<Status> start_staging() {
@@ -442,6 +475,8 @@ class ShortTransaction {
     Status added = co_await add_writes(plan);
     if (added && rewriter_.has_searched() && guard.guards_any())
       CO_TRY(co_await guard.check_direct_writes(rewriter_.collections()));
+    if (added) added = co_await check_nothing_is_overlooked(present, plan.premises);
+    if (!plan.premises.empty()) plan.after = std::max(plan.after, plan.premises.back().at);
     const bool has_neighbours = added && rewriter_.inspection().has_neighbours();
     if (has_neighbours) added = co_await check_neighbours(plan);
     // If the client had seen the feature that is now missing, taken or in the way, the cause is a conflict.
@@ -467,13 +502,12 @@ class ShortTransaction {
   }
 
   // Whether a search that still stands has shown the whole feature as it is.
-  Task<Result<bool>> has_receipt_for(const Rewrite& feature) {
-    const std::optional<Row>& shown = feature.was.visible();
+  Task<Result<bool>> has_receipt_for(const FeatureKey& key, const std::optional<Row>& shown) {
     Evaluator evaluator(context_.env);
     for (const Receipt& receipt : receipts_) {
       const Query& query = receipt.query;
-      if (query.collection != feature.key.collection || query.fields || query.ids_only) continue;
-      bool found = query.id == feature.key.id;
+      if (query.collection != key.collection || query.fields || query.ids_only) continue;
+      bool found = query.id == key.id;
       if (!query.id && shown) {
         const Predicate read = CO_TRY(co_await reader_.compile(query));
         CO_TRY(co_await reader_.settle(
@@ -512,7 +546,8 @@ class ShortTransaction {
         const Authorship authorship(draft.record, session_.user, feature.was, feature.image,
                                     feature.filler.get());
         if (const Status spares = authorship.check_spares_colleagues();
-            !spares && !feature.deliberate && !CO_TRY(co_await has_receipt_for(feature)))
+            !spares && !feature.deliberate &&
+            !CO_TRY(co_await has_receipt_for(feature.key, feature.was.visible())))
           co_return fail(Errc::stale, "write {}: {}", feature.write, spares.error().detail);
         // Then any change to the feature clashes, as after a replacement.
         if (feature.conditional && transaction_.conditions.tracked) feature.fields = {.all = true};
@@ -527,7 +562,11 @@ class ShortTransaction {
     const std::map<CollectionId, uint8_t> reshapings = draft.record.reshapings;
     const auto find_heirs = [&] { return heirs_after(reader_, draft, rewriter_.cuts(), reshapings); };
     CO_TRY(co_await rewriter_.run(draft.view(), write, /*follows_cuts=*/!reshapings.empty(), find_heirs));
+    std::vector<Premise> unused;  // Its landing looks again.
+    CO_TRY(co_await check_nothing_is_overlooked(draft.view(), unused));
     if (rewriter_.cuts().is_watching()) {
+      if (has_narrow_receipts())
+        CO_TRY(co_await check_sources_were_seen(CO_TRY(co_await rewriter_.cuts().ties(context_.env))));
       CO_TRY(co_await tie_writes(reader_, draft, rewriter_.cuts(), reshapings));
       CO_TRY(co_await draft.unload(context_, committer_, deadline_));
     }
@@ -555,6 +594,7 @@ class ShortTransaction {
   std::unique_ptr<Draft> staged_draft_;   // For a workspace,
   uint64_t staged_edition_ = 0;           // and what that showed before.
   std::vector<Receipt> receipts_;
+  std::vector<std::pair<Timestamp, Timestamp>> read_at_;  // Each one's time and base, before any renewal.
   std::vector<Change> retry_records_;
   Outcome outcome_;
   std::optional<Error> error_;

@@ -232,6 +232,7 @@ void Rewriter::restart(bool follows_cuts) {
   cuts_.restart(context_.catalog.format(), follows_cuts);
   shown_.clear();
   inspection_.restart();
+  if (session_.seen != kNever) oversights_.emplace(context_);
   for (const auto& [collection, showing] : showings_)
     shown_[collection] = std::make_shared<ShownVertices>(showing);
 }
@@ -241,6 +242,7 @@ Task<Status> Rewriter::run(View view, Take take, bool follows_cuts, std::optiona
   if (std::exchange(consequences_, nullptr))
     std::erase_if(steps_, [](const Step& step) { return step.write == kConsequence; });
   has_other_consequences_ = false;
+  view_ = view;
   uuids_ = {};
   if (!inspection_.is_needed()) return run(view, steps_, take);
   return run_under_rules(view, take, follows_cuts, find_heirs);
@@ -421,6 +423,7 @@ Task<Status> Rewriter::rewrite(Steps batch, std::vector<Lookup> found, Take take
       const std::shared_ptr<const Ruling> ruling =
           context_.rule_book.of(context_.catalog.view(), key.collection);
       if (ruling) state.filler = ruling->filler;
+      if (ruling && !ruling->referrals.empty()) note_references(state, ruling);
     }
     if (cuts_.is_watching()) {
       note_cut(state);

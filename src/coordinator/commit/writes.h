@@ -7,6 +7,7 @@
 #include "coordinator/rules/completion.h"
 #include "coordinator/rules/consequences.h"
 #include "coordinator/rules/inspection.h"
+#include "coordinator/rules/oversights.h"
 
 namespace varde {
 
@@ -71,6 +72,8 @@ class Rewriter {
   Task<Status> run_again(View view, std::span<const FeatureKey> features, Take take);
   [[nodiscard]] Timestamp read_at() const { return read_at_; }  // The latest time of the last run's reads.
   [[nodiscard]] const Cuts& cuts() const { return cuts_; }
+  // Of the runs since the last whole one began. It adds the premises on which the result rests.
+  Task<Result<std::vector<Oversight>>> oversights(std::vector<Premise>& premises);
   Inspection& inspection() { return inspection_; }
   // Whether a collection that it writes has been deleted, or may have other rules, since the last whole run
   // began. Or a later run has shown that its deletions have other consequences.
@@ -100,6 +103,9 @@ class Rewriter {
   Task<Status> claim_uuids();
   Task<Status> add_consequences(View view, std::optional<FindHeirs> find_heirs);
   void follow_deletion(Rewrite& state);
+  [[nodiscard]] Timestamp seen_for(const FeatureKey& key) const;
+  void note_if_unseen(const Rewrite& state, const Consequence& consequence);
+  void note_references(Rewrite& state, const std::shared_ptr<const Ruling>& ruling);
   Task<Status> complete(Rewrite& state);
   void note_cut(const Rewrite& state);
 
@@ -128,6 +134,8 @@ class Rewriter {
   UuidClaims uuids_;
   std::unique_ptr<Consequences> consequences_;
   bool has_other_consequences_ = false;
+  std::optional<Oversights> oversights_;         // If the writer tells what they have seen.
+  View view_;                                    // Of the last whole run.
   std::vector<Step> steps_;                      // Sorted.
   std::map<CollectionId, Projection> showings_;  // Of the collections whose geometries came in another CRS.
   std::vector<uint32_t> converted_inserts_;

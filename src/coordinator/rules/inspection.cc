@@ -42,6 +42,8 @@ void Inspection::restart() {
   neighbourhood_.reset();
   keys_.reset();
   references_.reset();
+  oversights_.reset();
+  overseen_.clear();
   kept_bytes_ = memory_ = 0;
   edits_added_ = kNever;
   rulings_.clear();
@@ -151,6 +153,7 @@ Task<Status> Inspection::add(std::span<const Item> items, Instant deadline) {
     if (reach_ == Reach::neighbours && !ruling->referrals.empty()) {
       if (!references_) references_ = std::make_unique<References>(context_);
       references_->replace(item.key, *ruling, item.before, written, item.write);
+      if (item.edit) note_for_oversights(item, ruling);
       memory_ += kMemoryPerFeature;
     }
     if (written &&
@@ -262,6 +265,7 @@ Task<Result<Violations>> Inspection::look_for_keys(Timestamp at, Leeway leeway) 
   Violations found;
   if (keys_ && keys_->takes_any()) found = CO_TRY(co_await keys_->check(at, leeway));
   if (references_ && found.empty()) found = CO_TRY(co_await references_->check(at, leeway));
+  if (oversights_ && found.empty()) found = CO_TRY(co_await look_for_oversights(at, leeway));
   co_return found;
 }
 
@@ -277,6 +281,7 @@ Task<Status> Inspection::check_keys(Plan& plan, Leeway leeway) {
   violations_ = CO_TRY(std::move(found));
   if (keys_ && keys_->takes_any() && enforced("keys-are-premises")) keys_->add_premises(at, plan.premises);
   if (references_) references_->add_premises(at, plan.premises);
+  for (const Query& read : overseen_) plan.premises.push_back({read, at});
   plan.after = std::max(plan.after, at);
   co_return Done{};
 }

@@ -3,6 +3,7 @@
 
 #include "coordinator/commit/plan.h"
 #include "coordinator/rules/neighbourhood.h"
+#include "coordinator/rules/oversights.h"
 #include "coordinator/rules/references.h"
 #include "coordinator/rules/unique_keys.h"
 #include "shard/protocol/zone_holds.h"
@@ -64,10 +65,13 @@ class Inspection {
     Timestamp at{};
   };
   [[nodiscard]] bool has_keys() const {
-    return (keys_ && keys_->takes_any()) || (references_ && references_->needs_check());
+    return (keys_ && keys_->takes_any()) || (references_ && references_->needs_check()) ||
+           (oversights_ && !oversights_->empty());
   }
   void check_filled(const Item& item, const Suspect& written);
   Task<Result<Violations>> look_for_keys(Timestamp at, Leeway leeway);
+  void note_for_oversights(const Item& item, const std::shared_ptr<const Ruling>& ruling);
+  Task<Result<Violations>> look_for_oversights(Timestamp at, Leeway leeway);
   [[nodiscard]] Timestamp seen_by(const Item& item) const;
   Task<Result<std::map<FeatureKey, rules::Ends>>> find_revived(std::span<const Item> items, Instant deadline);
   // `former` are those that it had when a colleague deleted, split or joined it.
@@ -87,6 +91,8 @@ class Inspection {
   std::unique_ptr<Neighbourhood> neighbourhood_;
   std::unique_ptr<UniqueKeys> keys_;
   std::unique_ptr<References> references_;
+  std::unique_ptr<Oversights> oversights_;  // Of a landing. Rewriter finds those of other commits.
+  std::vector<Query> overseen_;             // The reads of the last look for them.
   size_t kept_bytes_ = 0, memory_ = 0;
   std::optional<Cleared> cleared_;  // The last check that found nothing.
   Timestamp edits_added_{};         // The revision of the workspace whose edits it has, all of them.

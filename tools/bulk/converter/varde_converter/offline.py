@@ -63,8 +63,19 @@ def _show(clash: Json) -> None:
     _print(f"{clash['collection']}/{clash['id']}")
     _show_versions(clash, clash["contested"] or [""], SIDES, "  ")
     for piece in clash["pieces"]:
+        if piece["is_related"]:
+            name = f"{piece['collection']}/{piece['id']}"
+            if piece["merged"] == piece["theirs"]:
+                _print(f"  a reference ties it to {name}, which has changed since your last sync")
+            else:
+                fate = "changes" if piece["merged"] else "deletes"
+                _print(f"  --mine also {fate} {name}, which has changed since your last sync")
+            _show_versions(piece, [""], ["theirs"], "    ")
+            continue
         _print(f"  with the piece {piece['id']}, which has the same answer")
         _show_versions(piece, clash["contested"], SIDES[1:], "    ")
+    if clash["more_related"]:
+        _print(f"  and {clash['more_related']} more that references tie to it")
 
 
 def sync(
