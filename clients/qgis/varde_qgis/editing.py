@@ -39,6 +39,7 @@ class Editing(QObject):
         self._gone: list[int] = []  # and those that it has deleted.
         self._place: int | None = None  # Its place in Undo, if it is a merge.
         self._merges: dict[int, dict[int, int]] = {}  # By their places in Undo: what went into what.
+        self._originals: dict[int, int] = {}  # Of the unsaved pieces that have been merged.
         self._boxes: list[Box] = []  # As the command found them,
         self._spoilt: list[tuple[int, int, Any]] = []  # and the values that they have spoilt in it.
         self._buffered: set[tuple[int, int]] = set()  # The values that were unsaved before it.
@@ -85,7 +86,14 @@ class Editing(QObject):
             if place < stack.index() and _is_merge(stack.text(place)):  # Or it has been undone.
                 merged_into |= merge
         cut = frozenset(self._cut)
-        return replace(buffer, typed=self._typed, shown=self._shown, cut=cut, merged_into=merged_into)
+        return replace(
+            buffer,
+            typed=self._typed,
+            shown=self._shown,
+            cut=cut,
+            merged_into=merged_into,
+            originals=self._originals,
+        )
 
     def note_saved(self, buffer: Buffer, numbers: dict[int, int]) -> None:
         self._saved = buffer, numbers
@@ -155,6 +163,9 @@ class Editing(QObject):
 
     def _begin_command(self, title: str) -> None:
         self._merged = self.provider.layer.selectedFeatureIds() if _is_merge(title) else []
+        for number in self._cut.intersection(self._merged):
+            if original := self._view.numbers.find(str(self.provider.layer.getFeature(number)[0])):
+                self._originals[number] = original
         self._heir, self._gone = None, []
         self._place = self.provider.layer.undoStack().index() if _is_merge(title) else None
         self._has_reshaped, self._boxes = False, list(open_boxes(self.provider.layer))
@@ -181,7 +192,7 @@ class Editing(QObject):
 
     def _after_save(self) -> None:
         self._saved, self._typed, self._cut, self._has_reshaped = None, {}, set(), False
-        self._shown = {}
+        self._shown, self._originals = {}, {}
 
     def _note_stop(self) -> None:
         """A discard that goes on editing comes here too."""

@@ -32,6 +32,7 @@ class Buffer:
     shown: Mapping[int, Mapping[int, Any]] = field(default_factory=dict)  # What was typed over in a form.
     cut: frozenset[int] = frozenset()  # The new features that came in one command with a reshaping.
     merged_into: Mapping[int, int] = field(default_factory=dict)  # By the features that merges have deleted.
+    originals: Mapping[int, int] = field(default_factory=dict)  # Of those of them that were unsaved pieces.
 
     @staticmethod
     def of(layer: QgsVectorLayer | None) -> Buffer:
@@ -82,6 +83,7 @@ class Edit:
     cut_from: int | None = None  # The number of the feature whose id a piece carries.
     has_original: bool = False  # It is new, and has come with another's id.
     is_unrelated: bool = False  # To what the same save deletes.
+    is_tangled: bool = False  # Splits and merges have both made it, so only its shape tells its sources.
     split_from: Edit | None = None
     joined_from: list[Edit] = field(default_factory=list)
     _wkbs: dict[int, tuple[Json | None, bytes]] = field(default_factory=dict)
@@ -112,6 +114,8 @@ class Edit:
         return write | self.sources()
 
     def sources(self) -> Json:
+        if self.is_tangled:
+            return {}
         joined = [other.id for other in self.joined_from if other.base and not other.mine]
         if (source := self.split_from) and source.base and source.is_moved:
             if joined in ([], [source.id]):

@@ -2,9 +2,7 @@
 
 from __future__ import annotations
 
-from collections.abc import Mapping
-
-from .edits import Edit, random_id
+from .edits import Buffer, Edit, random_id
 from .table import Table
 
 
@@ -13,9 +11,9 @@ def tolerance(table: Table) -> float:
     return 1e-6 if table.crs else 1e-11
 
 
-def relate(edits: list[Edit], merged_into: Mapping[int, int]) -> None:
+def relate(edits: list[Edit], buffer: Buffer) -> None:
     _find_splits(edits)
-    _state_joins(edits, merged_into)
+    _find_joins(edits, buffer)
 
 
 def _find_splits(edits: list[Edit]) -> None:
@@ -26,17 +24,27 @@ def _find_splits(edits: list[Edit]) -> None:
             piece.id = random_id(piece.view) if piece.view.table.has_client_ids else None
 
 
-def _state_joins(edits: list[Edit], merged_into: Mapping[int, int]) -> None:
+def _find_joins(edits: list[Edit], buffer: Buffer) -> None:
     """A feature that was drawn anew takes nothing over. Of other edits, the server is left to judge."""
     by_number = {edit.number: edit for edit in edits}
-    deleted = [edit for edit in edits if edit.base and not edit.mine]
-    for gone in deleted:
-        number = gone.number
-        while number in merged_into:
-            number = merged_into[number]
-        if (heir := by_number.get(number)) and heir.mine:
-            heir.joined_from.append(gone)
-    for edit in edits if deleted else ():
+    pieces: dict[int | None, list[Edit]] = {}
+    for piece in (edit for edit in edits if edit.number in buffer.cut):
+        pieces.setdefault(piece.cut_from, []).append(piece)
+    for merged in buffer.merged_into:
+        number = merged
+        while number in buffer.merged_into:
+            number = buffer.merged_into[number]
+        source = by_number.get(buffer.originals.get(merged, merged))
+        if not ((heir := by_number.get(number)) and heir.mine and source and source.base):
+            continue
+        if source is not heir and source not in heir.joined_from:
+            heir.joined_from.append(source)
+        if heir.base is None and heir.id is not None and heir.id == source.id:
+            heir.id = random_id(heir.view)
+        cut = [piece for one in (source.number, heir.number, None) for piece in pieces.get(one, ())]
+        for edit in (heir, *cut) if cut or source.mine else ():
+            edit.is_tangled = True
+    for edit in edits if any(edit.base and not edit.mine for edit in edits) else ():
         edit.is_unrelated = not (edit.base or edit.has_original)
 
 

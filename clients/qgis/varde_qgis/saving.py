@@ -160,7 +160,7 @@ def _send(
             for one, buffer in buffers.items()
         }
         for one, own in by_provider.items():
-            relate(own, buffers[one].merged_into)
+            relate(own, buffers[one])
         edits = [edit for own in by_provider.values() for edit in own]
         _commit(site, edits, buffers if is_buffered else {}, answers)
     except Refusal as refusal:
