@@ -2,16 +2,15 @@
 
 #include <deque>
 
-#include "base/rules.h"
 #include "coordinator/commit/retries.h"
-#include "coordinator/pieces/descent.h"
+#include "coordinator/history/reversal.h"
 #include "coordinator/rights.h"
 #include "coordinator/rules/completion.h"
 #include "coordinator/search/canvass.h"
 #include "coordinator/search/cells.h"
 #include "coordinator/search/searches.h"
 #include "coordinator/workspace/authorship.h"
-#include "map/pieces/ground.h"
+#include "coordinator/workspace/merging.h"
 #include "shard/protocol/overlay.h"
 
 namespace varde {
@@ -63,6 +62,16 @@ Task<Status> ask_homes(const Context& context, const std::vector<KeyRange>& home
     if (failure && (deadline == given || is_final(*failure))) co_return harmless(*failure);
   }
   co_return Done{};
+}
+
+std::vector<KeyRange> united(std::vector<KeyRange> ranges) {
+  std::ranges::sort(ranges, {}, &KeyRange::begin);
+  std::vector<KeyRange> apart;
+  for (const KeyRange range : ranges) {
+    if (apart.empty() || apart.back().end < range.begin) apart.push_back(range);
+    apart.back().end = std::max(apart.back().end, range.end);
+  }
+  return apart;
 }
 
 void add(CommitTrace& sum, CommitTrace part) {
@@ -168,6 +177,7 @@ class Reverter {
         at_(revert.at),
         until_(revert.at),
         batch_(revert.batch),
+        knows_tangles_(context.catalog.format() >= kDoubtsFormat),
         deadline_(context.deadline() - session.spent) {}
 
   // Gives the candidates if the client must choose.
@@ -217,11 +227,19 @@ class Reverter {
 
   Task<Status> fill(Draft& draft) {
     if (context_.catalog.format() >= kPiecesFormat) draft.record.undone = {at_, batch_};
-    const auto take = [&](KeyRange /*homes*/, CommitRequest::Reply reply) {
-      return write_back(draft, std::move(reply.changes));
+    // What splits and joins have tied can only be judged as a whole, so it waits for a second pass.
+    Reversal reversal({trace_.first.value_or(at_), until_, batch_}, draft.record.about.base);
+    std::vector<KeyRange> tied_homes;
+    const auto take_untied = [&](KeyRange homes, CommitRequest::Reply reply) -> Task<Status> {
+      CO_TRY(co_await note_ties(reversal, reply.changes));
+      const auto is_tied = [&](const PastChange& change) { return reversal.has(key_of(change)); };
+      if (std::erase_if(reply.changes, is_tied) > 0) tied_homes.push_back(homes);
+      co_return co_await write_back(draft, reversal, std::move(reply.changes));
     };
-    CO_TRY(co_await ask_homes(context_, homes_, {.at = until_, .only = commit_, .batch = batch_},
-                              kPagesAtOnce, deadline_, take));
+    const CommitRequest request{
+        .at = until_, .only = commit_, .batch = batch_, .in_detail = batch_ != 0 && knows_tangles_};
+    CO_TRY(co_await ask_homes(context_, homes_, request, kPagesAtOnce, deadline_, take_untied));
+    if (!tied_homes.empty()) CO_TRY(co_await write_tied(draft, reversal, request, united(tied_homes)));
     for (const auto& [collection, homes] : revived_) {
       for (const GridBox& area : homes) draft.revive(collection, area);
     }
@@ -231,103 +249,75 @@ class Reverter {
   }
 
  private:
-  Task<Status> write_back(Draft& draft, std::vector<PastChange> changes) {
+  // A large revert goes on for as long as it gets further.
+  void go_on(Reader& reader) {
+    reader.allow_more_time();
+    session_.allow(reader.deadline() - std::exchange(deadline_, reader.deadline()));
+  }
+
+  Task<Status> note_ties(Reversal& reversal, std::vector<PastChange>& changes) {
     std::erase_if(changes, [&](const PastChange& change) {
-      return change.before == change.after ||
-             context_.catalog.view().definitions.is_deleted(change.collection);
+      return context_.catalog.view().definitions.is_deleted(change.collection);
+    });
+    Reader reader(context_, deadline_);
+    CO_TRY(co_await reversal.note(reader, changes));
+    go_on(reader);
+    co_return Done{};
+  }
+
+  Task<Status> write_tied(Draft& draft, Reversal& reversal, const CommitRequest& request,
+                          std::vector<KeyRange> homes) {
+    Reader reader(context_, deadline_);
+    CO_TRY(co_await reversal.judge(reader));
+    go_on(reader);
+    if (reversal.has_tangles() && !knows_tangles_)
+      co_return Error{Errc::unprocessable,
+                      "others have split or joined the same features, so that can only be reverted once "
+                      "every node of the cluster has been upgraded"};
+    const auto take = [&](KeyRange /*homes*/, CommitRequest::Reply reply) {
+      std::erase_if(reply.changes,
+                    [&](const PastChange& change) { return !reversal.awaits(key_of(change)); });
+      return write_back(draft, reversal, std::move(reply.changes));
+    };
+    CO_TRY(co_await ask_homes(context_, homes, request, kPagesAtOnce, deadline_, take));
+    CO_TRY(co_await write_back(draft, reversal, reversal.take_recalled()));
+    CO_TRY(co_await write_back(draft, reversal, co_await reversal.take_needed_after_all(context_.env)));
+    Meter meter(context_.env);
+    for (auto& [key, ties] : co_await reversal.take_ties(context_.env)) {
+      if (meter.spent()) co_await meter.refill();
+      charge(Duration(100ns) * (5 + ties.sources.size() + ties.heirs.size()));
+      ties.fit_to(context_.catalog.format());
+      draft.tie(key, std::nullopt, ties);
+      CO_TRY(co_await draft.unload(context_, committer_, deadline_));
+    }
+    co_return Done{};
+  }
+
+  Task<Status> write_back(Draft& draft, Reversal& reversal, std::vector<PastChange> changes) {
+    std::erase_if(changes, [&](PastChange& change) {
+      if (reversal.verdict_on(key_of(change)).is_tangled()) return false;
+      if (change.spared) change.before = std::move(change.spared);
+      return change.before == change.after;
     });
     Reader reader(context_, deadline_);
     Meter meter(context_.env);
     const auto write = [&](size_t first, size_t count) -> Task<Result<bool>> {
       const auto batch = std::span(changes).subspan(first, count);
       std::vector<FeatureKey> keys;
-      for (const PastChange& change : batch) keys.push_back({change.collection, change.id});
+      for (const PastChange& change : batch) keys.push_back(key_of(change));
       const Reader::Lookups present =
           CO_TRY(co_await reader.look_up(keys, {ReadTime::exactly(draft.record.about.base)}));
-      std::vector<FeatureKey> reshaped;
-      for (const PastChange& change : batch) {
-        if (moves_ground(std::optional<Feature>(change.before), std::optional<Feature>(change.after)))
-          reshaped.push_back({change.collection, change.id});
-      }
-      const auto pedigrees = CO_TRY(co_await read_pedigrees(reader, reshaped, draft.record.about.base));
       for (size_t i = 0; i < count; ++i) {
         if (meter.spent()) co_await meter.refill();
-        bool has_passed_on = false;
-        if (const auto pedigree = pedigrees.find(keys[i]); pedigree != pedigrees.end()) {
-          const Ties ties = reversed(pedigree->second, batch[i]);
-          const Timestamp base = draft.record.about.base;
-          // A piece that has simply been deleted is absent as before, but its ground has gone with it.
-          if (ties.is_needed())
-            has_passed_on =
-                (!batch[i].before && later_ties(pedigree->second, base).empty() &&
-                 enforced("deleted-pieces-clash")) ||
-                CO_TRY(co_await has_passed_ground_on(reader, keys[i].collection, pedigree->second, base));
-          draft.tie(keys[i], std::nullopt, ties);
-        }
-        if (session_.rights) CO_TRY(co_await check_rights(batch[i]));
-        CO_TRY(co_await write_back(draft, std::move(batch[i]), present.found[i], has_passed_on));
+        CO_TRY(co_await write_back(draft, reversal, std::move(batch[i]), present.found[i]));
       }
       CO_TRY(co_await draft.unload(context_, committer_, deadline_));
       if (!draft.staging()) co_return true;
-      // A large revert goes on for as long as it gets further.
       draft.staging()->lift_limit();
-      reader.allow_more_time();
-      session_.allow(reader.deadline() - std::exchange(deadline_, reader.deadline()));
+      go_on(reader);
       co_return true;
     };
     co_return co_await reader.in_batches(changes.size(), write);
-  }
-
-  [[nodiscard]] bool is_undone(const Pedigree::Event& event) const {
-    return batch_ == 0 ? event.at == at_ : event.batch == batch_;
-  }
-
-  // Those that it has been tied to since the commit, by whether the commit had tied them to it too.
-  [[nodiscard]] std::map<FeatureId, bool> later_ties(const Pedigree& pedigree, Timestamp until) const {
-    std::set<FeatureId> own;
-    std::map<FeatureId, bool> later;
-    for (const Pedigree::Event& event : pedigree.events) {
-      for (const Relations* relations : {&event.ties.sources, &event.ties.heirs}) {
-        charge(Duration(100ns) * relations->size());
-        for (const FeatureId id : std::views::keys(*relations)) {
-          if (is_undone(event)) own.insert(id);
-          if (!is_undone(event) && event.at > at_ && event.at <= until) later[id];
-        }
-      }
-    }
-    for (auto& [id, is_own] : later) is_own = own.contains(id);
-    return later;
-  }
-
-  // To a feature that the commit did not tie to it, also by way of one that it did. Then it may look as it
-  // did before, and yet nothing is undone.
-  Task<Result<bool>> has_passed_ground_on(Reader& reader, CollectionId collection, const Pedigree& pedigree,
-                                          Timestamp until) const {
-    std::vector<FeatureKey> relatives;
-    for (const auto& [id, is_own] : later_ties(pedigree, until)) {
-      if (!is_own) co_return true;
-      relatives.push_back({collection, id});
-    }
-    const auto theirs = CO_TRY(co_await read_pedigrees(reader, relatives, until));
-    co_return std::ranges::any_of(theirs, [&](const auto& one) {
-      return std::ranges::any_of(later_ties(one.second, until), [](const auto& tie) { return !tie.second; });
-    });
-  }
-
-  // To undo a split is to join its pieces, and the other way round.
-  [[nodiscard]] Ties reversed(const Pedigree& pedigree, const PastChange& change) const {
-    Ties ties{.is_new = !change.after};
-    for (const Pedigree::Event& event : pedigree.events) {
-      charge(100ns);
-      if (!is_undone(event)) continue;
-      for (const auto& [id, client_id] : event.ties.heirs) {
-        if (change.before) ties.relate(&Ties::sources, id, client_id, event.ties.is_sure(id));
-      }
-      for (const auto& [id, client_id] : event.ties.sources)
-        ties.relate(&Ties::heirs, id, client_id, event.ties.is_sure(id));
-    }
-    ties.fit_to(context_.catalog.format());
-    return ties;
   }
 
   // The landing checks it again, against the map as it is then.
@@ -337,7 +327,12 @@ class Reverter {
   }
 
   // It is an edit of its own, with its own time and author.
-  Task<Status> write_back(Draft& draft, PastChange change, const Lookup& present, bool has_passed_on) {
+  Task<Status> write_back(Draft& draft, Reversal& reversal, PastChange change, const Lookup& present) {
+    const FeatureKey key = key_of(change);
+    const Reversal::Verdict verdict = reversal.verdict_on(key);
+    if (verdict.is_tangled()) change.after = bytes_of(present.base);
+    if (verdict.tangle == Reversal::Tangle::forgotten) change.before = change.after;
+    if (session_.rights) CO_TRY(co_await check_rights(change));
     const SharedFiller filler = context_.rule_book.filler(context_.catalog.view(), change.collection);
     const bool generates = !filler->generated().empty();
     const auto holds = [&](const std::optional<Bytes>& feature) {
@@ -347,11 +342,17 @@ class Reverter {
                           Feature(filler->without_generated(present.base->feature())));
     };
     charge(500ns + per_kilobyte(300ns, present.base ? present.base->bytes.size() : 0));
-    if (holds(change.before) && !has_passed_on) co_return Done{};
-    const FeatureKey key{change.collection, change.id};
+    if (holds(change.before) && !verdict.has_passed_on) {
+      reversal.note_left_out(std::move(change));
+      co_return Done{};
+    }
+    reversal.note_written(change);
     if (!present.base) extend(revived_[key.collection], box_of(key.id.home));
     std::optional<Edit::Older> older;
-    if (change.interrupted || !holds(change.after)) older = Edit::Older{std::move(change.after)};
+    if (change.interrupted || verdict.is_tangled() || !holds(change.after)) {
+      const Timestamp seen = knows_tangles_ ? std::max(verdict.at, change.last) : kNever;
+      older = Edit::Older{std::move(change.after), seen, verdict.tangle};
+    }
     if (generates && change.before) {
       change.before = CO_TRY(
           co_await fill_without_stalling(context_.env, filler, present, *std::move(change.before),
@@ -369,6 +370,7 @@ class Reverter {
   const Session& session_;
   Timestamp at_, until_;
   uint64_t batch_;
+  bool knows_tangles_;
   Instant deadline_;
   uint64_t commit_ = 0;
   CommitTrace trace_;

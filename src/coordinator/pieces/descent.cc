@@ -34,8 +34,8 @@ class Tracer {
   struct Read {
     Pedigree pedigree;
     std::optional<Row> own_ties;
-    bool is_older = false;
-    Timestamp followed = kForever;  // From when.
+    std::optional<Edit::Older> older;  // Without its feature.
+    Timestamp followed = kForever;     // From when.
     bool is_followed = false;
   };
 
@@ -51,7 +51,8 @@ class Tracer {
     for (auto& [key, pedigree] : pedigrees) {
       std::erase_if(pedigree.events, [&](const Pedigree::Event& event) {
         return event.at > tracing_.until ||
-               (overlay.undone && event.batch != 0 && event.batch == overlay.undone->second);
+               (overlay.undone && event.batch != 0 && event.batch == overlay.undone->second &&
+                event.at <= tracing_.base);
       });
       read_[key].pedigree = std::move(pedigree);
     }
@@ -76,7 +77,9 @@ class Tracer {
     if (!overlay.undone) co_return Done{};
     std::erase_if(keys, [&](const FeatureKey& key) { return !read_.contains(key); });
     const auto add_edit = [&](size_t place, const Row& row) {
-      read_[keys[place]].is_older = decode_trusted<Edit>(row.feature().payload()).older.has_value();
+      if (const auto older = decode_trusted<Edit>(row.feature().payload()).older)
+        read_[keys[place]].older = {.at = std::max(older->at, overlay.undone->first),
+                                    .tangle = older->tangle};
     };
     co_return co_await fetch_each(reader_, keys, edit_layer(overlay.space, 0), time, add_edit);
   }
@@ -86,7 +89,11 @@ class Tracer {
     for (const Pedigree::Event& event : read.pedigree.events) {
       if (sight.shape != 0 && event.shape == sight.shape) since = std::max(since, event.at);
     }
-    if (read.is_older) since = std::min(since, tracing_.overlay.undone->first);
+    if (read.older) since = std::min(since, read.older->at);
+    if (read.older && read.older->tangle != Edit::Older::Tangle::none) {
+      descents_[key].is_in_doubt = true;
+      descents_[key].is_forgotten = read.older->tangle == Edit::Older::Tangle::forgotten;
+    }
     if (std::exchange(read.is_followed, true) && read.followed <= since) return;
     read.followed = since;
     const auto reach = [&](const Ties& ties, Timestamp from) {
@@ -117,7 +124,7 @@ class Tracer {
       if (read == read_.end()) continue;
       descent.since = read->second.followed;
       descent.own_ties = read->second.own_ties;
-      descent.is_in_doubt = read->second.pedigree.forgotten > descent.since;
+      descent.is_in_doubt |= read->second.pedigree.forgotten > descent.since;
       for (const Pedigree::Event& event : read->second.pedigree.events) {
         if (event.at <= descent.since) continue;
         charge(100ns);

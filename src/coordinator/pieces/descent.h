@@ -20,6 +20,7 @@ struct Descent {
   Timestamp since{};         // From when it counts.
   Timestamp first{};         // Of its events since then, if it has any.
   Bytes client_id;
+  bool is_forgotten = false;    // A revert cannot tell what it was.
   std::optional<Row> own_ties;  // In the workspace whose edits are merged.
 };
 using Descents = std::map<FeatureKey, Descent>;

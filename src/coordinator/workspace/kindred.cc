@@ -29,6 +29,7 @@ Relative relative_of(FeatureId id, const Descent& descent, const Lookup& own, co
   for (const FeatureId source : std::views::keys(ties.sources)) one.my_sources[source] = ties.is_sure(source);
   one.their_sources = descent.sources;
   one.is_in_doubt = descent.is_in_doubt;
+  one.is_unseen = descent.is_forgotten;
   if (own.image && !own.base) one.defaults = provenance_of(own).defaults;
   // A revert's edits were made before the base, which has this one as it has been since.
   const bool is_too_new = descent.first != kNever && descent.first <= base;
@@ -242,7 +243,7 @@ Task<Result<Kindred>> Lander::kindred_of(const Draft& draft, Timestamp up_to,
   CO_TRY(co_await compare(draft, up_to, tied, add));
   for (auto& [collection, all] : relatives) {
     for (Relative& one : all) {
-      if (!one.is_unseen) continue;
+      if (!one.is_unseen || descents.at({collection, one.id}).is_forgotten) continue;
       const Timestamp first = descents.at({collection, one.id}).first;
       if (first != kNever) CO_TRY(co_await recall(reader, collection, one, first));
     }

@@ -67,6 +67,7 @@ class Merger {
       // Both sides have given its name to a new feature.
       if (!family[i].base && family[i].mine && family[i].theirs)
         mine_.is_reshaped[i] = theirs_.is_reshaped[i] = true;
+      if (!family[i].base && family[i].mine && family[i].is_in_doubt) mine_.is_reshaped[i] = true;
     }
   }
 
@@ -325,7 +326,7 @@ std::vector<Family> families_among(std::vector<Relative> relatives) {
   for (size_t i = 0; i < relatives.size(); ++i) by_head[head_of(i)].push_back(std::move(relatives[i]));
   std::vector<Family> families;
   for (auto& [head, family] : by_head) {
-    if (family.size() > 1) families.push_back(std::move(family));
+    if (family.size() > 1 || family.front().is_in_doubt) families.push_back(std::move(family));
   }
   return families;
 }

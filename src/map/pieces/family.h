@@ -26,8 +26,8 @@ struct Relative {
 };
 using Family = std::vector<Relative>;  // In the order of their ids.
 
-// Each has those that are tied together on either side, and more than one. It drops the ties of a side that
-// lacks the heir, and those to a source that is not in the base.
+// Each has those that are tied together on either side, and more than one unless it is in doubt. It drops the
+// ties of a side that lacks the heir, and those to a source that is not in the base.
 std::vector<Family> families_among(std::vector<Relative> relatives);
 
 struct FamilyMerge {

@@ -36,7 +36,12 @@ struct Edit {
   // A revert's edit rests on what the commit left. If the base has something else, that clashes until a
   // rebase.
   struct Older {
+    // See coordinator/history/reversal.h. The edit then rests on the base, and is contested all the same.
+    enum class Tangle : uint8_t { none, known, forgotten };
     std::optional<Bytes> feature;
+    Timestamp at{};  // It has seen the splits and joins up to this time.
+    Tangle tangle = Tangle::none;
+    static constexpr std::tuple kAdded{Added{7, &Older::at}};
   };
   std::optional<Older> older;
   // Around the states that were too many to keep. Before format 3, those ended `mergeable` instead.

@@ -57,7 +57,10 @@ struct PastChange {
   std::optional<Bytes> before, after;
   // Others changed it between a batch's writes. `after` is then what the batch alone would have made of it.
   bool interrupted = false;
-  static constexpr std::tuple kAdded{Added{5, &PastChange::interrupted}};
+  Timestamp first{}, last{};     // Of a batch's writes, with CommitRequest::in_detail.
+  bool has_overwritten = false;  // Likewise: it wrote over what others had changed meanwhile.
+  std::optional<Bytes> spared;   // Then `before` with their changes, if it existed.
+  static constexpr std::tuple kAdded{Added{5, &PastChange::interrupted}, Added{7, &PastChange::first}};
 };
 
 // The changes with one timestamp to features whose homes are in [key, end). The shard gives what it still
@@ -79,7 +82,8 @@ struct CommitRequest {
   std::optional<uint64_t> only;
   Place from;
   uint64_t batch = 0;  // Unless zero, all its commits up to `at` count as one, and no others count.
-  static constexpr std::tuple kAdded{Added{4, &CommitRequest::batch}};
+  bool in_detail = false;
+  static constexpr std::tuple kAdded{Added{4, &CommitRequest::batch}, Added{7, &CommitRequest::in_detail}};
 };
 
 }  // namespace varde

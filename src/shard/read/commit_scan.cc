@@ -17,6 +17,7 @@ CommitScan::CommitScan(const Store& store, const CommitRequest& request, KeyRang
     : reply{.end = std::min(request.end, keys.end)},
       at_(request.at),
       batch_(request.batch),
+      in_detail_(request.in_detail),
       only_(request.only),
       homes_{request.key, reply.end} {
   const auto [first, position] = request.from;
@@ -103,7 +104,8 @@ void CommitScan::add_later_runs(const Store& store, const Runs& runs, PastChange
   const auto as_of = [&](Timestamp at) {
     return copy_of(store.find(live_layer(change.collection), change.id, at));
   };
-  bool is_anothers = false;
+  bool is_anothers = false, has_overwritten = false;
+  std::optional<Bytes> spared = runs.size() > 1 ? change.before : std::nullopt;
   for (size_t i = 1; i < runs.size(); ++i) {
     const std::optional<Bytes> found = as_of(runs[i].first - 1ns), left = as_of(runs[i].last);
     const std::optional<Bytes> earlier = as_of(runs[i - 1].last);
@@ -116,7 +118,15 @@ void CommitScan::add_later_runs(const Store& store, const Runs& runs, PastChange
     } else {
       change.after = change.interrupted ? merge_changes(found, left, change.after).feature : left;
     }
+    if (!found || !earlier || found == earlier) continue;
+    if (spared) spared = merge_changes(earlier, found, spared).feature;
+    has_overwritten |=
+        !left || !same_feature(Feature(*merge_changes(earlier, found, left).feature), Feature(*left));
   }
+  if (!in_detail_) return;
+  std::tie(change.first, change.last) = std::pair(runs.front().first, runs.back().last);
+  change.has_overwritten = has_overwritten;
+  if (has_overwritten && !is_anothers) change.spared = std::move(spared);
 }
 
 bool CommitScan::step(const Store& store, Evaluator& evaluator) {
@@ -165,7 +175,8 @@ bool CommitScan::visit(const Store& store, const Evaluator& evaluator, Collectio
     PastChange change{collection, id, copy_of(before), copy_of(after)};
     add_later_runs(store, runs, change);
     if (evaluator.missed()) return true;
-    bytes_ += (change.before ? change.before->size() : 0) + (change.after ? change.after->size() : 0);
+    for (const auto* image : {&change.before, &change.after, &change.spared})
+      bytes_ += *image ? (*image)->size() : 0;
     reply.changes.push_back(std::move(change));
   } else if (!only_ && (stamp || reply.commits.size() < kMostCommits)) {
     CommitTrace& trace = reply.commits[commit];

@@ -39,6 +39,7 @@ class CommitScan {
 
   Timestamp at_;
   uint64_t batch_;
+  bool in_detail_;
   std::optional<std::set<Timestamp>> times_;  // Of the commits.
   std::optional<uint64_t> only_;
   KeyRange homes_;
