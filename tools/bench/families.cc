@@ -27,7 +27,7 @@ Member member_in(BytesView clash) {
           json::find(clash, R"("contested")").find(R"("/geometry")") != BytesView::npos};
 }
 
-// The manual's 5 cm, with room for rounding, and the least that counts as a stretch.
+// Well above the manual's 2 mm, and the least that counts as a stretch.
 constexpr double kReach = 5.1e-7, kStretch = 2e-6;
 
 Vertex toward(const Vertex& from, const Vertex& to, double distance) {
@@ -69,24 +69,15 @@ bool is_fixed(const Member& one) { return one.base.survey != one.theirs.survey; 
 }  // namespace
 
 void Families::read(BytesView conflicts) {
-  if (inherited_.empty() && conflicts.find(R"("pieces":)") == BytesView::npos) return;
+  if (conflicts.find(R"("pieces":)") == BytesView::npos) return;
   json::for_each_element(json::find(conflicts, R"("conflicts")"), [&](BytesView clash) {
     std::vector<Member> family{member_in(clash)};
     if (const BytesView pieces = json::find(clash, R"("pieces")"); !pieces.empty())
       json::for_each_element(pieces, [&](BytesView piece) { family.push_back(member_in(piece)); });
     for (const Member& one : family) {
-      const auto gives_its_fix = [&](const Member& other) {
-        return is_fixed(other) && other.theirs.survey == one.merged.survey &&
-               lands_on(map_, one, other, other.theirs);
-      };
       const auto exchanges_ground = [&](const Member& other) {
         return lands_on(map_, one, other, other.base) || lands_on(map_, other, one, one.base);
       };
-      if (one.merged.survey == one.theirs.survey) {
-        inherited_.erase(one.number);
-      } else if (!is_fixed(one) && std::ranges::any_of(family, gives_its_fix)) {
-        inherited_[one.number] = one.merged.survey;
-      }
       if (family.size() == 1) continue;
       has_met_a_fix_ |= is_fixed(one) && std::ranges::any_of(family, exchanges_ground);
       if (one.has_contested_shape) contested_[one.number] = one.id;

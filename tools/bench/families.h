@@ -18,15 +18,12 @@ class Families {
 
   // The roads whose shape was contested in a family, by number. Each gets back the shape that the edit saw.
   std::map<uint64_t, FeatureId> take_contested() { return std::exchange(contested_, {}); }
-  // By number: the surveys that roads have got with a neighbour's ground.
-  [[nodiscard]] const std::map<uint64_t, uint32_t>& inherited() const { return inherited_; }
   // Of a road that the edit has taken ground from, or given it to.
   [[nodiscard]] bool has_met_a_fix() const { return has_met_a_fix_; }
 
  private:
   const Map& map_;
   std::map<uint64_t, FeatureId> contested_;
-  std::map<uint64_t, uint32_t> inherited_;
   bool has_met_a_fix_ = false;
 };
 

@@ -110,8 +110,6 @@ class LongEdit {
     const Result<Timestamp> commit =
         reply ? Result<Timestamp>(timestamp_member(*reply, "commit")) : reply.error();
     record_commit(record_, writes_, commit);
-    for (const auto& [number, survey] : families_.inherited())
-      record_commit(record_, {{{.number = number, .what = Change::What::inherit, .stamp = survey}}}, commit);
     landed_ = static_cast<bool>(commit);
     co_return commit;
   }

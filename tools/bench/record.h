@@ -35,7 +35,7 @@ struct Second {
 
 // One feature's part in a commit.
 struct Change {
-  // A reshaped road may also inherit a survey, with a neighbour's ground.
+  // Only 0.6.0 made the last.
   enum class What : uint8_t { insert, reshape, resurvey, erase, inherit };
   Timestamp commit{};  // kForever if the writer never learnt the outcome.
   uint64_t number = 0;

@@ -170,7 +170,7 @@ TEST_F(OracleOfOneBlock, OnlyWhatAnEditReadClashesWithIt) {
   EXPECT_EQ(oracle.clashed({sample.box, false}, {Timestamp{4}, Timestamp{6}}), Touch::no);
 }
 
-TEST_F(OracleOfOneBlock, ARoadInheritsOnlyAFixOfOneThatItRunsAlong) {
+TEST_F(OracleOfOneBlock, ARoadMeetsOnlyAFixOfOneThatItRunsAlong) {
   const uint64_t next = map.number(13, 3);
   const auto first_shape = [&](bool along) {
     const Bytes under = map.feature(next, {});
@@ -187,7 +187,6 @@ TEST_F(OracleOfOneBlock, ARoadInheritsOnlyAFixOfOneThatItRunsAlong) {
     while (runs_along() != along) ++shape;
     return shape;
   };
-  // The listing gives the redrawn road the survey that its neighbour has, or has been given.
   const auto read = [&](uint32_t shape, uint32_t old_survey) {
     const auto member = [&](uint64_t number, Revision base, Revision theirs, Revision merged) {
       return fmt::format(R"("id":"a","contested":[],"base":{{"properties":{}}},"theirs":{{"properties":{}}},)"
@@ -197,13 +196,13 @@ TEST_F(OracleOfOneBlock, ARoadInheritsOnlyAFixOfOneThatItRunsAlong) {
     };
     Families families(map);
     families.read(fmt::format(R"({{"conflicts":[{{{},"pieces":[{{{}}}]}}]}})",
-                              member(road, {}, {}, {shape, 7}),
+                              member(road, {}, {}, {shape}),
                               member(next, {0, old_survey}, {0, 7}, {0, 7})));
-    return std::pair(families.inherited().contains(road), families.has_met_a_fix());
+    return families.has_met_a_fix();
   };
-  EXPECT_EQ(read(first_shape(true), 0), std::pair(true, true));
-  EXPECT_EQ(read(first_shape(true), 7), std::pair(false, false));
-  EXPECT_EQ(read(first_shape(false), 0), std::pair(false, false));
+  EXPECT_TRUE(read(first_shape(true), 0));
+  EXPECT_FALSE(read(first_shape(true), 7));
+  EXPECT_FALSE(read(first_shape(false), 0));
 }
 
 TEST(Histogram, QuantilesSurviveMerging) {
