@@ -119,3 +119,16 @@ def test_a_transaction_states_only_so_many_ties(live, roads):
     pieces = (insert(roads, line((2, n), (3, n))) | {"joinedFrom": ids} for n in range(50))
     refusal = live.commit(*(delete(roads, id) for id in ids), *pieces, status=413)
     assert "1400 features" in refusal["detail"]
+
+
+def test_long_values_do_not_put_plain_splits_in_doubt(live, roads):
+    note = "x" * 15_000
+    ids = live.add(roads, *(line((0, n / 100), (1, n / 100), speed=50, note=note) for n in range(1000)))
+    fixer = live.workspace()
+    fixer.commit(update(roads, ids[0], speed=30))
+    kept = (line((0, n / 100), (0.4, n / 100))["geometry"] for n in range(1000))
+    live.commit(
+        *(update(roads, id) | {"patch": {"geometry": shape}} for id, shape in zip(ids, kept, strict=True)),
+        *(insert(roads, line((0.4, n / 100), (1, n / 100), speed=50, note=note)) for n in range(1000)),
+    )
+    assert [clash["contested"] for clash in fixer.get("/conflicts")["conflicts"]] == [[]]

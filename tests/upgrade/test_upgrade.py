@@ -15,6 +15,8 @@ from backup.test_kept_moments import add_road, roads_in
 from cluster import varde, wait_until
 from failures.test_overrides import TEARABLE, searches_agree_with_reads, tear_and_overrule
 from faults import WINDOW, checked
+from pieces.test_doubts import adjusted_split
+from pieces.test_ways import Direct, InWorkspace, Track
 from service import Service, insert, line, point, update
 from tablet import Tablet, by_name, client
 
@@ -25,6 +27,12 @@ PATIENCE = 180
 
 def is_well(node):
     return varde("status", "--url", node.url, check=False).returncode == 0
+
+
+def upgrade(node):
+    node.stop()
+    node.start()
+    wait_until(lambda: is_well(node), PATIENCE)
 
 
 def committed(url, key, body):
@@ -110,11 +118,6 @@ def test_the_main_job_runs_through_a_rolling_upgrade(make_cluster, tmp_path):
         varde("generate", "--url", cluster.url, "--features=20k")
     first, second, third = founders = cluster.nodes
     assert wait_until(lambda: cluster.status()["format"] == LAST_FORMAT)
-
-    def upgrade(node):
-        node.stop()
-        node.start()
-        wait_until(lambda: is_well(node), PATIENCE)
 
     # Otherwise its commits would keep every shard too busy to merge.
     confined = checked(founders, tmp_path, "--confined")
@@ -266,3 +269,38 @@ def test_a_node_that_missed_the_end_of_the_upgrade_works_by_the_new_rules(make_c
     edit.post("/rebase", {"upTo": refusal["upTo"], "others": "merge"})
     edit.post("/commit")
     assert [found["properties"]["speed"] for found in live.features(roads)] == [30] * 2 * len(ids)
+
+
+def contested(workspace, url):
+    at_that_node = Service(f"{url}/workspaces/{workspace.get('')['id']}")
+    return [clash["contested"] for clash in at_that_node.get("/conflicts")["conflicts"]]
+
+
+def test_a_doubt_is_asked_about_by_both_releases_and_an_old_tie_is_one(make_cluster):
+    """The last release takes every tie for sure, and its own do not say whether they were guessed."""
+    with last_release():
+        cluster = make_cluster(nodes=3)
+    new, old, last = cluster.nodes
+    plain = Track(None, live=Service(old.url))
+    fixer = InWorkspace(plain)
+    fixer.fix(speed=30)
+    Direct(plain).split(3)
+    upgrade(new)
+
+    theirs, mine = Track(None, live=Service(new.url)), Track(None, live=Service(new.url))
+    other_fixer, splitter = InWorkspace(theirs), InWorkspace(mine)
+    other_fixer.fix(speed=30)
+    adjusted_split(Direct(theirs))
+    adjusted_split(splitter)
+    splitter.fix(3, name="Side")
+    Direct(mine).fix(speed=30)
+    for node in (new, old):
+        assert contested(other_fixer.place, node.url) == [["/properties/speed"]]
+        assert all(contested(splitter.place, node.url))
+
+    upgrade(old)
+    upgrade(last)
+    wait_until(lambda: Service(old.url).get("/cluster")["format"] == FORMAT, PATIENCE)
+    assert fixer.land() == other_fixer.land() == ["/properties/speed"]
+    versions = plain.live.get(f"/collections/{plain.name}/items/{plain.at(3)['id']}/history")["versions"]
+    assert versions[0]["splitFrom"] == plain.at(0)["id"]

@@ -46,8 +46,7 @@ void apply(const Change& change, std::optional<Revision>& state) {
   if (change.what == Change::What::insert) state = Revision{.shape = change.stamp};
   if (change.what == Change::What::erase) state.reset();
   if (state && change.what == Change::What::reshape) state->shape = change.stamp;
-  if (state && change.what == Change::What::resurvey)
-    state->survey = change.stamp;
+  if (state && change.what == Change::What::resurvey) state->survey = change.stamp;
 }
 
 std::string describe(std::optional<Revision> revision) {
@@ -139,8 +138,7 @@ std::vector<std::string> Oracle::check_writes() const {
     std::optional<Revision> state = state_at(history.front().number, {}, kNever);
     Timestamp previous = kNever;
     for (const Change& change : history) {
-      if (change.commit == previous ||
-          state.has_value() == (change.what == Change::What::insert) ||
+      if (change.commit == previous || state.has_value() == (change.what == Change::What::insert) ||
           (change.seen && change.seen != state)) {
         faults.push_back(fmt::format(
             "commit {:016x} read feature {} as {}, but commit {:016x} had left it {}", raw(change.commit),

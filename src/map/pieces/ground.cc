@@ -21,7 +21,7 @@ constexpr double kLeastShare = 0.1;    // Of a box, for a polygon that lies deep
 constexpr int64_t kRoundingSteps = 2;  // Of the grid.
 
 // The budget. A feature looks for no more doubts than it takes to be asked about.
-constexpr size_t kMostDoubts = 8, kMostNeighbours = 64, kMostBytes = 32 << 20;
+constexpr size_t kMostDoubts = 8, kMostNeighbours = 64, kMostEdges = 3'000'000;
 constexpr size_t kEdgesToCut = 50'000, kEdgesToCutForEach = 8;
 constexpr int64_t kSteps = 2'000'000, kStepsForEach = 200;
 
@@ -201,12 +201,6 @@ class Recogniser {
   }
 
   void find_exact_ties() {
-    size_t bytes = 0;
-    for (const Member& one : members_) bytes += one.is_settled ? 0 : bytes_of(*one.change);
-    if (bytes > kMostBytes) {
-      steps_ = 0;
-      return;
-    }
     std::vector<Edge> edges;
     for (uint32_t i = 0; i < members_.size(); ++i) {
       Member& one = members_[i];
@@ -216,6 +210,10 @@ class Recogniser {
         const Geometry shape = side ? Feature(*side).geometry() : Geometry();
         one.growth += (is_gained ? 1 : -1) * add_edges(shape, of_polygons_, i, is_gained, edges);
         for_each_vertex(shape, [&](const Vertex& vertex) { one.heights.add(vertex); });
+      }
+      if (edges.size() > kMostEdges) {
+        steps_ = 0;
+        return;
       }
     }
     const auto passes = [this](const Edge& edge, auto losers, auto gainers) {

@@ -195,8 +195,7 @@ TEST_F(OracleOfOneBlock, ARoadMeetsOnlyAFixOfOneThatItRunsAlong) {
                          map.properties(number, merged));
     };
     Families families(map);
-    families.read(fmt::format(R"({{"conflicts":[{{{},"pieces":[{{{}}}]}}]}})",
-                              member(road, {}, {}, {shape}),
+    families.read(fmt::format(R"({{"conflicts":[{{{},"pieces":[{{{}}}]}}]}})", member(road, {}, {}, {shape}),
                               member(next, {0, old_survey}, {0, 7}, {0, 7})));
     return families.has_met_a_fix();
   };

@@ -1,0 +1,19 @@
+"""Known gaps in what is recognised."""
+
+from known import fails_from_here
+
+from pieces.test_ways import Direct, InCheckout, InWorkspace, Track
+
+
+def test_the_mine_of_a_sync_keeps_the_tie_to_a_piece_that_lay_far_off(cluster, tmp_path, request):
+    track = Track(cluster)
+    me, them = InCheckout(track, tmp_path), Direct(track)
+    me.split(3)
+    them.split(5)
+    them.write(them.reshaping(track.at(5), (20, 23)))
+    fixer = InWorkspace(track)
+    fixer.write(fixer.reshaping(track.at(20), (20, 24)))
+    assert not me.land("mine") and track.state() == [(0, 3, 50), (3, 8, 50)]
+    [clash] = fixer.place.get("/conflicts")["conflicts"]
+    fails_from_here(request, "the answer is sent as a fresh edit, whose ties are recognised anew")
+    assert clash.get("pieces")
