@@ -7,3 +7,4 @@
 - **Found on the way.** `"merge"` let a sign that came back overwrite a colleague's new sign of that id. And under generated fields, a write that had changed nothing put its old `author` and `modified` over a colleague's, in a rebase that kept the approval.
 - **Test.** `tests/fields/test_as_listed.py`.
 - **Cost.** Where a clash is in a collection with references, a listing does the reads of two rebases, once for all its pages. Others cost nothing more.
+- **What failed.** The first version judged what could come back by the present map, so a deletion between the listing and the rebase made them differ. The simulator found that in about 1 of 400 seeds. Both now judge by the listing's moment.

@@ -140,3 +140,31 @@ def test_an_import_names_the_piece_that_overwrite_deletes(cluster, tmp_path):
     assert piece in load(cluster, track.name, me.path, "--upsert", check=False).stderr
     assert f'deletes "{piece}"' in load(cluster, track.name, me.path, "--upsert", "--overwrite").stderr
     assert track.state() == [(0, 5, 50)]
+
+
+def test_what_lands_after_the_listing_does_not_change_what_comes_back(live):
+    town = Town(live)
+    cascade = {"collection": town.roads, "onDelete": "cascade"}
+    turns = live.collection(ids="client", historySeconds=3600, references={"from": cascade, "to": cascade})
+    live.add(turns, named("turn", **{"from": "A", "to": "B"}))
+    edit = live.workspace()
+    edit.commit(update(town.roads, "A", speed=30))
+    live.commit(delete(town.roads, "A"))
+    up_to, clashes = clashes_of(edit)
+    assert "turn" in [one["id"] for one in clashes["A"]["related"]]
+    live.commit(delete(town.roads, "B"))
+    edit.post("/rebase", {"upTo": up_to, "others": "mine"})
+    assert "turn" in [one["id"] for one in edit.get("/changes")["changes"]]
+
+
+def test_a_cascade_lapses_if_a_colleague_has_given_the_key_to_another_road(live):
+    roads = live.collection(ids="client", indexes=[{"fields": ["no"], "unique": True}])
+    signs = Signs(live, roads, "cascade", "no")
+    live.add(roads, named("old", no=1))
+    live.add(signs.name, point(1, 1, road=1))
+    edit = live.workspace()
+    edit.commit(delete(roads, "old"))
+    live.commit(delete(roads, "old"), insert(roads, named("new", no=1)))
+    rebase(edit, old="merge")
+    edit.post("/commit")
+    assert signs.roads() == [1]

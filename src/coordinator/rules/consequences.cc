@@ -1,23 +1,28 @@
 #include "coordinator/rules/consequences.h"
 
+#include <bit>
 #include <ranges>
 
 #include "base/rules.h"
 #include "coordinator/rules/completion.h"
+#include "map/feature/filter_text.h"
 #include "map/feature/json.h"
 
 namespace varde {
 namespace {
 
 constexpr size_t kBytesPerFeature = 512, kMostReferrers = 1'000'000;
+// Each link of a chain takes a search. So a long one reads all that refer by its field instead, as soon as
+// its searches have cost about as much.
+constexpr size_t kShortChain = 64, kLongestChain = 2048, kFeaturesPerSearch = 1000;
 
 std::optional<Feature> feature_in(const Lookup& lookup) {
   return lookup.visible() ? std::optional(lookup.visible()->feature()) : std::nullopt;
 }
 
-template <class Map>
-auto in_collection(Map& by_key, CollectionId collection) {
-  return std::ranges::subrange(by_key.lower_bound({collection}), by_key.lower_bound({collection + 1}));
+auto with_name(const std::multimap<Bytes, FeatureKey>& features, const Bytes& name) {
+  const auto [first, end] = features.equal_range(name);
+  return std::views::values(std::ranges::subrange(first, end));
 }
 
 // It has the type of the value that it replaces, where an id can have both.
@@ -47,11 +52,20 @@ std::optional<Referable> Consequences::names_in(const FeatureKey& key, std::opti
 
 void Consequences::note(const FeatureKey& key, const Lookup& was, const std::optional<Bytes>& image,
                         uint32_t write) {
-  if (!ruling_of(key.collection)) return;
+  const std::shared_ptr<const Ruling> ruling = ruling_of(key.collection);
+  if (!ruling) return;
   const Known& one =
       known_[key] = {names_in(key, feature_in(was)), names_in(key, std::optional<Feature>(image)), write};
   bytes_ += kBytesPerFeature;
   for (const auto* names : {&one.before, &one.after}) bytes_ += *names ? (*names)->properties.size() : 0;
+  if (!one.after) return;
+  for (const Referral& referral : ruling->referrals) {
+    charge(300ns);
+    if (referral.from == key.collection)
+      referrers_[{referral.from, referral.field}].emplace(one.after->named(referral).value_or(""), key);
+    if (referral.to == key.collection && !referral.key.empty())
+      holders_[{referral.to, referral.key}].emplace(one.after->own_name(referral), key);
+  }
 }
 
 bool Consequences::hold_for(const FeatureKey& key, const Lookup& was) const {
@@ -87,6 +101,14 @@ Task<Result<std::optional<Referable>>> Consequences::largest_of(Reader& reader, 
 // A workspace has its base only within its bbox, so the present map names the candidates.
 Task<Status> Consequences::fetch_referrers(Reader& reader, View view, const Referral& referral,
                                            const std::map<Bytes, Fate>& fates) {
+  Search& search = searches_[{referral.from, referral.field}];
+  if (!search.has_all && ++search.count >= kShortChain && std::has_single_bit(search.count))
+    CO_TRY(co_await fetch_all_referrers(reader, view, referral, kFeaturesPerSearch * search.count));
+  if (search.has_all) co_return Done{};
+  if (search.count > kLongestChain) {
+    co_return fail(Errc::too_large, "a cascade may have {} links where over {} features refer by one field",
+                   kLongestChain, kMostReferrers);
+  }
   const auto names = std::views::keys(fates);
   std::vector<FeatureKey> candidates;
   const auto found = [&](Feature feature) {
@@ -96,10 +118,44 @@ Task<Status> Consequences::fetch_referrers(Reader& reader, View view, const Refe
   CO_TRY(co_await find_referrers(reader, present_of(view), referral, {names.begin(), names.end()}, found));
   if (!candidates.empty() && known_.size() + candidates.size() > kMostReferrers)
     co_return fail(Errc::too_large, "one request's deletions may reach {} features at most", kMostReferrers);
+  co_return co_await look_up(reader, view, candidates);
+}
+
+// It gives up if there are more than `most`.
+Task<Status> Consequences::fetch_all_referrers(Reader& reader, View view, const Referral& referral,
+                                               size_t most) {
+  Query query{.collection = referral.from, .filter = cql::quoted_name(referral.field) + " IS NOT NULL"};
+  query.fields.emplace();
+  query.filter_frame.emplace().area = kEverywhere;
+  const Predicate read = CO_TRY(co_await reader.compile(query));
+  constexpr uint32_t kPage = 10'000;
+  std::vector<FeatureKey> features;
+  Meter meter(context_.env);
+  for (std::optional<Position> from{std::in_place}; from;) {
+    PageRoom room;
+    const Answer page = CO_TRY(co_await reader.page(read, present_of(view), *from, kPage, room));
+    for (BytesView rows = page.rows; !rows.empty();) {
+      if (meter.spent()) co_await meter.refill();
+      charge(100ns);
+      const FeatureKey key{referral.from, take_row(rows).first.id()};
+      if (!known_.contains(key)) features.push_back(key);
+    }
+    if (features.size() > most || known_.size() + features.size() > kMostReferrers) co_return Done{};
+    from = page.next;
+    CO_TRY(co_await reader.pause());
+  }
+  // A workspace may lack the history of those that lie far from the chain.
+  const Status looked = co_await look_up(reader, view, features);
+  searches_[{referral.from, referral.field}].has_all = static_cast<bool>(looked);
+  co_return looked.is(Errc::history_gone) ? Done{} : looked;
+}
+
+Task<Status> Consequences::look_up(Reader& reader, View view, std::span<const FeatureKey> candidates) {
+  Meter meter(context_.env);
   const auto take = [&](size_t first, size_t count) -> Task<Result<bool>> {
-    const Reader::Lookups lookups =
-        CO_TRY(co_await reader.look_up(std::span(candidates).subspan(first, count), view));
+    const Reader::Lookups lookups = CO_TRY(co_await reader.look_up(candidates.subspan(first, count), view));
     for (const Lookup& lookup : lookups.found) {
+      if (meter.spent()) co_await meter.refill();
       CO_TRY(lookup.check_known());
       const FeatureKey key = candidates[first++];
       if (lookup.visible()) note(key, lookup, lookup.visible()->bytes, 0);
@@ -122,24 +178,31 @@ Task<Status> Consequences::follow(Reader& reader, View view, const Referral& ref
     if (const auto heir = heirs_.find(key); heir != heirs_.end()) fate.heir = &heir->second;
     const bool acts = fate.heir != nullptr ? !fate.heir->own_name(referral).empty()
                                            : referral.on_delete != Reference::OnDelete::refuse;
-    if (acts && one.before && !in_doubt_.contains(key)) fates.emplace(one.before->own_name(referral), fate);
-  }
-  fates.erase("");
-  // A key may only have changed hands.
-  for (const auto& [key, one] : in_collection(known_, referral.to)) {
-    if (meter.spent()) co_await meter.refill();
-    if (referral.key.empty() || fates.empty()) break;
-    if (one.after) fates.erase(one.after->own_name(referral));
+    if (!acts || !one.before || in_doubt_.contains(key)) continue;
+    // A key may only have changed hands.
+    const Bytes name = one.before->own_name(referral);
+    const auto is_there = [&](const FeatureKey& holder) { return known_.at(holder).after.has_value(); };
+    if (!name.empty() &&
+        std::ranges::none_of(with_name(holders_[{referral.to, referral.key}], name), is_there))
+      fates.emplace(name, fate);
   }
   if (fates.empty()) co_return Done{};
 
   CO_TRY(co_await fetch_referrers(reader, view, referral, fates));
-  for (auto& [key, one] : in_collection(known_, referral.from)) {
+  std::vector<std::pair<FeatureKey, const std::pair<const Bytes, Fate>*>> reached;
+  for (const auto& fate : fates) {
+    for (const FeatureKey& key : with_name(referrers_[{referral.from, referral.field}], fate.first)) {
+      if (meter.spent()) co_await meter.refill();
+      charge(50ns);
+      reached.emplace_back(key, &fate);
+    }
+  }
+  for (const auto& [key, fate] : reached) {
     if (meter.spent()) co_await meter.refill();
-    charge(200ns);
-    const std::optional<Bytes> name = one.after ? one.after->named(referral) : std::nullopt;
-    const auto fate = name ? fates.find(*name) : fates.end();
-    if (fate == fates.end()) continue;
+    charge(300ns);
+    Known& one = known_.at(key);
+    if (!one.after) continue;
+    const Bytes& name = fate->first;
     const auto& [write, cause, heir] = fate->second;
     // To drop what the request has just written would hide a mistake.
     if (heir == nullptr && (!one.before || one.before->named(referral) != name)) continue;

@@ -36,6 +36,12 @@ class Consequences {
     std::optional<Referable> before, after;
     uint32_t write = 0;
   };
+  using Field = std::pair<CollectionId, std::string>;
+  // For the features that refer by one field.
+  struct Search {
+    size_t count = 0;
+    bool has_all = false;  // They are all known, whatever they refer to.
+  };
   // Of those that refer to one name.
   struct Fate {
     uint32_t write = 0;
@@ -51,12 +57,17 @@ class Consequences {
                                                     const std::set<FeatureId>& heirs);
   Task<Status> fetch_referrers(Reader& reader, View view, const Referral& referral,
                                const std::map<Bytes, Fate>& fates);
+  Task<Status> fetch_all_referrers(Reader& reader, View view, const Referral& referral, size_t most);
+  Task<Status> look_up(Reader& reader, View view, std::span<const FeatureKey> candidates);
   Task<Status> follow(Reader& reader, View view, const Referral& referral,
                       std::span<const FeatureKey> deleted, std::vector<FeatureKey>& next);
 
   const Context& context_;
   const Session& session_;
   std::map<FeatureKey, Known> known_;
+  std::map<Field, Search> searches_;
+  // The known features, by the name that they refer to, and by the key that they have.
+  std::map<Field, std::multimap<Bytes, FeatureKey>> referrers_, holders_;
   std::map<FeatureKey, Referable> heirs_;  // Of deleted features.
   std::set<FeatureKey> in_doubt_;          // Likewise. Nothing follows from their deletion, so it is refused.
   std::map<FeatureKey, Consequence> all_;

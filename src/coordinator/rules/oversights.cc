@@ -2,6 +2,7 @@
 
 #include <ranges>
 
+#include "base/rules.h"
 #include "coordinator/pieces/descent.h"
 #include "map/feature/geometry_traits.h"
 #include "map/feature/merge.h"
@@ -274,6 +275,7 @@ std::vector<FeatureKey> Oversights::reshaped() const {
 
 Task<Result<std::vector<Oversight>>> Oversights::find(Reader& reader, View view, const TiesByFeature& ties,
                                                       std::vector<Query>& reads) const {
+  if (!enforced("unseen-referrers")) co_return std::vector<Oversight>();
   co_return co_await Finder(*this, reader, view, reads).run(ties);
 }
 

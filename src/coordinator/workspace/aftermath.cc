@@ -2,6 +2,7 @@
 
 #include <ranges>
 
+#include "coordinator/rules/references.h"
 #include "coordinator/workspace/landing.h"
 #include "coordinator/workspace/merging.h"
 
@@ -79,13 +80,49 @@ Task<Findings> Lander::clashes_under_references(std::span<const Finding> finding
   co_return clashes;
 }
 
+// What referred to such a feature now refers to the colleague's, which the workspace has not deleted.
+Task<Result<FeatureKeys>> Lander::outlived_by_their_keys(const Draft& draft, Timestamp up_to,
+                                                         std::span<const Finding> clashes) {
+  std::map<std::pair<CollectionId, std::string>, std::pair<Referral, std::map<Bytes, FeatureId>>> by_key;
+  const auto note = [&](const Finding& clash, const Lookup& mine, const Lookup& /*theirs*/) -> Result<bool> {
+    const std::shared_ptr<const Ruling> ruling =
+        context_.rule_book.of(context_.catalog.view(), clash.collection);
+    if (!ruling || !mine.base || mine.visible()) return true;
+    const Referable names = Referable::of(mine.base->feature(), clash.collection, *ruling);
+    for (const Referral& referral : ruling->referrals) {
+      if (referral.to != clash.collection || referral.key.empty() || names.own_name(referral).empty())
+        continue;
+      auto& [known, deleted] = by_key[{referral.to, referral.key}];
+      known = referral;
+      deleted.emplace(names.own_name(referral), clash.id);
+    }
+    return true;
+  };
+  CO_TRY(co_await compare(draft, up_to, clashes, note));
+  FeatureKeys outlived;
+  Reader reader(context_, leeway());
+  for (const auto& one : std::views::values(by_key)) {
+    const auto found = [&](const Bytes& name, FeatureId holder) {
+      if (const FeatureId id = one.second.at(name); id != holder) outlived.insert({one.first.to, id});
+    };
+    const auto names = std::views::keys(one.second);
+    const auto looked = co_await find_targets(reader, {ReadTime::exactly(up_to)}, one.first,
+                                              {names.begin(), names.end()}, found);
+    if (!looked && !looked.is(Errc::history_gone)) co_return looked.error();
+  }
+  co_return outlived;
+}
+
 Task<Result<Aftermath>> Lander::aftermath_of(const Draft& draft, Timestamp up_to,
                                              std::span<const Finding> findings, const Kindred& kindred,
                                              const FeatureKeys& given_up) {
   Aftermath aftermath;
+  const Findings clashes = CO_TRY(co_await needing_work(draft, co_await clashes_under_references(findings)));
   if (!draft.record.referring.empty()) {
+    FeatureKeys lapsed = lapsing(kindred, given_up);
+    lapsed.merge(CO_TRY(co_await outlived_by_their_keys(draft, up_to, clashes)));
     aftermath.restored =
-        CO_TRY(co_await without_effects_of(lapsing(kindred, given_up), context_, draft, session_, leeway()));
+        CO_TRY(co_await without_effects_of(std::move(lapsed), context_, draft, session_, leeway()));
   }
   Returning returning{.base = up_to, .answered = given_up};
   Meter meter(context_.env);
@@ -106,7 +143,6 @@ Task<Result<Aftermath>> Lander::aftermath_of(const Draft& draft, Timestamp up_to
       returning.images[key_of(clash)] = *std::move(image);
     return true;
   };
-  const Findings clashes = CO_TRY(co_await needing_work(draft, co_await clashes_under_references(findings)));
   CO_TRY(co_await compare(draft, up_to, clashes, note));
   aftermath.returned = CO_TRY(co_await find_returning(returning, context_, draft, session_, leeway()));
   co_return aftermath;

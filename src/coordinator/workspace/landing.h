@@ -70,6 +70,9 @@ class Lander {
 
   // aftermath.cc
   Task<Findings> clashes_under_references(std::span<const Finding> findings);
+  // Those that the workspace has deleted, and whose keys others have given to another feature.
+  Task<Result<std::set<FeatureKey>>> outlived_by_their_keys(const Draft& draft, Timestamp up_to,
+                                                            std::span<const Finding> clashes);
   // If those clashes are answered "theirs", and all the others "mine".
   Task<Result<Aftermath>> aftermath_of(const Draft& draft, Timestamp up_to, std::span<const Finding> findings,
                                        const Kindred& kindred, const std::set<FeatureKey>& given_up);

@@ -55,6 +55,14 @@ class Returner {
     return context_.rule_book.of(context_.catalog.view(), collection);
   }
 
+  // The workspace's edits over its new base. A listing and its rebase then agree, whatever lands between
+  // them.
+  [[nodiscard]] View rebased() const {
+    View view = draft_.view();
+    view.overlay->base = returning_.base;
+    return view;
+  }
+
   void add(Wave& wave, const FeatureKey& key, Feature target) {
     const CollectionId collection = key.collection;
     charge(100ns);
@@ -107,7 +115,7 @@ class Returner {
       if (name->empty() || back_[{collection, referral.field}].contains(*name)) continue;
       bool exists = false;
       const auto found = [&](const Bytes& /*name*/, FeatureId /*id*/) { exists = true; };
-      CO_TRY(co_await find_targets(reader_, present_of(draft_.view()), referral, {*name}, found));
+      CO_TRY(co_await find_targets(reader_, rebased(), referral, {*name}, found));
       if (!exists) co_return false;
     }
     co_return true;
@@ -191,7 +199,7 @@ class Returner {
       const auto batch = std::span(keys).subspan(first, count);
       std::vector<std::vector<Lookup>> at;
       for (const View& view : {View{ReadTime::exactly(commit - 1ns)}, View{ReadTime::exactly(commit)},
-                               View{ReadTime::exactly(returning_.base)}, present_of(draft_.view())})
+                               View{ReadTime::exactly(returning_.base)}, rebased()})
         at.push_back(CO_TRY(co_await reader_.look_up(batch, view)).found);
       for (size_t i = 0; i < count; ++i) {
         if (meter_.spent()) co_await meter_.refill();
