@@ -101,6 +101,25 @@ def test_mine_brings_back_a_replaced_feature_with_its_own_fields(track, way, tmp
     assert values(track.live, track.name) == {1: {"speed": 50, "name": "Main"}}
 
 
+def test_a_replacement_that_then_takes_ground_from_its_neighbour_is_still_in_doubt(track):
+    me, them = InWorkspace(track), Direct(track)
+    me.fix(speed=30)
+    them.split(3)
+    them.write(delete(track.name, 2), track.new((3, 8), speed=50, name="Canal"))
+    them.write(them.reshaping(track.at(0), (0, 2)), them.reshaping(track.at(3), (2, 8)))
+    assert me.land() == ["/properties/speed"]
+
+
+def test_a_road_that_is_lifted_is_no_source_of_one_at_a_third_height(live, roads):
+    [road] = live.add(roads, line((0, 0, 1), (8, 0, 1), n=1))
+    me = live.workspace()
+    me.commit(update(roads, road, n=2))
+    live.commit(
+        redraw(roads, road, line((0, 0, 99), (4, 0, 99))), insert(roads, line((4, 0, 50), (8, 0, 50), n=1))
+    )
+    assert not any(clash.get("pieces") for clash in me.get("/conflicts")["conflicts"])
+
+
 def test_two_replacements_on_one_course_do_not_fuse(live, roads):
     course = (0, 0), (4, 0)
     [old] = live.add(roads, line(*course, highway="track"))

@@ -147,7 +147,7 @@ class Tracer {
           for (const auto& [id, is_sure] : theirs | std::views::take(is_affordable ? theirs.size() : 1)) {
             if (meter_.spent()) co_await meter_.refill();
             charge(200ns);
-            sources[id] |= is_sure && ties->is_sure(source) && is_affordable;
+            sources.try_emplace(id, true).first->second &= is_sure && ties->is_sure(source) && is_affordable;
           }
           if (!is_affordable) descents_.at(key).is_in_doubt = true;
         }

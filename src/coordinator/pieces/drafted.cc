@@ -271,13 +271,19 @@ class Tier {
         charge(Duration(300ns) * (1 + from.before.sources.size()));
         if (links == &from_base_ && (cuts_.is_stated({collection_, heir}) || to.ties.is_stated)) continue;
         const bool is_sure = tie != Tie::doubtful;
+        // More ground of the same source does not settle a doubt. Only the whole change can.
+        const auto stays_in_doubt = [&](FeatureId id) {
+          return links == &recent_ && to.before.sources.contains(id) && !to.before.is_sure(id);
+        };
         // An older node would give it its source's fixes, but asks about one that is stale.
         const bool may_be_misread =
             format() < kDoubtsFormat && !is_sure && !*to.is_in_base && to.ties.sources.empty();
-        if (*from.is_in_base) to.ties.relate(&Ties::sources, source, from.client_id, is_sure);
+        if (*from.is_in_base)
+          to.ties.relate(&Ties::sources, source, from.client_id, is_sure && !stays_in_doubt(source));
         for (const auto& [earlier, client_id] : from.before.sources) {
           if (links == &recent_ && earlier != heir)
-            to.ties.relate(&Ties::sources, earlier, client_id, is_sure && from.before.is_sure(earlier));
+            to.ties.relate(&Ties::sources, earlier, client_id,
+                           is_sure && from.before.is_sure(earlier) && !stays_in_doubt(earlier));
         }
         if (may_be_misread || is_stale(source, to)) draft_.record.stale_pieces.insert({collection_, heir});
       }

@@ -111,7 +111,7 @@ class Recogniser {
       const bool is_stranger =
           tie == Tie::doubtful && source.stays() && !heir.stays() &&
           have_only_other_values(Feature(*source.change->before), Feature(*heir.change->after));
-      if (!is_stranger && !source.heights.is_apart_from(heir.heights))
+      if (!is_stranger && !source.heights[0].is_apart_from(heir.heights[1]))
         found[{source.change->id, heir.change->id}] = tie;
     }
   }
@@ -125,11 +125,11 @@ class Recogniser {
     Box box;
     double near;
     Key place;
-    bool is_settled = false;        // All that it has lost or gained is accounted for.
-    bool is_unclear = false;        // Another has lost or gained the same edge.
-    bool has_twin = false;          // It replaces one with nearly its box, or is replaced by one.
-    double growth = 0, passed = 0;  // Of its size, and the length that has gone to others.
-    Heights heights{};
+    bool is_settled = false;                  // All that it has lost or gained is accounted for.
+    bool is_unclear = false;                  // Another has lost or gained the same edge.
+    bool has_twin = false;                    // It replaces one with nearly its box, or is replaced by one.
+    double growth = 0, passed = 0;            // Of its size, and the length that has gone to others.
+    std::array<Heights, 2> heights{};         // Before and after.
     std::array<std::vector<Edge>, 2> rest{};  // The edges that are left over, by whether they are gained.
 
     [[nodiscard]] bool stays() const { return change->before && change->after; }
@@ -209,7 +209,7 @@ class Recogniser {
         const std::optional<Bytes>& side = is_gained ? one.change->after : one.change->before;
         const Geometry shape = side ? Feature(*side).geometry() : Geometry();
         one.growth += (is_gained ? 1 : -1) * add_edges(shape, of_polygons_, i, is_gained, edges);
-        for_each_vertex(shape, [&](const Vertex& vertex) { one.heights.add(vertex); });
+        for_each_vertex(shape, [&](const Vertex& vertex) { one.heights[is_gained ? 1 : 0].add(vertex); });
       }
       if (edges.size() > kMostEdges) {
         steps_ = 0;
