@@ -1,5 +1,7 @@
 # Pieces: a split never loses a colleague's fix
 
+The rule and the merge have since been replaced: see [doubts.md](doubts.md).
+
 ## The problem
 
 A road of 400 m was split while a colleague lowered its limit. Both landed, and 150 m kept the old limit, with no clash, by sync in either order, by a workspace whose `track` left out the field, and by a plain `merge`.
