@@ -9,3 +9,4 @@
   `test_a_node_that_missed_the_end_of_the_upgrade_works_by_the_new_rules` plays the testers' scene from the real 0.6.0, with the node stopped and paused. It is a race, so the simulated test is the proof.
 - **Cost.** One byte in each request for a vote. A commit that is under way as the format rises is planned twice, and a huge one staged twice.
 - **What stays.** A shard whose majority has heard of the new format from nobody still accepts old plans. It is then as if the upgrade had ended a moment later.
+- **What failed.** An independent tester (a model) showed that a large revert which was opening as the format rose offered its staged rows again and again, and got 429. An opening is seen by nobody, so it now counts as one from before the upgrade's end. Test: `UpgradeThatEnds.*`.

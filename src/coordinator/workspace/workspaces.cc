@@ -155,6 +155,7 @@ Task<Result<Workspace>> Workspaces::create(Session& session, Workspace& workspac
     if (refusal == Vote::Kind::clashed && record.about.base < context_.catalog.view().horizon)
       co_return too_slow_to_commit();
     Plan plan = rows;
+    plan.staged_under = kFormat;  // Nobody has seen it, so it is as one that opened before an upgrade ended.
     plan.premises = {{{.id = claim.row.id}, record.about.base}};
     plan.changes.push_back(claim);
     if (!retry_key.empty()) plan.changes.push_back(once);

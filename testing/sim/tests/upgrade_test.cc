@@ -204,6 +204,29 @@ TEST_F(Upgrade, NoPlanOfANodeThatMissedItsEndIsAccepted) {
   EXPECT_EQ(stage_.search(1, kValley).document.features.size(), 1);
 }
 
+TEST(UpgradeThatEnds, LetsALargeRevertOpenThatHadBegun) {
+  Stage stage({.nodes = 4, .largest_commit = 8, .release = kOldRelease});
+  const auto upgrade = [&](NodeId id) {
+    stage.cluster.node(id).crash(Crash::process);
+    stage.cluster.node(id).install(kNewRelease);
+    stage.cluster.node(id).start();
+    stage.world.run_for(3s);
+  };
+  for (const NodeId id : {1, 2, 3}) upgrade(id);
+  const Timestamp at = stage.commit(1, std::vector(2000, house_in(town(0)))).document.commit.value();
+  stage.world.run_for(3s);
+  stage.world.network = {40ms, 40ms};
+  Scope scope;
+  const auto reply =
+      start(stage.cluster.clients(), scope,
+            stage.cluster.send(0, check::post("/commits/" + check::describe(at) + "/revert"), 5min));
+  stage.world.run_for(2s);
+  upgrade(4);
+  ASSERT_EQ(stage.cluster.run(ask_versions(stage.cluster, 1))->value().cluster, kFormat);
+  ASSERT_FALSE(reply.ready());
+  EXPECT_EQ(stage.world.run(reply).value()->status, 201);
+}
+
 TEST_F(Upgrade, ANodeThatIsDownHoldsItBackUntilItIsRemoved) {
   for (const NodeId id : {1, 2, 3}) run_release(id, kNewRelease);
   stage_.cluster.node(4).crash(Crash::power);
