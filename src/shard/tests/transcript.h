@@ -207,7 +207,10 @@ class Transcript : public testing::Test, protected TestHost {
       if (word == "revision") part.revision = next<uint64_t>(words);
       if (word == "read") part.premises.push_back({street(words), start_ + next<int64_t>(words) * 1ms});
     }
-    tasks_.spawn(ask(name, VoteRequest{0, {age_of(name)}, std::make_shared<const Part>(std::move(part))}));
+    tasks_.spawn(ask(
+        name,
+        VoteRequest{
+            0, {age_of(name)}, std::make_shared<const Part>(std::move(part)), std::nullopt, false, kFormat}));
   }
 
   void apply() {
