@@ -141,16 +141,26 @@ def test_memory_follows_its_limit(tmp_path, membership, name):
     assert "memory 100 MB" in log_in_groups(tmp_path, membership, {name: str(400 << 20)})
 
 
-def log_in_groups(folder, membership, files, through=()):
+def test_a_limit_on_a_group_inside_a_container_counts(tmp_path):
+    mounts = "31 25 0:27 /docker/4f1c /sys/fs/cgroup/memory rw - cgroup cgroup rw,memory"
+    files = {"memory/varde.service/memory.limit_in_bytes": str(400 << 20)}
+    log = log_in_groups(tmp_path, "5:memory:/docker/4f1c/varde.service", files, mounts=mounts)
+    assert "memory 100 MB" in log
+
+
+def log_in_groups(folder, membership, files, through=(), mounts=""):
     """Of a node that sees these control groups, in a mount namespace of its own."""
     unshare = ["unshare", "--map-root-user", "--mount"]
     if subprocess.run([*unshare, "true"], check=False).returncode != 0:
         pytest.skip("this machine allows no mount namespaces")
-    for name, text in {**files, "membership": membership}.items():
+    for name, text in {**files, "membership": membership, "mounts": mounts}.items():
         path = Path(folder, "groups", name)
         path.parent.mkdir(parents=True, exist_ok=True)
         path.write_text(text + "\n")
-    script = 'mount --bind "$0" /sys/fs/cgroup && mount --bind "$0/membership" /proc/$$/cgroup && exec "$@"'
+    script = (
+        'mount --bind "$0" /sys/fs/cgroup && mount --bind "$0/membership" /proc/$$/cgroup && '
+        'mount --bind "$0/mounts" /proc/$$/mountinfo && exec "$@"'
+    )
     through = [*through, *unshare, "sh", "-c", script, folder / "groups"]
     with started(f"--data={folder}/data", "--found", "--listen=127.0.0.1:0", through=through) as (_, log):
         return log

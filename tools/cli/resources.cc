@@ -7,6 +7,7 @@
 #include <filesystem>
 #include <fstream>
 #include <regex>
+#include <sstream>
 #include <vector>
 
 namespace varde {
@@ -14,18 +15,33 @@ namespace {
 
 namespace fs = std::filesystem;
 
+// Which group is mounted there. In a container it may be the container's own.
+fs::path group_mounted_at(const fs::path& folder) {
+  std::error_code ignored;
+  const fs::path real = fs::weakly_canonical(folder, ignored);
+  fs::path group = "/";
+  std::ifstream mounts("/proc/self/mountinfo");
+  for (std::string line; std::getline(mounts, line);) {
+    std::string id, parent, device, root, point;
+    if (std::istringstream(line) >> id >> parent >> device >> root >> point && point == real) group = root;
+  }
+  return group;
+}
+
 // The folders of this process's control groups, of both versions, and of every group above them: any may hold
 // the limit, as systemd's slices do. In a container only the topmost may exist.
 std::vector<fs::path> control_groups(const std::string& controller) {
   // "0::/GROUP" in version 2, and such as "3:cpu,cpuacct:/GROUP" in version 1.
-  const std::regex membership(R"(\d+:((?:[^:]*,)?)" + controller + "(?:,[^:]*)?)?:/(.*)");
+  const std::regex membership(R"(\d+:((?:[^:]*,)?)" + controller + "(?:,[^:]*)?)?:(/.*)");
   std::vector<fs::path> folders;
   std::ifstream memberships("/proc/self/cgroup");
   for (std::string line; std::getline(memberships, line);) {
     std::smatch parts;
     if (!std::regex_match(line, parts, membership)) continue;
     folders.push_back(fs::path("/sys/fs/cgroup") / (parts[1].matched ? controller : ""));
-    for (const fs::path& step : fs::path(parts[2].str())) folders.push_back(folders.back() / step);
+    const fs::path own = fs::path(parts[2].str()).lexically_relative(group_mounted_at(folders.back()));
+    if (own.empty() || *own.begin() == "..") continue;
+    for (const fs::path& step : own) folders.push_back(folders.back() / step);
   }
   return folders;
 }

@@ -61,6 +61,11 @@ class Docks {
   size_t with_memory_ = 0;
 };
 
+// A sandbox may let reads begin, and refuse the call that waits for them.
+bool may_collect_reads() {
+  return syscall(SYS_io_getevents, /*no queue*/ 0, 0, 0, nullptr, nullptr) < 0 && errno == EINVAL;
+}
+
 Docks& docks() {
   static Docks& all = *new Docks;  // Threads may still read while the process exits.
   return all;
@@ -147,6 +152,8 @@ class DirectReads final : public ReadsUnderWay {
 
 // It opens the file anew each time, since a node may have tens of thousands and a limit on descriptors.
 std::unique_ptr<ReadsUnderWay> read_directly(const Fd& file, std::span<const ByteRange> ranges) {
+  static const bool can_collect = may_collect_reads();
+  if (!can_collect) return nullptr;
   Fd direct(::open(fmt::format("/proc/self/fd/{}", file.get()).c_str(), O_RDONLY | O_DIRECT | O_CLOEXEC));
   std::optional<Dock> dock = direct ? docks().take() : std::nullopt;
   return dock ? std::make_unique<DirectReads>(std::move(direct), *dock, ranges) : nullptr;

@@ -1,7 +1,9 @@
 #include "runtime/disk/posix_disk.h"
 
 #include <fcntl.h>
+#include <linux/magic.h>
 #include <sys/stat.h>
+#include <sys/statfs.h>
 #include <sys/statvfs.h>
 #include <sys/uio.h>
 
@@ -50,8 +52,8 @@ class PosixFile final : public File, public ReadsDirectly {
   bool read_if_cached(uint64_t offset, char* into, size_t size) const override {
     const iovec buffer{into, size};
     const ssize_t got = preadv2(fd_.get(), &buffer, 1, off_t(offset), RWF_NOWAIT);
-    // Not every file system can tell.
-    if (got < 0 && errno != EAGAIN) return static_cast<bool>(read(offset, into, size));
+    // Not every file system can tell. Of those, only one without a disk is sure not to wait.
+    if (got < 0 && errno != EAGAIN && is_in_memory()) return static_cast<bool>(read(offset, into, size));
     if (std::cmp_equal(got, size)) {
       if (forecast) forecast->note(number_, {offset, size});
       return true;
@@ -115,6 +117,11 @@ class PosixFile final : public File, public ReadsDirectly {
     const uint64_t until = ((offset + size) / kStep + 2) * kStep;
     if (asked_until_.exchange(until, std::memory_order_relaxed) != until)
       posix_fadvise(fd_.get(), off_t(offset), off_t(until - offset), POSIX_FADV_WILLNEED);
+  }
+
+  [[nodiscard]] bool is_in_memory() const {
+    struct statfs system{};
+    return fstatfs(fd_.get(), &system) == 0 && system.f_type == TMPFS_MAGIC;
   }
 
   void grow_to(uint64_t end) {
