@@ -12,6 +12,7 @@
 #include "shard/guest/view_board.h"
 #include "shard/overview/remnants.h"
 #include "shard/shards.h"
+#include "store/cache/block_cache.h"
 
 namespace varde {
 namespace {
@@ -54,10 +55,10 @@ struct Host::Parts {
         certificate(config.certificate),
         rpc(env, config.id, config.release.format),
         files(env),
+        cache(make_block_cache(env, cache_bytes(config))),
         member(rpc, files, member_config(config)),
         shards(rpc, member.router(), member.catalog(), member.replicas().vitals(),
-               member.replicas().quorums(), member.replicas().bulletin(),
-               {env, files, make_block_cache(env, cache_bytes(config))}, config.views),
+               member.replicas().quorums(), member.replicas().bulletin(), {env, files, cache}, config.views),
         readiness(rpc, member, config.lanes) {}
 
   // Whatever may be waiting inside a machine goes before the machines, and they go before their shards.
@@ -113,6 +114,7 @@ struct Host::Parts {
   CertificateId certificate;
   Rpc rpc;
   FilePool files;
+  std::shared_ptr<BlockCache> cache;
   catalog::Member member;
   Shards shards;
   Readiness readiness;
@@ -204,6 +206,8 @@ void Host::hear_of_expulsion() {
 FollowerStats Host::follower_stats() const { return parts_->shards.follower_stats(); }
 
 Format Host::format() const { return parts_->member.catalog().format(); }
+
+uint64_t Host::cached_bytes() const { return parts_->cache->bytes(); }
 
 ReplicaStats Host::stats() const { return parts_->member.replicas().stats(); }
 

@@ -63,6 +63,7 @@ class Host {
   void for_each_group(FunctionRef<void(const Group&)> visit) const;
   void for_each_catalogue(FunctionRef<void(const catalog::Editions&)> visit) const;
   [[nodiscard]] ReplicaStats stats() const;
+  [[nodiscard]] uint64_t cached_bytes() const;
   [[nodiscard]] FollowerStats follower_stats() const;
   [[nodiscard]] Format format() const;  // The one that it works by.
 

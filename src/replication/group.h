@@ -42,7 +42,9 @@ class Machine {
 
   // Captures the state as it is at the call. The files are durable when the future is set. One at a time.
   virtual Future<Result<Checkpoint>> checkpoint() = 0;
-  virtual Future<Result<Checkpoint>> checkpoint_for(CheckpointPurpose /*purpose*/) { return checkpoint(); }
+  virtual Future<Result<Checkpoint>> checkpoint_for(CheckpointPurpose /*purpose*/, IsAwaited /*is_awaited*/) {
+    return checkpoint();
+  }
   // Memory that a checkpoint would free. Replication keeps the host's total within its budget.
   [[nodiscard]] virtual uint64_t unflushed_bytes() const { return 0; }
   // A machine with a claim decides when its replica is deleted: see Group::is_dismissed().

@@ -178,11 +178,11 @@ Task<> Replica::checkpoint() {
   const bool all_applied = applied_ == core_.log().last().index || batches_.empty();
   const BatchNumber oldest = all_applied ? hub_.wal.open_batch() : batches_.front().second;
   using enum CheckpointPurpose;
-  const CheckpointPurpose purpose = hub_.snapshots.awaited(id_)              ? send
-                                    : parent_token_ || hub_.budget.pressed() ? urgent
-                                                                             : routine;
+  const auto purpose = [this] {
+    return hub_.snapshots.awaited(id_) ? send : parent_token_ || hub_.budget.pressed() ? urgent : routine;
+  };
   std::optional<Future<Result<Checkpoint>>> started;
-  guarded([&] { started = machine_->checkpoint_for(purpose); });
+  guarded([&] { started = machine_->checkpoint_for(purpose(), [purpose] { return purpose() != routine; }); });
   if (!started) co_return;
   Result<Checkpoint> made = co_await *started;
   checkpointing_.end();

@@ -29,6 +29,7 @@ class Lane final : public Env {
   }
   void cancel_timer(TimerId timer) override { loop_.cancel_timer(timer); }
   void when_idle(Callback slice) override { loop_.when_idle(std::move(slice)); }
+  void when_due(Duty kind, Callback slice) override { loop_.when_due(kind, std::move(slice)); }
   void offload(Work kind, Callback job, Callback done) override;
   Disk& disk() override { return *disk_; }
   std::span<char> note() override { return note_.bytes(); }

@@ -14,7 +14,6 @@ namespace varde {
 namespace {
 
 constexpr int kSerialBits = 12;
-constexpr int kTurnTimePerSliceTime = 9;  // While both are waiting.
 constexpr size_t kFewSlices = 4;
 // Ordinary input has as long as the other input took, within these bounds.
 constexpr Duration kLeastTimeForInput = 20ms, kMostTimeForInput = 100ms;
@@ -131,26 +130,51 @@ Loop::~Loop() {
   while (!timers_.empty()) timers_.extract(timers_.begin());
   for (auto* queue : {&mailbox_, &input_, &ordinary_input_, &turn_end_, &flushes_, &posted_})
     std::exchange(*queue, {});
-  std::exchange(slices_, {});
+  for (Line& line : lines_) std::exchange(line.slices, {});
 }
 
 void Loop::run() {
   while (!stopped_) {
     wait_for_input();
-    if (!slices_.empty() && !has_work(turn_began_)) {
-      filling_ = slices_.size() <= kFewSlices;
-      const Duration took = run_slice();
-      if (std::exchange(filling_, false)) idle_time_ += took;
+    if (waiting_slices() > 0 && !has_work(turn_began_)) {
+      fill_idle_time();
       continue;
     }
     take_input();
     run_timers(turn_began_);
-    const Duration took = finish_turn();
-    owed_to_slices_ += took / kTurnTimePerSliceTime;
-    while (!slices_.empty() && owed_to_slices_ > 0ns && !stopped_) owed_to_slices_ -= run_slice();
-    if (slices_.empty()) owed_to_slices_ = std::min(owed_to_slices_, 0ns);
+    credit_lines(finish_turn(), nullptr);
+    for (Line& line : lines_) {
+      while (!line.slices.empty() && line.owed > 0ns && !stopped_) line.owed -= run_slice(line);
+    }
   }
   stopped_ = false;
+}
+
+size_t Loop::waiting_slices() const {
+  size_t count = 0;
+  for (const Line& line : lines_) count += line.slices.size();
+  return count;
+}
+
+// The first line could fill it for good, so one that is owed time goes ahead of that.
+void Loop::fill_idle_time() {
+  const auto is_waiting = [](const Line& line) { return !line.slices.empty(); };
+  auto* line =
+      std::ranges::find_if(lines_, [&](const Line& each) { return is_waiting(each) && each.owed > 0ns; });
+  const bool is_owed = line != lines_.end();
+  if (!is_owed) line = std::ranges::find_if(lines_, is_waiting);
+  filling_ = waiting_slices() <= kFewSlices;
+  const Duration took = run_slice(*line);
+  if (std::exchange(filling_, false)) idle_time_ += took;
+  if (is_owed) line->owed -= took;
+  credit_lines(took, line);
+}
+
+void Loop::credit_lines(Duration took, const Line* except) {
+  for (Line& line : lines_) {
+    if (&line != except) line.owed += took / line.others_time_per_own;
+    if (line.slices.empty()) line.owed = std::min(line.owed, 0ns);
+  }
 }
 
 void Loop::take_input() {
@@ -174,10 +198,10 @@ Duration Loop::finish_turn() {
   return took;
 }
 
-Duration Loop::run_slice() {
+Duration Loop::run_slice(Line& line) {
   turn_began_ = now();
-  post(std::move(slices_.front()));
-  slices_.pop_front();
+  post(std::move(line.slices.front()));
+  line.slices.pop_front();
   return finish_turn();
 }
 
@@ -224,7 +248,7 @@ void Loop::take_mail() {
 }
 
 void Loop::wait_for_input() {
-  const bool idle = slices_.empty() && !has_work(turn_ended_);
+  const bool idle = waiting_slices() == 0 && !has_work(turn_ended_);
   if (idle && (timers_.empty() || due(timers_.begin()->first) > turn_ended_ + kLongestSleep))
     start_timer(kLongestSleep, [] {});
   if (idle) reactor_->ring_at(due(timers_.begin()->first));

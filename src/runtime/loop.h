@@ -6,6 +6,7 @@
 // Slices of bulky work run between turns, each like a turn of its own.
 #pragma once
 
+#include <array>
 #include <coroutine>
 #include <deque>
 #include <functional>
@@ -15,6 +16,7 @@
 #include <set>
 #include <vector>
 
+#include "base/env/duty.h"
 #include "base/types.h"
 
 namespace varde {
@@ -41,7 +43,10 @@ class Loop {
   void post_from_any_thread(Callback callback);
   void at_turn_end(Callback callback) { turn_end_.push_back(std::move(callback)); }
   void at_flush(Callback callback) { flushes_.push_back(std::move(callback)); }
-  void when_idle(Callback slice) { slices_.push_back(std::move(slice)); }
+  void when_idle(Callback slice) { lines_[kOfRequests].slices.push_back(std::move(slice)); }
+  void when_due(Duty kind, Callback slice) {
+    lines_[kind == Duty::awaited ? kAwaited : kRoutine].slices.push_back(std::move(slice));
+  }
   TimerId start_timer(Duration delay, Callback callback);
   void cancel_timer(TimerId timer) { timers_.erase(timer); }
 
@@ -58,13 +63,22 @@ class Loop {
   friend class Watch;
   friend WatchState;
   struct Reactor;
+  struct Line {
+    int others_time_per_own;  // While both are waiting.
+    std::deque<Callback> slices;
+    Duration owed{};
+  };
+  enum : uint8_t { kAwaited, kOfRequests, kRoutine };  // The order in which they get idle time.
 
   void wait_for_input();
   void take_input();
   void take_mail();
   [[nodiscard]] bool has_work(Instant at) const;
   Duration finish_turn();
-  Duration run_slice();
+  [[nodiscard]] size_t waiting_slices() const;
+  void fill_idle_time();
+  void credit_lines(Duration took, const Line* except);
+  Duration run_slice(Line& line);
   void run_timers(Instant until);
   void run_all(std::vector<Callback>& queue);
   [[nodiscard]] Instant due(TimerId timer) const;
@@ -82,8 +96,7 @@ class Loop {
   std::vector<Callback> ordinary_input_;  // Those that are not run are reported again.
   std::set<WatchState*> preferred_;
   std::vector<std::unique_ptr<WatchState>> unwatched_;  // This turn's callbacks may still point to them.
-  std::deque<Callback> slices_;
-  Duration owed_to_slices_{};
+  std::array<Line, 3> lines_{{{3}, {9}, {9}}};
   // An id is its deadline followed by a serial number, so the map is also the queue.
   std::map<TimerId, Callback> timers_;
   uint64_t timers_started_ = 0;

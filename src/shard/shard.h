@@ -22,9 +22,9 @@ class Shard : public Machine, Follower::Source {
   [[nodiscard]] bool reads_beneath_ceilings() const override { return true; }
   void caught_up() override;
   Task<> prepare_handover() override;
-  Future<Result<Checkpoint>> checkpoint() override { return checkpoint_for(CheckpointPurpose::routine); }
-  Future<Result<Checkpoint>> checkpoint_for(CheckpointPurpose purpose) override {
-    return start(context_.env, scope_, state_.checkpoint(purpose));
+  Future<Result<Checkpoint>> checkpoint() override { return checkpoint_for(CheckpointPurpose::routine, {}); }
+  Future<Result<Checkpoint>> checkpoint_for(CheckpointPurpose purpose, IsAwaited is_awaited) override {
+    return start(context_.env, scope_, state_.checkpoint(purpose, std::move(is_awaited)));
   }
   [[nodiscard]] uint64_t unflushed_bytes() const override { return state_.store().stats().unflushed_bytes; }
   [[nodiscard]] std::optional<Claim> claim() const override {

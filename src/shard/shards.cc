@@ -315,7 +315,7 @@ Task<> Shards::fold() {
         waiting != replicas_.end()) {
       std::ignore = co_await within(context_.env, kWaitForRoom, (*waiting)->fold_reads().fetched(), Done{});
     } else {
-      co_await (folded ? give_way(context_.env) : sleep(context_.env, kWaitForRoom));
+      co_await (folded ? take_turn(context_.env, Duty::routine) : sleep(context_.env, kWaitForRoom));
     }
     const Duration before = context_.env.busy_time();
     folded = std::ranges::any_of(replicas_, &Shard::fold_some);

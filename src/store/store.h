@@ -210,7 +210,8 @@ class Store {
   // Captures the store as it is at the call, then writes what is only in memory, in the background.
   // Reads and changes go on meanwhile. One at a time; on failure nothing is lost.
   // One to send also rewrites the files that are mostly dead to this store, as they are after a split.
-  Future<Result<Checkpoint>> checkpoint(CheckpointPurpose purpose = CheckpointPurpose::routine);
+  Future<Result<Checkpoint>> checkpoint(CheckpointPurpose purpose = CheckpointPurpose::routine,
+                                        IsAwaited is_awaited = {});
 
   // Starts a background merge or clean-up if one is worth its cost. Cheap otherwise: called every second
   // or so. `retention` is only called when needed. Damage found in the background throws from a later call.

@@ -19,6 +19,18 @@ void SimNode::complain(std::string promise, const std::string& detail) {
       {std::move(promise), fmt::format("node {} at {:.6f} s: {}", id(), world_.now() / 1.0s, detail)});
 }
 
+// Half of the memory is for the cache. One step may need more, for as long as its reads take.
+void SimNode::check_memory(Lane& lane) {
+  constexpr Duration kLongestStep = 1s;
+  const uint64_t bytes = lane.host->cached_bytes();
+  const bool fits = bytes <= config_.memory_bytes * 3 / 4 || !lane.env.has_a_prompt_disk();
+  if (!fits && world_.now() < lane.cache_fitted_at + kLongestStep) return;
+  if (!fits)
+    complain("memory",
+             fmt::format("it keeps {} bytes cached, of a memory of {}", bytes, config_.memory_bytes));
+  lane.cache_fitted_at = world_.now();
+}
+
 void SimNode::for_each_env(FunctionRef<void(SimEnv&)> visit) {
   for (const Lane& lane : lanes_) visit(lane.env);
 }
@@ -40,6 +52,8 @@ void SimNode::start() {
     lane.host = *std::move(host);
     lane.intake = std::make_unique<Intake<Env>>(lane.env, lane.env.sidelined());
     lane.tasks = std::make_unique<Scope>();
+    lane.cache_fitted_at = world_.now();
+    lane.env.after_turn = [this, &lane] { check_memory(lane); };
   }
 }
 
@@ -70,6 +84,12 @@ uint64_t SimNode::silences() const {
 uint64_t SimNode::copies_taken() const {
   uint64_t count = 0;
   for (const Lane& lane : lanes_) count += lane.host ? lane.host->stats().snapshots_installed : 0;
+  return count;
+}
+
+uint64_t SimNode::checkpoints() const {
+  uint64_t count = 0;
+  for (const Lane& lane : lanes_) count += lane.host->stats().checkpoints;
   return count;
 }
 
@@ -131,6 +151,7 @@ void SimNode::crash(Crash how) {
   spdlog::info("node {} {}", id(), how == Crash::power ? "loses power" : "is killed");
   for (Lane& lane : lanes_) {
     lane.env.crash(how);
+    lane.env.after_turn = nullptr;
     lane.tasks.reset();
     lane.intake.reset();
     lane.host.reset();
@@ -148,7 +169,10 @@ void SimNode::pause(bool paused) {
   if (!up_) return;
   spdlog::info("node {} {}", id(), paused ? "pauses" : "resumes");
   ++interruptions_;
-  for (const Lane& lane : lanes_) lane.env.pause(paused);
+  for (Lane& lane : lanes_) {
+    lane.env.pause(paused);
+    lane.cache_fitted_at = world_.now();
+  }
 }
 
 void SimNode::retire() {

@@ -45,6 +45,7 @@ class SimNode {
   [[nodiscard]] uint64_t replicas() const;
   [[nodiscard]] uint64_t silences() const;      // How often it has taken a peer for dead.
   [[nodiscard]] uint64_t copies_taken() const;  // Since it started.
+  [[nodiscard]] uint64_t checkpoints() const;   // Likewise.
   [[nodiscard]] bool diverged();                // It has marked a disk as one that went on alone.
 
   // Its machine has rebooted, and some replica has yet to be proved current since.
@@ -73,11 +74,13 @@ class SimNode {
     std::unique_ptr<Host> host;
     std::unique_ptr<Intake<Env>> intake;
     std::unique_ptr<Scope> tasks;
+    Duration cache_fitted_at{};
   };
 
   Task<> answer(Lane& lane, HttpRequest request, uint64_t number);
   Task<HttpResponse> admit_and_handle(Lane& lane, HttpRequest request);
   Task<> retire(Lane& lane);
+  void check_memory(Lane& lane);
   void complain(std::string promise, const std::string& detail);
 
   World& world_;

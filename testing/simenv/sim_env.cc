@@ -86,6 +86,11 @@ void SimEnv::cancel_timer(TimerId timer) { world_.agenda_.take(timer); }
 
 std::shared_ptr<ObjectStore> SimEnv::objects_at(const Destination& /*destination*/) { return world_.objects; }
 
+void SimEnv::when_due(Duty kind, Callback slice) {
+  const Duration longest = kind == Duty::routine ? world_.routine_duties_wait : world_.awaited_duties_wait;
+  start_timer(longest > 0ns ? timing_.between(0ns, longest) : 0ns, std::move(slice));
+}
+
 void SimEnv::offload(Work kind, Callback job, Callback done) {
   if (crashed_) return;
   worker(kind).jobs.push_back({std::move(job), std::move(done)});
@@ -114,7 +119,13 @@ void SimEnv::finish_job(Work kind) {
   disk_.on_the_loop = false;
   job.run();
   disk_.on_the_loop = in_turn_;
-  effort = of_the_loop;
+  const Duration took = std::exchange(effort, of_the_loop).total - of_the_loop.total;
+  if (kind == Work::spare && world_.spare_slowness > 0) {
+    worker(kind).busy = true;
+    worker(kind).unpaid = std::move(job.done);
+    world_.agenda_.add(took * world_.spare_slowness, this, [this, kind] { work_off(kind, 0ns); });
+    return;
+  }
   if (world_.costs && (kind == Work::background || kind == Work::spare)) {
     const uint64_t bytes = disk_.bytes_moved(world_.thinning) - moved_before;
     worker(kind).busy = true;
@@ -229,6 +240,7 @@ void SimEnv::run_turn() {
   }
   outbox_.clear();
   in_turn_ = disk_.on_the_loop = false;
+  if (after_turn) after_turn();
 }
 
 void SimEnv::pause(bool paused) {

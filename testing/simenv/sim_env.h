@@ -35,6 +35,7 @@ class SimEnv final : public Env, Network {
   void at_turn_end(Callback callback) override;
   TimerId start_timer(Duration delay, Callback callback) override;
   void cancel_timer(TimerId timer) override;
+  void when_due(Duty kind, Callback slice) override;
   void offload(Work kind, Callback job, Callback done) override;
   SimDisk& disk() override { return disk_; }
   std::span<char> note() override { return note_; }
@@ -64,6 +65,9 @@ class SimEnv final : public Env, Network {
   void charge(Duration CpuCosts::* price, uint64_t count = 1);
   [[nodiscard]] Duration local_time() const;  // The world's, plus what this turn has taken so far.
 
+  [[nodiscard]] bool has_a_prompt_disk() const { return !stuck_ && job_time <= 1ms; }
+
+  Callback after_turn;  // It only looks.
   Processor processor;
   Duration send_delay{};  // Added to whatever leaves the machine.
   Duration wall_clock_error{};

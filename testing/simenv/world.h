@@ -60,6 +60,10 @@ class World {
   // A host whose turn takes more effort than this (base/effort.h) stops the world: some path lacks a Meter.
   static constexpr Duration kMostEffort = 25ms;
   Duration most_effort = kMostEffort;
+  // As on a host that is never idle: a job in spare time takes so many times its effort, and each slice of a
+  // duty waits up to so long. A request that waits for such work without hurrying it then stands still.
+  int64_t spare_slowness = 0;
+  Duration routine_duties_wait{}, awaited_duties_wait{};
   std::optional<CpuCosts> costs;  // Without them, work takes no time.
   uint64_t thinning = 1;          // As in Env. Work on files costs as if they were whole.
   bool addresses_needed = false;  // Drop what is sent to a node whose address the sender has not learned.

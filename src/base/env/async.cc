@@ -4,6 +4,12 @@ namespace varde {
 
 Task<> sleep(Env& env, Duration delay) { co_await within(env, delay, Future<Done>(env), Done{}); }
 
+Task<> take_turn(Env& env, Duty kind) {
+  const Future<Done> turn(env);
+  env.when_due(kind, [turn] { turn.set({}); });
+  co_await turn;
+}
+
 Task<> give_way(Env& env) {
   const Future<Done> turn(env);
   env.when_idle([turn] { turn.set({}); });

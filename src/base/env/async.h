@@ -83,6 +83,8 @@ Task<> sleep(Env& env, Duration delay);
 
 // Waits until the loop has nothing more urgent to do. A Meter (meter.h) calls it between slices.
 Task<> give_way(Env& env);
+// Likewise, for work that has a share of a busy loop. See Env::when_due().
+Task<> take_turn(Env& env, Duty kind);
 
 // Wakes every coroutine that is waiting for something to change.
 class Signal {

@@ -10,6 +10,7 @@
 #include <span>
 #include <vector>
 
+#include "base/env/duty.h"
 #include "base/env/roll.h"
 #include "base/format.h"
 #include "base/random.h"
@@ -143,6 +144,8 @@ class Env {
   // For a slice of bulky work. Slices run in order, each when nothing else is waiting; a loop that is never
   // idle gives them a small share of its time. Where work takes no time, that is the next turn.
   virtual void when_idle(Callback slice) { start_timer({}, std::move(slice)); }
+  // Likewise, for the host's own work that must come to an end. Each kind has its own share of a busy loop.
+  virtual void when_due(Duty /*kind*/, Callback slice) { start_timer({}, std::move(slice)); }
   [[nodiscard]] virtual Duration slice() const { return 400us; }  // How much work such a slice should hold.
   // How many features each stored one stands for: above 1 only where the simulator plays a large map with a
   // sample of it. Multiply a shard's rows or bytes by it before comparing them with a constant.

@@ -30,6 +30,9 @@ enum class CheckpointPurpose : uint8_t {
   urgent,   // Memory or room for the log is short, or a split is not complete without it.
   send,     // For a snapshot. It may do more work in order to be smaller.
 };
+// Whether something has come to wait for a routine checkpoint. It is asked now and then, for as long as the
+// checkpoint is being written and its owner lives.
+using IsAwaited = std::function<bool()>;
 
 class FilePool {
  public:

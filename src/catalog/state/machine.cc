@@ -121,8 +121,8 @@ class CatalogMachine final : public Machine {
     close_office();
   }
 
-  Future<Result<Checkpoint>> checkpoint() override { return checkpoint_for(CheckpointPurpose::routine); }
-  Future<Result<Checkpoint>> checkpoint_for(CheckpointPurpose purpose) override {
+  Future<Result<Checkpoint>> checkpoint() override { return checkpoint_for(CheckpointPurpose::routine, {}); }
+  Future<Result<Checkpoint>> checkpoint_for(CheckpointPurpose purpose, IsAwaited /*is_awaited*/) override {
     bytes_at_checkpoint_ = applied_bytes_;
     if (is_large(editions_.state())) return start(server_.rpc_.env(), scope_, checkpoint_in_files(purpose));
     descriptions_.reset();

@@ -93,6 +93,27 @@ TEST(Loop, RunsSlicesThoughItIsNeverIdle) {
   EXPECT_GT(turns, 0);
 }
 
+TEST(Loop, GivesDutiesTheirTurnsBehindAnyNumberOfSlices) {
+  for (const Duty kind : {Duty::awaited, Duty::routine}) {
+    for (const bool is_ever_idle : {false, true}) {
+      constexpr int kSlices = 100'000;
+      Loop loop;
+      int slices = 0, duties = 0;
+      Loop::Callback turn = [&] { loop.post_from_any_thread(turn); };
+      Loop::Callback slice = [&] {
+        ++slices;
+        loop.when_idle(slice);
+      };
+      Loop::Callback duty = [&] { ++duties < 1000 ? loop.when_due(kind, duty) : loop.stop(); };
+      if (!is_ever_idle) loop.post(turn);
+      for (int i = 0; i < kSlices; ++i) loop.when_idle(slice);
+      loop.when_due(kind, duty);
+      loop.run();
+      EXPECT_LT(slices, 100 * kSlices);  // In one line, each duty would wait for them all.
+    }
+  }
+}
+
 TEST(Loop, IsNotBusyWithAFewSlicesButIsWithMany) {
   const auto busy_share = [](int jobs) {
     Loop loop;

@@ -114,6 +114,9 @@ class Leader {
   Timestamp take_time(ReadTime time);
   // Errc::stale if a commit that has been acknowledged may lie above `at`.
   Task<Status> check_guess(Key key, Timestamp at, Blocks blocks, std::optional<Witness> witness);
+  // Folding goes on, and the router asks again. If its time runs out first, it has this to say.
+  static constexpr Duration kFoldPatience = kLongestAtALeader - 2 * kVoteWait;
+  static constexpr const char* kStillFolding = "it is still working a large commit to this area into the map";
   using Fold = FunctionRef<bool(PatientRead&)>;  // A slice of what a read needs folded. True if that was all.
   Soon<Status> admit(Key key, Timestamp at, const Blocks& blocks, Fold fold);
   struct Entrant;

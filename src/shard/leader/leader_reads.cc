@@ -110,6 +110,7 @@ std::optional<Task<Status>> Leader::hindrance(Entrant& read) {
   if (clear && !read.reads) read.reads = std::make_unique<PatientRead>(env_);
   if (clear && read.fold(*read.reads)) return std::nullopt;
   if (!read.deadline) read.deadline = env_.now() + kReadPatience;
+  if (clear && env_.now() >= *read.deadline + kFoldPatience - kReadPatience) return give_up(kStillFolding);
   if (clear) return tenure_.pause(read.key, *read.reads);
   if (env_.now() < read.deadline)
     return tenure_.wait(read.key, covered ? outcome_of(*blocker) : kProgress, *read.deadline);
@@ -299,8 +300,12 @@ Task<Result<ReviewRequest::Reply>> Leader::serve(const ReviewRequest& request) {
   clock_.observe(newest);
   concurrency_.lock_all(request.up_to);
   const auto any = [](const Pending& /*pending*/) { return true; };
-  CO_TRY(
-      co_await admit(request.key, newest, any, [&](PatientRead& reads) { return state_.fold_some(reads); }));
+  const auto fold = [&](PatientRead& reads) {
+    if (!request.search) return state_.fold_some_around(request.space, reads);
+    return state_.deliver_some(request.space, reads) &&
+           state_.fold_some(request.search->collection, Predicate::area_of(*request.search), reads);
+  };
+  CO_TRY(co_await admit(request.key, newest, any, fold));
 
   if (!knows_conversions(catalog_.view(), state_.store(), request.space) ||
       (request.search && !knows_conversions(catalog_.view(), *request.search)))

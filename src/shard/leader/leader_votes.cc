@@ -124,6 +124,7 @@ Task<Result<Leader::Cast>> Leader::deliberate(const VoteRequest& request, Instan
     } else if (env_.now() < arrived + kRoomWait && !group_.has_room(/*bulky=*/false)) {
       until = env_.now() + kRoomWait / 100;
     } else if (!fold_for(*request.part, fold_reads)) {
+      if (env_.now() >= arrived + kFoldPatience) co_return Error{Errc::outcome_unknown, kStillFolding};
       CO_TRY(co_await tenure_.pause(key.key, fold_reads));
       continue;
     } else {
@@ -179,7 +180,9 @@ std::optional<Vote> Leader::recorded_vote(const VoteKey& key) {
 
 bool Leader::fold_for(const Part& part, PatientRead& reads) {
   if (!state_.folding()) return true;
-  if (part.landing) return state_.fold_some(reads);
+  for (const WorkspaceId space : part.overlays()) {
+    if (!state_.fold_some_around(space, reads)) return false;
+  }
   bool folded = true;
   for (const RowWrite& write : part.writes) folded &= state_.try_to_fold(write.row, reads);
   return folded && std::ranges::all_of(part.premises, [&](const Premise& premise) {

@@ -120,8 +120,8 @@ bool search_slice(const ShardState& state, const SearchRequest& request, const P
   std::optional<Stack> stack;
   if (!evaluator.attempt(store, [&] { stack.emplace(state, request, read.area(), reply.at, sought); }))
     return false;
-  if (read.is_plain() && stack->flat() && !walk.begun()) {
-    if (suits_cells(request, read)) {
+  if (read.is_plain() && !walk.begun()) {
+    if (stack->flat() && suits_cells(request, read)) {
       const storage::CellSearch cells =
           store.cells().search(store, request.query.collection, read.area(), reply.at, reply.end);
       if (cells.is_whole()) {
@@ -130,9 +130,14 @@ bool search_slice(const ShardState& state, const SearchRequest& request, const P
       }
     }
     const auto scan_runs = [&](const KeyRange& keys, size_t batch, Visit visit) {
-      return evaluator.attempt(store, [&] { stack->scan_in_batches(keys, batch, visit); });
+      bool is_whole = false;
+      const size_t most_hidden = 2 * batch + Meter(evaluator.env()).affords(kLookUp);
+      return evaluator.attempt(store, [&] {
+        is_whole = stack->scan_in_batches(keys, batch, most_hidden, visit);
+      }) && is_whole;
     };
-    return search_at_once(scan_runs, request, read, reply);
+    if (search_at_once(scan_runs, request, read, reply)) return true;
+    if (evaluator.missed()) return false;
   }
 
   // Leaves that are cached for a search of everything had better stay as small as they are stored.

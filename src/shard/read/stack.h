@@ -40,8 +40,7 @@ class Stack {
   void scan(const GridBox& area, const KeyRange& keys, Visit visit, const Ranking* ranking) const {
     for (size_t level = overlays_.size(); level > 0; --level) {
       const Level& overlay = overlays_[level - 1];
-      const bool has_merges =
-          overlay.landed && level < overlays_.size() && overlays_[level].landed == overlay.landed;
+      const bool has_merges = is_under_its_merges(level);
       store_.scan(
           image_layer(overlay.space, bottom_.collection), area, Lifetimes::visible_at(overlay.at), keys,
           [&](Version image) {
@@ -62,10 +61,13 @@ class Stack {
         form_, ranking, sought_);
   }
 
-  // Requires flat().
-  void scan_in_batches(const KeyRange& keys, size_t batch,
-                       FunctionRef<bool(const VersionBatch&)> visit) const {
+  // Visits only what shows. It gives up, and returns false, once it has met more than `most_hidden` edits.
+  using VisitBatch = FunctionRef<bool(const VersionBatch&)>;
+  [[nodiscard]] bool scan_in_batches(const KeyRange& keys, size_t batch, size_t most_hidden,
+                                     VisitBatch visit) {
+    if (!flat()) return scan_levels(keys, batch, most_hidden, visit);
     store_.scan_in_batches(bottom_, area_, Lifetimes::visible_at(bottom_at_), keys, batch, visit, form_);
+    return true;
   }
 
   // An edit's note has the box of what it hides, so one walk finds all that matter within these keys.
@@ -127,6 +129,12 @@ class Stack {
     if (Overlay(store_, level.space, level.at).writes(bottom_.collection, area_)) overlays_.push_back(level);
   }
   void push_landed(const ShardState& state);
+  [[nodiscard]] bool is_under_its_merges(size_t level) const {
+    return level > 0 && level < overlays_.size() && overlays_[level - 1].landed &&
+           overlays_[level].landed == overlays_[level - 1].landed;
+  }
+  bool scan_levels(const KeyRange& keys, size_t batch, size_t most_hidden, VisitBatch visit);
+  bool visit_shown(const VersionBatch& found, size_t level, VisitBatch visit) const;
 
   const Store& store_;
   const Sought* sought_;

@@ -115,7 +115,9 @@ Task<> ReaderCopy::work() {
         if (!waiting_.empty()) co_await meter.pace();
         continue;
       }
-      if (const Status read = co_await next_slice(env_, reads); !read) report_damage(read.error().detail);
+      const Duty kind = waiting_.empty() ? Duty::routine : Duty::awaited;
+      if (const Status read = co_await next_slice(env_, reads, kind); !read)
+        report_damage(read.error().detail);
     }
   } catch (const Damaged& damage) {
     report_damage(damage.what());
@@ -149,13 +151,14 @@ void ReaderCopy::maintain(PinList& pins) {
   }
 }
 
-void ReaderCopy::save() {
-  if (!spent_ && !is_saving()) saving_.spawn(write_files());
+void ReaderCopy::save(IsAwaited is_awaited) {
+  if (!spent_ && !is_saving()) saving_.spawn(write_files(std::move(is_awaited)));
 }
 
-Task<> ReaderCopy::write_files() {
+Task<> ReaderCopy::write_files(IsAwaited is_awaited) {
   try {
-    const Result<Checkpoint> saved = co_await state_.store().checkpoint();
+    const Result<Checkpoint> saved =
+        co_await state_.store().checkpoint(CheckpointPurpose::routine, std::move(is_awaited));
     spent_ |= !saved;
   } catch (const Damaged& damage) {
     report_damage(damage.what());

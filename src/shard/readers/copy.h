@@ -26,7 +26,7 @@ class ReaderCopy final : Follower::Source {
   void receive(ReaderFeed feed);
   [[nodiscard]] Timestamp cover(const CoverRequest& request);
   void maintain(PinList& pins);
-  void save();  // Frees the memory of its changes, unless it is doing so.
+  void save(IsAwaited is_awaited);  // Frees the memory of its changes, unless it is doing so.
 
   [[nodiscard]] GroupId id() const override { return id_; }
   [[nodiscard]] uint64_t lineage() const { return lineage_; }
@@ -49,7 +49,7 @@ class ReaderCopy final : Follower::Source {
   std::optional<Grant> take(ReaderFeed feed);  // Returns its grant, if that can be used here.
   Task<> work();
   void apply(const Command& command);
-  Task<> write_files();
+  Task<> write_files(IsAwaited is_awaited);
 
   ShardContext context_;
   Env& env_;

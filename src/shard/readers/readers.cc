@@ -179,13 +179,13 @@ void Readers::keep_within_memory() {
     if (largest == nullptr || copy.memory_bytes() > largest->memory_bytes()) largest = &copy;
     if (wanting == nullptr && copy.state().store().wants_checkpoint()) wanting = &copy;
   }
+  is_short_of_memory_ = total > supplies_->memory_bytes;
   if (total > 2 * supplies_->memory_bytes + kReaderCredit) {
     const GroupId id = largest->id();
     put_off(id);
     copies_.erase(id);
-  } else if (ReaderCopy* next = total > supplies_->memory_bytes ? largest : wanting;
-             next != nullptr && !saving) {
-    next->save();
+  } else if (ReaderCopy* next = is_short_of_memory_ ? largest : wanting; next != nullptr && !saving) {
+    next->save([this] { return is_short_of_memory_; });
   }
 }
 

@@ -67,7 +67,7 @@ class Readers final : ReaderCopy::Owner {
   Instant next_survey_;
   std::map<GroupId, Kept> copies_;
   std::map<HostId, Instant> subscribe_at_;  // For each leader.
-  bool sending_scheduled_ = false;
+  bool sending_scheduled_ = false, is_short_of_memory_ = false;
   Timer sending_{env_};
   std::optional<Scope> copying_{std::in_place};
 };

@@ -1,4 +1,7 @@
 // Moving the rows of landed workspaces and staged commits to their places, a slice at a time.
+#include <ranges>
+
+#include "base/rules.h"
 #include "shard/protocol/overlay.h"
 #include "shard/protocol/pedigree.h"
 #include "shard/protocol/stamps.h"
@@ -43,6 +46,15 @@ void ShardState::find_unfolded() {
   std::erase_if(ledger_.signatures, [&](const auto& signature) {
     return std::ranges::count(folding_, signature.first, &std::pair<Timestamp, WorkspaceId>::second) == 0;
   });
+}
+
+std::optional<Feature> ShardState::find_live(CollectionId collection, FeatureId id, Timestamp at) const {
+  for (const auto& [landed, space] : std::views::reverse(unfolded())) {
+    if (landed > at || !enforced("review-through")) continue;
+    const std::optional<Version> image = store_->find(image_layer(space, collection), id);
+    if (image || Overlay(*store_, space).writes(collection, id)) return feature_of(image);
+  }
+  return feature_of(store_->find(live_layer(collection), id, at));
 }
 
 void ShardState::fold(const RowKey& row) {
@@ -216,6 +228,15 @@ bool ShardState::deliver_some(WorkspaceId into, PatientRead& reads) {
   return !is_delivering_to(into);
 }
 
+bool ShardState::fold_some_around(WorkspaceId space, PatientRead& reads) {
+  if (!deliver_some(space, reads)) return false;
+  const Overlay overlay(*store_, space);
+  return std::ranges::all_of(overlay.collections(), [&](CollectionId collection) {
+    const std::optional<GridBox> reach = overlay.reach(collection);
+    return !reach || fold_some(collection, *reach, reads);
+  });
+}
+
 bool ShardState::fold_some_for(const Command& command, PatientRead& reads) {
   if (const auto* accept = std::get_if<command::Accept>(&command))
     return !accept->part->landing || deliver_some(accept->part->landing->space, reads);
@@ -244,12 +265,12 @@ bool ShardState::fold_next(PatientRead* reads) {
   return !folding();
 }
 
-Task<Status> next_slice(Env& env, PatientRead& reads) {
+Task<Status> next_slice(Env& env, PatientRead& reads, Duty kind) {
   if (reads.is_fetching()) return reads.fetched();
-  return [](Env& env) -> Task<Status> {
-    co_await give_way(env);
+  return [](Env& env, Duty kind) -> Task<Status> {
+    co_await take_turn(env, kind);
     co_return Done{};
-  }(env);
+  }(env, kind);
 }
 
 }  // namespace varde

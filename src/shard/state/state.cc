@@ -115,9 +115,9 @@ Result<ShardState> ShardState::restore(StoreContext context, const Checkpoint& c
                     TRY(Store::restore(context, {Bytes(decoder.rest()), checkpoint.files})));
 }
 
-Task<Result<Checkpoint>> ShardState::checkpoint(CheckpointPurpose purpose) {
+Task<Result<Checkpoint>> ShardState::checkpoint(CheckpointPurpose purpose, IsAwaited is_awaited) {
   Bytes ledger = encode_ledger(ledger_);
-  Checkpoint rows = CO_TRY(co_await store_->checkpoint(purpose));
+  Checkpoint rows = CO_TRY(co_await store_->checkpoint(purpose, std::move(is_awaited)));
   co_return join(std::move(ledger), std::move(rows));
 }
 

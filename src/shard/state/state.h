@@ -16,7 +16,8 @@ class ShardState {
   ShardState(Ledger ledger, std::unique_ptr<Store> store);
   static Checkpoint first_checkpoint(KeyRange keys);
   static Result<ShardState> restore(StoreContext context, const Checkpoint& checkpoint);
-  Task<Result<Checkpoint>> checkpoint(CheckpointPurpose purpose);  // Of the state when the task starts.
+  // Of the state when the task starts.
+  Task<Result<Checkpoint>> checkpoint(CheckpointPurpose purpose, IsAwaited is_awaited = {});
 
   [[nodiscard]] const Ledger& ledger() const { return ledger_; }
   [[nodiscard]] Store& store() const { return *store_; }
@@ -50,6 +51,8 @@ class ShardState {
     check_whole();
     return folding_;
   }
+  // The version of the live map that shows at a time, whether or not that has been folded.
+  [[nodiscard]] std::optional<Feature> find_live(CollectionId collection, FeatureId id, Timestamp at) const;
   // These two block for what has not been rehearsed.
   void fold(const RowKey& row);
   void fold_all();
@@ -57,6 +60,8 @@ class ShardState {
   [[nodiscard]] bool try_to_fold(const RowKey& row, PatientRead& reads);
   bool fold_some(CollectionId collection, const GridBox& area, PatientRead& reads);
   bool fold_some(PatientRead& reads) { return fold_next(&reads); }
+  // Of what a review of the workspace looks for changes in.
+  bool fold_some_around(WorkspaceId space, PatientRead& reads);
   bool deliver_some(WorkspaceId into, PatientRead& reads);
   // Folds what applying it would fold in one go, and fetches what that will read. It releases `reads` once
   // the command can be applied, which must then be done in the same turn.
@@ -90,8 +95,8 @@ class ShardState {
   std::optional<Damaged> torn_;
 };
 
-// Waits for what `reads` is fetching, or else lets other work go first. It need not outlive the task.
-Task<Status> next_slice(Env& env, PatientRead& reads);
+// Waits for what `reads` is fetching, or else for its turn at the loop. It need not outlive the task.
+Task<Status> next_slice(Env& env, PatientRead& reads, Duty kind = Duty::awaited);
 
 // After an override, a shard may have a copy that the row's home does not know of, and so no note removes.
 inline bool may_be_stray(const RowKey& row, KeyRange keys) { return !keys.contains(row.id.home); }

@@ -55,7 +55,7 @@ class Concurrency {
   [[nodiscard]] bool drained() const {
     return pending_.all_alone();
   }  // No pending part waits for another shard.
-  Tools tools(Evaluator& evaluator) { return {state_.store(), dependencies_, evaluator}; }
+  Tools tools(Evaluator& evaluator) { return {state_.store(), dependencies_, evaluator, state_}; }
   Validation validate(std::shared_ptr<const Part> part, Evaluator& evaluator) {
     return {tools(evaluator), std::move(part), validations_};
   }

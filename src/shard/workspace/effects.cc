@@ -182,7 +182,7 @@ Impact::Impact(Tools tools, const Part& part, WorkspaceId space, bool unreviewed
 }
 
 void Impact::consider(CollectionId collection, FeatureId id, std::optional<Feature> after) {
-  const auto before = feature_of(tools_.store.find(live_layer(collection), id));
+  const auto before = tools_.state.find_live(collection, id, kLatest);
   Effect effect = effects_.of(collection, id, before, after, part_.keys.contains(id.home));
   if (effect == Effect::merge && effects_.merge_is_doubtful(collection, *before, *after, part_.keys))
     effect = Effect::doubtful_merge;
@@ -196,7 +196,7 @@ void Impact::consider(CollectionId collection, FeatureId id, std::optional<Featu
 }
 
 std::optional<Effect> Impact::step() {
-  const auto& [store, dependencies, evaluator] = tools_;
+  const auto& [store, dependencies, evaluator, state] = tools_;
   Meter meter(evaluator.env());
   for (; next_write_ < part_.writes.size() && worst_ != Effect::clash; ++next_write_) {
     const RowWrite& write = part_.writes[next_write_];

@@ -3,6 +3,7 @@
 
 #include "shard/protocol/overlay.h"
 #include "shard/read/walk.h"
+#include "shard/state/state.h"
 #include "shard/vote/region_locks.h"
 
 namespace varde {
@@ -41,6 +42,7 @@ struct Tools {
   const Store& store;
   Dependencies& dependencies;
   Evaluator& evaluator;
+  const ShardState& state;
 };
 
 // For a workspace as of one time. Answers are void if the evaluator has missed something.
@@ -79,7 +81,6 @@ class Effects {
 // The worst effect that a part's writes would have on a workspace.
 class Impact {
  public:
-  // Live rows that the part writes must have been folded.
   // One that is `unreviewed` may have edits of features that have moved out of its reach since its base.
   Impact(Tools tools, const Part& part, WorkspaceId space, bool unreviewed = false);
   std::optional<Effect> step();  // Nothing until it is known.

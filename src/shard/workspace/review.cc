@@ -52,8 +52,7 @@ void Review::examine(CollectionId collection, const Version& version) {
   const FeatureId id = version.feature.id();
   const bool is_last = version.begin > since_;
   std::optional<Feature> before = version.feature;
-  std::optional<Feature> after =
-      feature_of(tools_.store.find(live_layer(collection), id, is_last ? since_ : up_to_));
+  std::optional<Feature> after = tools_.state.find_live(collection, id, is_last ? since_ : up_to_);
   if (is_last) std::swap(before, after);
   const Effect effect = effects_.of(collection, id, before, after, keys_.contains(id.home));
   if (effect == Effect::none || tools_.evaluator.missed()) return;

@@ -102,7 +102,8 @@ void Memtable::enter(const Layer& layer, const char* place) {
   table.groups.back() = table.groups.back().merged(bounds.box);
   table.bounds.add(bounds);
   table.slots.push_back({bounds.box, id, row, table.bounds.newest()});
-  if (layer.space != kLiveMap) index_ids(table);  // Each will be looked up, when it is folded at the latest.
+  // Each will be looked up, when it is folded at the latest.
+  if (layer.space != kLiveMap && !summary_.history) index_ids(table);
   summary_.add(layer, bounds);
   summary_.bytes += kIndexBytesPerRow + (is_new ? kBytesPerTable : 0);
 }

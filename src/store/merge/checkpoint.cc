@@ -59,9 +59,16 @@ struct Capture {
     return Done{};
   }
 
-  Status write(Disk& disk) {
-    for (Rewrite& flush : flushes) TRY(flush.write(disk));
-    return Done{};
+  bool write_some(Disk& disk, Duration left) {
+    bool ended = true;
+    for (Rewrite& flush : flushes) {
+      attempt([&]() -> Status {
+        ended = TRY(flush.write_some(disk, left));
+        return Done{};
+      });
+      if (!ended) break;
+    }
+    return ended;
   }
 
   Result<Checkpoint> finish() {
@@ -76,7 +83,7 @@ struct Capture {
 
 }  // namespace
 
-Future<Result<Checkpoint>> Store::checkpoint(CheckpointPurpose purpose) {
+Future<Result<Checkpoint>> Store::checkpoint(CheckpointPurpose purpose, IsAwaited is_awaited) {
   VARDE_CHECK(!impl_->checkpointing);
   Env& env = impl_->context.env;
   impl_->drop_spent_runs(nullptr);
@@ -109,9 +116,12 @@ Future<Result<Checkpoint>> Store::checkpoint(CheckpointPurpose purpose) {
     return future;
   }
   impl_->checkpointing = true;
-  env.offload(
-      purpose == CheckpointPurpose::routine ? Work::spare : Work::background,
-      [capture, &disk = env.disk()] { capture->attempt([&] { return capture->write(disk); }); },
+  storage::rewrite_in_pieces(
+      env,
+      [=, weak = impl_->weak_from_this()] {
+        return purpose != CheckpointPurpose::routine || (is_awaited && !weak.expired() && is_awaited());
+      },
+      [capture, &disk = env.disk()](Duration left) { return capture->write_some(disk, left); },
       [capture, install, future, weak = impl_->weak_from_this()] {
         if (const auto store = weak.lock()) install(*store);
         future.set(capture->finish());

@@ -44,13 +44,16 @@ struct Job {
   Status status = Done{};
   std::optional<Damaged> damage;
 
-  void run(Disk& disk) {
+  bool run(Disk& disk, Duration left) {
     try {
-      status = rewrite.write(disk);
-      if (status && retries) status = retries->write(disk);
+      Result<bool> ended = rewrite.write_some(disk, left);
+      if (ended && *ended && retries) ended = retries->write_some(disk, left);
+      if (ended) return *ended;
+      status = ended.error();
     } catch (const Damaged& found) {
       damage = found;
     }
+    return true;
   }
 };
 
@@ -189,7 +192,8 @@ void Store::Impl::queue_rewrite(Tier& tier, const std::vector<size_t>& places,
           store->damage = found;
         }
         return store->rewriting;
-      });
+      },
+      [weak = weak_from_this(), &tier] { return !weak.expired() && has_many_runs(tier); });
 }
 
 bool Store::Impl::start_rewrite(Tier& tier, const std::vector<std::weak_ptr<const Run>>& runs,
@@ -224,8 +228,9 @@ bool Store::Impl::start_rewrite(Tier& tier, const std::vector<std::weak_ptr<cons
   }
   auto job = std::make_shared<Job>(
       Job{Rewrite(std::move(inputs), *std::move(file), format, sieve), std::move(retries)});
-  context.env.offload(
-      has_many_runs(tier) ? Work::background : Work::spare, [job, &disk] { job->run(disk); },
+  storage::rewrite_in_pieces(
+      context.env, [cache = context.cache] { return cache->merges().is_urgent(); },
+      [job, &disk](Duration left) { return job->run(disk, left); },
       [job, sieve, &tier, weak = weak_from_this(), cache = context.cache] {
         if (const auto store = weak.lock()) {
           store->rewriting = false;

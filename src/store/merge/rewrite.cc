@@ -10,21 +10,26 @@ namespace {
 // Left alone, the kernel would keep a loop on the same processor waiting until its next tick: up to 10 ms.
 constexpr uint64_t kRowsPerYield = 256;
 
-// An input's next row.
-struct Head {
-  size_t input;
-  std::unique_ptr<Cursor> cursor;
-  std::optional<Row> row;
-  uint64_t key = 0;
-
-  bool advance(bool has_rivals) {
-    row = cursor->next();
-    if (row && has_rivals) key = packing_key(row->version.feature.box());
-    return row.has_value();
-  }
-};
+constexpr Duration kRewrittenRow = 1us;
+constexpr int kSlicesInAPiece = 10;
 
 }  // namespace
+
+void rewrite_in_pieces(Env& env, std::function<bool()> is_awaited, std::function<bool(Duration)> piece,
+                       Env::Callback done) {
+  const bool awaited = is_awaited();
+  const Duration most = awaited ? Duration::max() : kSlicesInAPiece * env.slice();
+  const auto ended = std::make_shared<bool>();
+  env.offload(
+      awaited ? Work::background : Work::spare, [=] { *ended = piece(most); },
+      [=, &env] { *ended ? done() : rewrite_in_pieces(env, is_awaited, piece, done); });
+}
+
+bool Rewrite::Head::advance(bool has_rivals) {
+  row = cursor->next();
+  if (row && has_rivals) key = packing_key(row->version.feature.box());
+  return row.has_value();
+}
 
 Rewrite::Rewrite(std::vector<Part> inputs, FileHandle file, Format format, std::shared_ptr<const Sieve> sieve)
     : inputs_(std::move(inputs)), file_(std::move(file)), format_(format), sieve_(std::move(sieve)) {
@@ -45,42 +50,58 @@ Rewrite::Rewrite(std::vector<Part> inputs, FileHandle file, Format format, std::
   }
 }
 
-Status Rewrite::write(Disk& disk) {
+void Rewrite::begin() {
   uint64_t rows = 0;
   for (const Part& input : inputs_) {
     rows += input.rows();
     new_rows_.emplace_back(input.run->summary().rows, kDropped);
   }
-  SegmentWriter writer(*file_->file, inputs_.front().run->summary().history, rows, format_);
-  for (const auto& [layer, inputs] : layers_) merge_layer(layer, inputs, writer);
-  summary_ = TRY(writer.finish());
-  directory_ = writer.directory();
-  return disk.sync();
+  writer_ =
+      std::make_unique<SegmentWriter>(*file_->file, inputs_.front().run->summary().history, rows, format_);
 }
 
-void Rewrite::merge_layer(const Layer& layer, std::span<const size_t> inputs, SegmentWriter& writer) {
+Result<bool> Rewrite::write_some(Disk& disk, Duration& left) {
+  if (is_written_) return true;
+  if (!writer_) begin();
+  for (auto next = last_merged_ ? layers_.upper_bound(*last_merged_) : layers_.begin(); next != layers_.end();
+       last_merged_ = next++->first) {
+    if (!merge_layer(next->first, next->second, left)) return false;
+  }
+  summary_ = TRY(writer_->finish());
+  directory_ = writer_->directory();
+  writer_.reset();
+  TRY(disk.sync());
+  return is_written_ = true;
+}
+
+bool Rewrite::merge_layer(const Layer& layer, std::span<const size_t> inputs, Duration& left) {
   const std::span<CarriedIndex> indexes =
       indexes_.contains(layer) ? indexes_.at(layer) : std::span<CarriedIndex>();
-  std::vector<Head> heads;
-  for (const size_t input : inputs) {
+  for (const size_t input : heads_.empty() ? inputs : std::span<const size_t>()) {
     Head head{input, inputs_[input].run->cursor(layer, inputs_[input].dead)};
-    if (head.advance(inputs.size() > 1)) heads.push_back(std::move(head));
+    if (head.advance(inputs.size() > 1)) heads_.push_back(std::move(head));
   }
-  while (!heads.empty() && !writer.failed()) {
-    const auto head = std::ranges::min_element(heads, {}, &Head::key);
+  while (!heads_.empty() && !writer_->failed()) {
+    if (left <= 0ns) return false;
+    const auto head = std::ranges::min_element(heads_, {}, &Head::key);
     const Row& row = *head->row;
+    const Duration cost = kRewrittenRow + per_kilobyte(2us, row.version.feature.bytes().size());
+    charge(cost);
+    left -= cost;
     if (!sieve_ || sieve_->keeps(layer, Outline::of(layer, row))) {
-      const RowNumber number = writer.add(layer, row.version, row.plain_bytes);
+      const RowNumber number = writer_->add(layer, row.version, row.plain_bytes);
       new_rows_[head->input][row.number] = number;
       for (CarriedIndex& index : indexes)
         index.keys.add(index.maker.keys_of(row.version.feature, row.version.dictionary), number);
     } else {
       dropped_any_ = true;
     }
-    if (!head->advance(heads.size() > 1)) heads.erase(head);
+    if (!head->advance(heads_.size() > 1)) heads_.erase(head);
     if (++rows_seen_ % kRowsPerYield == 0) std::this_thread::yield();
   }
+  heads_.clear();
   for (CarriedIndex& index : indexes) index.keys.seal();
+  return true;
 }
 
 uint64_t Rewrite::input_bytes() const {
