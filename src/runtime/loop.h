@@ -96,7 +96,8 @@ class Loop {
   std::vector<Callback> ordinary_input_;  // Those that are not run are reported again.
   std::set<WatchState*> preferred_;
   std::vector<std::unique_ptr<WatchState>> unwatched_;  // This turn's callbacks may still point to them.
-  std::array<Line, 3> lines_{{{3}, {9}, {9}}};
+  std::array<Line, 3> lines_{{{3}, {9}, {19}}};
+  Instant routine_kept_up_at_ = started_;  // When that line was last empty, or had idle time.
   // An id is its deadline followed by a serial number, so the map is also the queue.
   std::map<TimerId, Callback> timers_;
   uint64_t timers_started_ = 0;
@@ -138,6 +139,7 @@ class Watch {
   Wait writable(Instant deadline = Instant::max()) { return {*state_, true, deadline}; }
   // Its input is taken in every turn, however much other input there is. Its reader may be woken for nothing.
   void prefer();
+  void observe();  // Keeps last_empty() up to date while nobody waits.
   // A time at which it had no input, shortly before the input that was last reported. That holds however long
   // the process was paused, or the reader was busy.
   [[nodiscard]] Instant last_empty() const;

@@ -235,6 +235,11 @@ Verdict play(const Scenario& scenario) {
   World world(scenario.seed);
   world.network = {scenario.latency, scenario.latency};
   if (scenario.seed % 4 == 0 && scenario.workload.ballast + scenario.workload.crowd == 0) world.slice = 2us;
+  // Tablets are there to reach guests, which answer nothing where a landing has yet to be folded.
+  if (world.slice && scenario.seed % 8 == 0 && !scenario.tablets) {
+    world.spare_slowness = 10'000;
+    world.routine_duties_wait = 2s;
+  }
   Cluster cluster(world, scenario.cluster);
   const TornCommitWatch torn;
   check::WorkloadOptions options = scenario.workload;

@@ -14,6 +14,8 @@ void Stack::push_landed(const ShardState& state) {
 
 // From the top down, so that the rows of each level narrow the keys within which its edits are needed.
 bool Stack::scan_levels(const KeyRange& keys, size_t batch, size_t most_hidden, VisitBatch visit) {
+  constexpr size_t kUsualEdits = 100;
+  edited_at_.reserve(kUsualEdits);
   for (size_t level = overlays_.size();; --level) {
     const Layer layer = level > 0 ? image_layer(overlays_[level - 1].space, bottom_.collection) : bottom_;
     const Lifetimes lifetimes = Lifetimes::visible_at(level > 0 ? overlays_[level - 1].at : bottom_at_);

@@ -30,6 +30,13 @@ constexpr std::array kFoldedKinds{Layer::Kind::features, Layer::Kind::edits, Lay
 
 bool is_folded(const Layer& layer) { return std::ranges::count(kFoldedKinds, layer.kind) > 0; }
 
+bool has_rows_to_fold(const Store& store, WorkspaceId space, CollectionId collection) {
+  return std::ranges::any_of(kFoldedKinds, [&](Layer::Kind kind) {
+    const auto layer = store.layers().find({space, kind, collection});
+    return layer != store.layers().end() && layer->second.rows > 0;
+  });
+}
+
 }  // namespace
 
 bool ShardState::has_landed(WorkspaceId space) const {
@@ -86,6 +93,7 @@ void ShardState::rehearse_fold(const RowKey& row) const {
   }
   if (row.layer.space != kLiveMap || !row.layer.is_of_a_collection()) return;
   for (const auto& [at, space] : folding_) {
+    if (!has_rows_to_fold(*store_, space, collection)) continue;
     if (!Overlay(*store_, space).has_row_of(collection, row.id) &&
         !store_->find(ties_layer(space, collection), row.id)) {
       rehearse_in(space, kLatest);
@@ -111,6 +119,7 @@ bool ShardState::try_to_fold(const RowKey& row, PatientRead& reads) {
 void ShardState::fold_landed(const RowKey& row) {
   for (auto next = folding_.begin(); next != folding_.end();) {
     const auto [at, space] = *next++;
+    if (!has_rows_to_fold(*store_, space, row.layer.collection)) continue;
     const Layer edits = edit_layer(space, row.layer.collection);
     // An overlay keeps its history, for a backup that began before it landed. None has staged rows.
     const std::optional<Timestamp> ended = is_staging(space) ? std::nullopt : std::optional(at);

@@ -9,6 +9,8 @@ using storage::Block;
 
 namespace {
 
+constexpr uint64_t kQuartersHeld = 3;
+
 bool is_held(const Block& block) { return block.holders.load(std::memory_order_relaxed) > 1; }
 
 bool is_any_held(Block& block) {
@@ -72,7 +74,7 @@ void BlockCache::put_back() {
 
 void BlockCache::note_held(uint64_t bytes) {
   held_bytes_ += bytes;
-  if (holds_.bytes() > room() / 2) trim_soon();
+  if (holds_.bytes() > room() / 4 * kQuartersHeld) trim_soon();
 }
 
 void BlockCache::note_let_go(uint64_t bytes) {
@@ -127,7 +129,7 @@ std::array<BlockCache::Place, BlockCache::kPlaces> BlockCache::order_of_eviction
 // Whoever uses a block has just used its parent, so an unused branch takes only unused children with it.
 void BlockCache::trim() {
   kept_ = {};
-  holds_.take_back_over(room() / 2);
+  holds_.take_back_over(room() / 4 * kQuartersHeld);
   trim_posted_ = false;
   // A block does not know its ancestors, so all are looked at again once enough may have become free.
   if (let_go_since_put_back_ > aside_.bytes / 4 || held_bytes_ == 0) put_back();

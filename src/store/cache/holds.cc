@@ -23,6 +23,11 @@ void Holds::take_back_over(uint64_t limit) {
   }
 }
 
+void Holds::join(PatientRead& reader) {
+  line_.push_back(&reader);
+  if (line_.size() <= 2) line_.front()->watch_turn();
+}
+
 void Holds::leave(PatientRead& reader) {
   const bool was_first = is_first(reader);
   line_.remove(&reader);

@@ -23,7 +23,7 @@ class Holds {
   void take_back_over(uint64_t limit);
   [[nodiscard]] uint64_t bytes() const { return bytes_; }  // Without what the first in line has been spared.
 
-  void join(PatientRead& reader) { line_.push_back(&reader); }
+  void join(PatientRead& reader);
   void leave(PatientRead& reader);
   [[nodiscard]] bool is_first(const PatientRead& reader) const {
     return !line_.empty() && line_.front() == &reader;

@@ -13,8 +13,10 @@ namespace {
 constexpr size_t kMostMisses = 4096;
 constexpr uint64_t kFirstHeldBytes = 1 << 20;
 constexpr Duration kDiskPatience = 3s;
-// The first in line may be waiting for something else, even for one of those behind it.
-constexpr Duration kLongestIdleTurn = 100ms, kLongestIdleTurnAlone = 3s;
+// The first in line may be waiting for something else, even for one of those behind it. It is looked at in
+// several turns of the loop, since it takes two of them to go on after a fetch.
+constexpr int kIdleLooksInATurn = 3;
+constexpr Duration kLookEvery = 1ms, kLookEveryWhileAlone = 1s;
 constexpr Duration kLongestWaitInLine = 1s;  // Then its owner sees whether it is still wanted.
 
 }  // namespace
@@ -28,7 +30,7 @@ struct PatientRead::Held {
   // The first place of each fetch of this step that it has let go itself, and that the cache has taken back.
   std::set<Fetch::Place> let_go, taken;
   bool is_in_line = false;
-  Instant active_at;
+  int idle_looks = 0;
   std::optional<Future<Status>> turn;
   Timer turn_ends;
 };
@@ -92,11 +94,10 @@ void PatientRead::begin_fetch() {
     held.most_bytes *= 2;
     held.let_go.clear();
   }
-  held.active_at = env_.now();
+  held.idle_looks = 0;
   if (!held.is_in_line && misses_any(held.taken)) {
     held.is_in_line = true;
     cache_->holds().join(*this);
-    if (!awaits_turn()) begin_turn();
   }
   // Long scans keep to one thread, and leave the others to searches.
   if (!awaits_turn())
@@ -153,16 +154,15 @@ bool PatientRead::awaits_turn() const {
 
 void PatientRead::begin_turn() {
   if (held_->turn) std::exchange(held_->turn, std::nullopt)->set(Done{});
-  held_->active_at = env_.now();
-  end_turn_if_idle();
+  held_->idle_looks = 0;
+  watch_turn();
 }
 
-void PatientRead::end_turn_if_idle() {
-  if (is_fetching()) held_->active_at = env_.now();
-  const Duration idle = env_.now() - held_->active_at;
-  if (idle > (cache_->holds().keeps_any_waiting() ? kLongestIdleTurn : kLongestIdleTurnAlone))
-    return leave_line();
-  held_->turn_ends.start(kLongestIdleTurn, [this] { end_turn_if_idle(); });
+void PatientRead::watch_turn() {
+  held_->turn_ends.start(cache_->holds().keeps_any_waiting() ? kLookEvery : kLookEveryWhileAlone, [this] {
+    held_->idle_looks = is_fetching() ? 0 : held_->idle_looks + 1;
+    held_->idle_looks < kIdleLooksInATurn ? watch_turn() : leave_line();
+  });
 }
 
 void PatientRead::leave_line() {

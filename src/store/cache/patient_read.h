@@ -64,7 +64,7 @@ class PatientRead {
   [[nodiscard]] bool holds(const storage::Fetch& fetch) const;
   [[nodiscard]] bool awaits_turn() const;
   void begin_turn();
-  void end_turn_if_idle();
+  void watch_turn();  // Ends it once it is idle.
   void leave_line();
 
   Env& env_;
