@@ -15,9 +15,6 @@ namespace {
 
 constexpr int kSerialBits = 12;
 constexpr size_t kFewSlices = 4;
-// Routine duties make requests dearer until they end. So a loop that stays saturated had better get them
-// done.
-constexpr Duration kLongestBehind = 250ms;
 // Ordinary input has as long as the other input took, within these bounds.
 constexpr Duration kLeastTimeForInput = 20ms, kMostTimeForInput = 100ms;
 constexpr Duration kLongestDelay = 24h * 365 * 10;
@@ -170,15 +167,12 @@ void Loop::fill_idle_time() {
   const Duration took = run_slice(*line);
   if (std::exchange(filling_, false)) idle_time_ += took;
   if (is_owed) line->owed -= took;
-  if (!is_owed && line == &lines_[kRoutine]) routine_kept_up_at_ = turn_ended_;
   credit_lines(took, line);
 }
 
 void Loop::credit_lines(Duration took, const Line* except) {
-  if (lines_[kRoutine].slices.empty()) routine_kept_up_at_ = turn_ended_;
   for (Line& line : lines_) {
-    const bool is_behind = &line == &lines_[kRoutine] && turn_ended_ > routine_kept_up_at_ + kLongestBehind;
-    if (&line != except) line.owed += is_behind ? took : took / line.others_time_per_own;
+    if (&line != except) line.owed += took / line.others_time_per_own;
     if (line.slices.empty()) line.owed = std::min(line.owed, 0ns);
   }
 }

@@ -96,8 +96,7 @@ class Loop {
   std::vector<Callback> ordinary_input_;  // Those that are not run are reported again.
   std::set<WatchState*> preferred_;
   std::vector<std::unique_ptr<WatchState>> unwatched_;  // This turn's callbacks may still point to them.
-  std::array<Line, 3> lines_{{{3}, {9}, {19}}};
-  Instant routine_kept_up_at_ = started_;  // When that line was last empty, or had idle time.
+  std::array<Line, 3> lines_{{{3}, {9}, {9}}};
   // An id is its deadline followed by a serial number, so the map is also the queue.
   std::map<TimerId, Callback> timers_;
   uint64_t timers_started_ = 0;

@@ -8,7 +8,7 @@ namespace varde {
 enum class Duty : uint8_t {
   awaited,  // A request or a command waits for it. It goes before other slices, and has a quarter of a busy
             // loop.
-  routine,  // It goes after them, but takes half of a loop that keeps leaving it no time.
+  routine,  // It goes after them, and has a tenth.
 };
 
 }  // namespace varde
