@@ -98,13 +98,13 @@ def test_its_workspaces_are_asked_about_the_splits_and_land(scene, live):
         refusal = edit.post("/commit", status=409)
         (clash,) = refusal["conflicts"]
         assert [piece["id"] for piece in clash["pieces"]] == [f"{clash['id']} east"]
+        assert clash["pieces"][0]["contested"] == ["/properties/speed"]  # That release's ties may be guesses.
         edit.post("/rebase", {"upTo": refusal["upTo"], "others": "mine"})
         # Where the deleted road ended, a colleague's pieces have since come to end.
         torn = edit.get("/violations")["violations"]
         assert [each["id"] for each in torn] in ([], ["side"])
         edit.post("/commit", headers={"Varde-Parts": torn[0]["junction"]["token"]} if torn else {})
-    assert speeds(live, "fixed") == [30, 30]
-    assert speeds(live, "drafted")[0] == 30
+    assert speeds(live, "fixed") == speeds(live, "drafted") == [30, 80]
     assert "side" not in live.ids("roads") + live.ids("signs")
 
 
