@@ -6,4 +6,5 @@
 - **Fix.** Workspaces get that check, and it goes by a receipt's first time, which a renewal had moved forward on the live map too. An export records the workspace's base, and its import sends that as `Varde-Drawn-In`. With the same base, the server follows the workspace's own steps. With another, it follows the live map's ties since the old one, if the workspace has never tied that feature. In every other case another shape is contested.
 - **Why not more merging.** A rebase could note what it takes in or gives up as steps, and a landing could keep its steps. That is three more writers of ties, for races that are rare. A question costs less.
 - **Test.** `tests/pieces/test_co_editors.py`.
-- **Cost.** An edit from the export of a workspace that has landed, or from one that 0.6.0 made of a workspace, is a clash if its line or polygon has since been reshaped at all.
+- **Cost.** An edit from the export of a workspace that has landed, or from one that 0.6.0 made of a workspace, is a clash if its line or polygon has since been reshaped at all. If it has gone, `--overwrite` does not bring it back.
+- **What failed.** At first a feature that had gone was an ordinary clash there. The simulator showed that `"mine"` then put it on top of the road that had taken it in.

@@ -1,6 +1,7 @@
 """A fix that was made to a workspace's version lands on the ground that it was made to, or is a clash."""
 
 import pytest
+from bulk.test_bulk import load
 from bulk.test_bulk_formats import export
 from fields.test_given_up import answer
 
@@ -87,3 +88,15 @@ def test_the_export_of_a_workspace_that_has_landed(cluster, tmp_path, splits_aga
     me.options = ()
     assert me.land() == ["/geometry"] * splits_again
     assert [one for one in track.state() if one[2] == 30] == [(0, 2, 30)] * (not splits_again)
+
+
+def test_overwrite_does_not_put_back_a_piece_whose_ground_another_has(cluster, tmp_path):
+    track, owner = two_roads(cluster)
+    owner.split(1)
+    me = InWorkspacesExport(owner, tmp_path)
+    me.fix(1, speed=30)
+    Direct(track).fix(name="High Street")
+    answer(owner.place, "theirs")
+    done = load(cluster, track.name, me.path, "--upsert", "--overwrite", *me.options, check=False)
+    assert "export again" in done.stderr
+    assert track.state(place=owner.place) == [(0, 4, 50), (4, 8, 50)]

@@ -110,12 +110,13 @@ Result<SyncedEdits::Clashes> SyncedEdits::overrule(BytesView refusal, const Expo
   std::set<std::string> places, pieces;
   std::vector<simdjson::dom::element> members;
   std::set<std::string> related;
-  bool is_reshaped = false, is_only_related = true;
+  bool is_reshaped = false, is_only_related = true, may_have_an_heir = false;
   for (const simdjson::dom::element clash : listed) {
     members.push_back(clash);
     for (const std::string_view place : clash["contested"])
       places.emplace(place.empty() ? "the feature" : place);
     is_only_related &= clash["related"].is_array() && !clash["pieces"].is_array();
+    may_have_an_heir |= clash["reshaped"].is_bool() && clash["theirs"].is_null();
     is_reshaped |= clash["reshaped"].is_bool();
     if (clash["related"].is_array()) {
       clashes.has_pieces = true;
@@ -179,6 +180,12 @@ Result<SyncedEdits::Clashes> SyncedEdits::overrule(BytesView refusal, const Expo
   if (!clashes.is_answered)
     clashes.description +=
         ". It has been joined with a feature that the export lacks, so --overwrite cannot help: export again";
+  if (may_have_an_heir) {
+    clashes.is_answered = false;
+    clashes.description =
+        "it has gone since the export, and another feature may have its ground, so --overwrite cannot help: "
+        "export again";
+  }
   return clashes;
 }
 

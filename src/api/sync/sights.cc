@@ -62,7 +62,7 @@ Task<Status> find_sights(Call& call, std::vector<Step>& steps, std::span<const F
       step.sight->is_in_workspace = false;
     } else {
       step.sight.reset();
-      step.is_reshaped = step.theirs && step.edit.mine;  // A deletion is contested as it is.
+      step.is_reshaped = step.edit.mine.has_value();  // My deletion is contested as it is.
     }
   }
   co_return Done{};

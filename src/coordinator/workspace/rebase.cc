@@ -50,7 +50,7 @@ Result<std::optional<Bytes>> carry_over(Draft& draft, const rules::Filler& fille
   std::optional<Bytes> image = aftermath.merge(filler, key, mine, theirs).feature;
   const auto restored = aftermath.restored.find(key);
   const bool is_restored = restored != aftermath.restored.end();
-  Provenance provenance = is_restored ? restored->second.provenance : std::move(edit.provenance);
+  Provenance provenance = is_restored ? restored->second.provenance : edit.provenance;
   const bool has_own = is_restored ? restored->second.image.has_value() : mine.image.has_value();
   // What it has added, and a cascade has taken, is remembered only while nobody else has that id.
   bool is_left = has_own || (mine.base ? theirs.base.has_value() : provenance.erased && !theirs.base);
