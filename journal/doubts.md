@@ -40,6 +40,8 @@ If none differs, an old node's rebase still gives it the fix, as it would a piec
 
 - **Following a doubt one step only** would keep a redrawn town from being one clash. But then a family depends on the member from which it is reached, and `"mine"` leaves holes at its rim.
   All ties are followed. Instead, a deleted and an added feature with nearly one box are tied only to each other.
+- **Following all doubts** still chained a resurveyed town through its junctions. An independent tester (a model) had `"mine"` for one field delete 5,073 of a colleague's 5,134 new roads.
+  Past 16 guessed pieces, a family's doubts are now dropped, and each edited feature is contested alone.
 - **Any nearness** made `"theirs"` drop a footpath that was drawn where my road had been, which three tests of the map page forbid. Beside a feature that stays, one with only other values is now a stranger.
   That is a guess which acts in silence, for a piece that is both adjusted and given all new values. It is not made for a deleted feature, where it would cost signs.
 - **Dropping heights.** The simulator's main workload keeps its features apart by them, and a tunnel is no piece of the road above. They stay. Merging a feature's old and new heights into one range failed 2 seeds in 150.

@@ -229,6 +229,27 @@ def test_a_town_that_is_drawn_anew_is_not_one_clash(live, roads):
     assert [one["theirs"]["properties"] for one in clash["pieces"]] == [{"n": 7}]
 
 
+@pytest.mark.parametrize("way", [InWorkspace, InCheckout])
+@pytest.mark.parametrize("stays", [False, True])
+def test_mine_for_one_road_does_not_undo_a_whole_resurvey(cluster, tmp_path, way, stays):
+    track, starts = Track(cluster, ids="client"), range(8, 88, 2)
+    them = Direct(track)
+    them.write(*(track.new((at, at + 2), speed=50, name="Main") for at in starts))
+    me = way(track, tmp_path)
+    me.fix(speed=30)
+    them.write(
+        them.reshaping(track.at(0), (0, 7)) if stays else delete(track.name, 1),
+        *(delete(track.name, id) for id in range(2, 42)),
+        *(track.new((at - 1 - ASIDE, at + 1), speed=50, name="Main") for at in starts),
+    )
+    if way is InWorkspace:
+        assert me.land() and not me.land("mine")
+    else:
+        assert me.land()
+        me.tablet.sync("mine")
+    assert track.state() == [(0, 7 if stays else 8, 30), *((at - 1, at + 1, 50) for at in starts)]
+
+
 def test_a_sync_that_names_a_source_which_it_does_not_edit_is_refused(track):
     Direct(track).split(3)
     etag = track.at(0)["etag"]

@@ -177,6 +177,10 @@ class Families {
         head = std::min(head.value_or(place->second), place->second);
     }
     if (!head) co_return;
+    if (family->size() == 1) {  // It is in doubt, and has no relatives to list.
+      if (steps_[*head].writes && steps_[*head].theirs) steps_[*head].contest("/geometry");
+      co_return;
+    }
     FamilyMerge merge = co_await merge_without_stalling(call_.env, call_.catalog.view(), collection, family,
                                                         steps_[*head].edit.filler);
     std::set<std::string> contested = merge.contested();

@@ -293,6 +293,25 @@ class Merger {
   FamilyMerge result_;
 };
 
+// Doubts chain through a town that they have drawn anew, and "mine" for one road would undo all of it. Each
+// feature is then asked about by itself. Returns whether that was so.
+bool drop_far_reaching_doubts(Family& family) {
+  constexpr ptrdiff_t kMostGuessedPieces = 16;
+  const auto is_guessed = [](const Relative& one) {
+    return !std::ranges::all_of(std::views::values(one.their_sources), std::identity());
+  };
+  if (std::ranges::count_if(family, is_guessed) <= kMostGuessedPieces) return false;
+  for (Relative& one : family) {
+    std::erase_if(one.their_sources, [&](const auto& tie) {
+      if (tie.second) return false;
+      std::ranges::lower_bound(family, tie.first, {}, &Relative::id)->is_in_doubt = true;
+      one.is_in_doubt |= one.base.has_value();
+      return true;
+    });
+  }
+  return true;
+}
+
 }  // namespace
 
 void Relative::become_unseen() {
@@ -326,7 +345,11 @@ std::vector<Family> families_among(std::vector<Relative> relatives) {
   for (size_t i = 0; i < relatives.size(); ++i) by_head[head_of(i)].push_back(std::move(relatives[i]));
   std::vector<Family> families;
   for (auto& [head, family] : by_head) {
-    if (family.size() > 1 || family.front().is_in_doubt) families.push_back(std::move(family));
+    if (drop_far_reaching_doubts(family)) {
+      std::ranges::move(families_among(std::move(family)), std::back_inserter(families));
+    } else if (family.size() > 1 || family.front().is_in_doubt) {
+      families.push_back(std::move(family));
+    }
   }
   return families;
 }

@@ -18,7 +18,7 @@ struct Relative {
   Sources my_sources, their_sources;
   // Its shape in the base is not known. `base` and `mine` have only what I have changed.
   bool is_unseen = false;
-  bool is_in_doubt = false;        // They may have cut pieces from it that are no longer remembered.
+  bool is_in_doubt = false;        // They may have cut pieces from it that are not in its family.
   bool is_stale = false;           // I drew it before the base had their last changes to its sources.
   std::set<std::string> defaults;  // Fields of my piece that nobody has written.
 
