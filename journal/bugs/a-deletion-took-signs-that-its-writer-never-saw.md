@@ -5,5 +5,5 @@
 - **Cause.** A cascade took the referrers of the present map. Nothing compared them with the map that the writer had seen, although every one of those ways in tells that.
 - **Fix.** `Rewriter` notes each referrer that a deletion reaches and that is newer than that map, and the commit is refused for them: see [the decision](../clashes-under-references.md#what-a-writer-has-not-seen). A sync lists them on its clash as `related`, and its answer holds only up to the newest that was listed.
 - **Test.** `tests/fields/test_unseen.py`.
-- **Cost.** A sync that clashes in a collection with references applies its writes once more, without storing them. A client of 0.6.0 is shown such a clash, and can answer only `"theirs"`.
-- **What failed.** The first listing left out the sign in about one run of ten, on a node that had not yet heard of the reference. A listing of a deletion now asks the catalogue first.
+- **Cost.** A sync that clashes in a collection with references applies its writes once more, without storing them. A client of 0.6.0 is shown such a clash without the names of the signs.
+- **What failed.** The first listing left out the sign in about one run of ten, on a node that had not yet heard of the reference. A listing of a deletion now asks the catalogue first. And a client of 0.6.0 could never answer `"mine"`, which a tester found. It passes on only the ETag of a clash, so that now carries the time.

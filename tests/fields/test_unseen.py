@@ -113,7 +113,8 @@ def test_a_sync_through_an_approval_asks_too(make_cluster, tmp_path):
     assert sorted(one["id"] for one in changes) == ["A", "s", "t"]
 
 
-def test_an_app_that_sends_no_varde_seen_is_dated_by_its_holdings(live):
+@pytest.mark.parametrize("answered_by", ["seen", "etag"])
+def test_an_app_that_sends_no_varde_seen_is_dated_by_its_holdings(live, answered_by):
     town = town_of(live)
     resume = live.get("/sync", collections=town.roads)["resume"]
     road = live.get(f"/collections/{town.roads}/items/A")
@@ -127,8 +128,12 @@ def test_an_app_that_sends_no_varde_seen_is_dated_by_its_holdings(live):
 
     [clash] = sync("first", 409)["conflicts"]
     assert [(one["id"], one["merged"]) for one in clash["related"]] == [("t", None)]
-    edit["seen"] = clash["seen"]
-    sync("second", 200)
+    edit[answered_by] = clash[answered_by]  # A client of 0.6.0 knows only the ETag.
+    live.commit(WORK["moved"](town.signs))
+    [clash] = sync("second", 409)["conflicts"]
+    assert [one["id"] for one in clash["related"]] == ["u"]
+    edit[answered_by] = clash[answered_by]
+    sync("third", 200)
 
 
 @pytest.mark.parametrize("on_delete", ["cascade", "clear"])
@@ -270,3 +275,13 @@ def test_a_landing_is_refused_until_the_reference_has_been_written_again(cluster
     me.write(update(signs.name, sign, road=road["id"]))
     me.place.post("/commit")
     assert (len(track.state()), signs.roads()) == (2, [road["id"]])
+
+
+def test_to_reshape_the_road_after_a_rebase_confirms_no_reference(cluster):
+    track, signs = split_and_sign(cluster)
+    me = InWorkspace(track)
+    me.place.add(signs.name, point(1, 1, road=track.at(0)["id"]))
+    Direct(track).split(3)
+    answer(me.place, "merge")
+    me.write(me.reshaping(track.at(0), (0, 2)))
+    me.place.post("/commit", None, 422)

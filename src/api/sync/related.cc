@@ -10,6 +10,7 @@ Task<> contest_oversights(Env& env, std::vector<Oversight> oversights, std::vect
                           std::span<const FeatureName> names) {
   if (oversights.empty()) co_return;
   std::map<FeatureName, size_t> places, heads;
+  std::set<const Step*> dated;
   Meter meter(env);
   for (size_t i = 0; i < steps.size(); ++i) {
     if (meter.spent()) co_await meter.refill();
@@ -35,9 +36,17 @@ Task<> contest_oversights(Env& env, std::vector<Oversight> oversights, std::vect
       head.contest(one.kind == deletion ? ""
                    : one.kind == split  ? "/geometry"
                                         : pointer_to_property(one.field));
+    if (Step& own = steps[places.at({one.own.collection, one.own.id})]; own.version && !own.is_previewed)
+      own.version = std::max(*own.version + (dated.insert(&own).second ? 1ns : 0ns), one.theirs.version);
     head.newest_related = std::max(head.newest_related, one.theirs.version);
     head.related.add({one.other.collection, one.other.id, std::move(one.theirs), std::move(one.merged)});
   }
+}
+
+void read_answer(Step& step) {
+  const Timestamp base = step.edit.etag.value_or(step.edit.since.value_or(kNever));
+  if (step.version && base > *step.version && base != kForever)
+    step.edit.seen = std::max(base, step.edit.seen.value_or(kNever));
 }
 
 Task<std::vector<JsonText::Member>> describe_related(Call& call, const Step& step) {

@@ -1,5 +1,6 @@
 #include "api/sync/sights.h"
 
+#include "api/sync/related.h"
 #include "base/numbers.h"
 #include "coordinator/workspace/own_ties.h"
 
@@ -38,6 +39,8 @@ Task<Status> find_sights(Call& call, std::vector<Step>& steps, std::span<const F
     if (meter.spent()) co_await meter.refill();
     charge(50ns);
     Step& step = steps[i];
+    step.is_previewed = is_preview;
+    read_answer(step);
     const OfflineEdit& edit = step.edit;
     if (!edit.base || step.meets_its_base() || (header && !may_have_other_ground(step))) continue;
     if (const std::optional<Timestamp> since = edit.etag ? edit.etag : edit.since)

@@ -10,7 +10,7 @@
 
 namespace varde::api {
 
-// Sets `sight` or `is_reshaped` of each step that meets a change of others.
+// Notes what each step has seen, and sets `sight` or `is_reshaped` of those that meet a change of others.
 Task<Status> find_sights(Call& call, std::vector<Step>& steps, std::span<const FeatureName> names,
                          Instant deadline);
 

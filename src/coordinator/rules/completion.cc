@@ -99,16 +99,23 @@ Task<Status> UuidClaims::find_holders(Reader& reader, View view,
       charge(100ns);
       uuids.insert(uuids.end(), uuid);
     }
+    std::set<Bytes> unheld = uuids;
     const auto found = [&](Feature holder) {
       charge(400ns);
       const auto claim = claimants.find(rules::uuid_in(holder, field));
-      if (claim == claimants.end()) return true;
+      if (claim == claimants.end() || unheld.erase(claim->first) == 0) return true;
       claim->second.is_left = is_deleted({collection, holder.id()});
       if (!claim->second.is_left) claim->second.owner = holder.id();
       return true;
     };
     KeySearch search(reader, present_of(view), collection, {field});
     CO_TRY(co_await search.run(uuids, found));
+    if (view.overlay) {
+      uuids = unheld;
+      KeySearch in_base(reader, view, collection, {field});
+      const Status searched = co_await in_base.run(uuids, found);
+      if (!searched.is(Errc::history_gone)) CO_TRY(searched);  // A bbox keeps its base only there.
+    }
     for (Claim& claim : std::views::values(claimants)) {
       if (meter.spent()) co_await meter.refill();
       charge(50ns);

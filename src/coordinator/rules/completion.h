@@ -34,6 +34,7 @@ class UuidClaims {
   [[nodiscard]] bool empty() const { return claimants_.empty(); }
   [[nodiscard]] size_t bytes() const { return bytes_; }
   // The view's time must be exact. A feature that the request deletes has none to keep.
+  // One that a workspace still shows keeps it, also if a colleague has deleted it.
   Task<Status> find_holders(Reader& reader, View view, FunctionRef<bool(const FeatureKey&)> is_deleted);
   // The fields in which this new feature has another's.
   [[nodiscard]] std::set<std::string> taken_in(const FeatureKey& key, Feature sent) const;

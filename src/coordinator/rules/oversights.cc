@@ -128,10 +128,10 @@ class Oversights::Finder {
       const Referral& referral = claimants.begin()->second->second.referral;
       std::vector<FeatureKey> targets;
       std::vector<Bytes> names;
-      // A writer who has reshaped the target, or given it its key, has met whatever others did to it.
+      // A writer who has deleted the target, or given it its key, has met whatever others did to it.
       const auto note = [&](const Bytes& name, FeatureId id) {
         const FeatureKey key{referral.to, id};
-        if (notes_.reshaped_.contains(key) || notes_.renamed_.contains(key)) return;
+        if (notes_.renamed_.contains(key)) return;
         targets.push_back(key);
         names.push_back(name);
       };
@@ -158,11 +158,15 @@ class Oversights::Finder {
   void judge_claim(const FeatureKey& own, const Claim& claim, const FeatureKey& target, const Row& row,
                    const Pedigree& pedigree) {
     charge(Duration(50ns) * (1 + pedigree.events.size()));
-    if (row.version <= claim.seen) return;
     const std::string& key = claim.referral.key;
+    // So has one who has reshaped it, from then on.
+    const auto reshaped = notes_.reshaped_.find(target);
+    const Timestamp until =
+        reshaped == notes_.reshaped_.end() ? row.version : std::min(row.version, reshaped->second.seen);
+    if (until <= claim.seen) return;
     // A piece may have been born with the key of the feature that it replaces.
     const auto divides = [&](const Pedigree::Event& event) {
-      return event.at > claim.seen && event.at <= row.version &&
+      return event.at > claim.seen && event.at <= until &&
              (!event.ties.heirs.empty() ||
               (!key.empty() && event.ties.is_new && !event.ties.sources.empty()));
     };
