@@ -235,3 +235,7 @@ Two tests failed in a fresh clone's `make test`, and were changed without a seco
 - `test_a_heap_of_areas_is_not_divided_into_tiles_that_each_has_them_all` now has a cluster of its own. After the other tests of its file, its load got 429 for 13 to 29 s in 20 crowded runs side by side, and three of them failed even with 45 s of patience.
   Alone, 22 such runs took 1.2 s each. We infer that every shard that the others had left stores the whole heap. The product is unchanged, so thousands of areas that each cover many shards are still that slow to write.
 - `test_links_are_merged_and_then_expire` waited in vain for one link to be the only one of its span. By reading, that link can be merged again first, so a longer one now counts too. The failure was not reproduced.
+
+## Changes for 0.7.0
+
+The checks of pieces [no longer restate the product's rules](invariants-of-merges.md), and their excuses are gone.

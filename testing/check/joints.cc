@@ -1,11 +1,14 @@
 // Junctions are moved, and roads attached, parted, split, joined and deleted, by transactions, workspaces,
 // syncs and reverts that race each other under the rule of joints. A junction is known by its x, which no
-// other has and which no move changes. So a snapshot is torn if two ends agree in x and not in y.
+// other has and which only a parting with its token changes. So invariant 5 is broken, whatever was answered,
+// if two ends of a snapshot agree in x and not in y.
 #include <fmt/ranges.h>
 #include <simdjson.h>
 
 #include <ranges>
 
+#include "check/offline_file.h"
+#include "check/open_steps.h"
 #include "check/side_show.h"
 #include "check/timeline.h"
 #include "map/feature/feature.h"
@@ -206,7 +209,8 @@ class Joints final : public SideShow {
     Random& random = user.random();
     Intent intent{std::move(seen)};
     const std::map<Name, Road>& roads = intent.seen.roads;
-    const uint64_t kind = random.below(12);
+    // Rival moves of one end are otherwise rare.
+    const uint64_t kind = recorder_.plays(OpenStep::parted_ends) ? 9 + random.below(2) : random.below(12);
     if (roads.empty()) {
       intent.what = "a new road";
       intent.writes[new_name(random, 0)] = Road{{new_node(random), new_node(random)}};
@@ -268,7 +272,9 @@ class Joints final : public SideShow {
     if (tells_its_time) request.headers.emplace_back("varde-seen", describe(intent.seen.at));
     if (intent.parts) request.headers.emplace_back("varde-parts", "all");
     expected.insert(expected.end(), {200, 422});
+    const auto parting = partings_.insert(partings_.end(), {intent.parts ? intent.nodes : Nodes(), kForever});
     Reply reply = co_await settle(user, std::move(request), std::move(expected));
+    parting->second = reply.document.commit.value_or(kNever);
     if (reply.status == 200) {
       const Timestamp at = reply.document.commit.value();
       const auto entry = landed_.emplace(at, Landed{std::move(intent), reply.call.sent});
@@ -278,6 +284,17 @@ class Joints final : public SideShow {
       refused_.push_back({std::move(intent), reply.call.answered, reply.response.body});
     }
     co_return reply;
+  }
+
+  // One answer for all its clashes, or "merge" for none.
+  Choice choose(Random& random, const Intent& intent) const {
+    if (intent.parts || intent.is_revert || random.chance(0.4)) return Choice::merge;
+    const bool meets_a_parting = std::ranges::any_of(partings_, [&](const auto& one) {
+      return one.second > intent.seen.at &&
+             std::ranges::find_first_of(one.first, intent.nodes) != one.first.end();
+    });
+    const bool may_overrule = !meets_a_parting || recorder_.plays(OpenStep::parted_ends);
+    return may_overrule && random.chance(0.5) ? Choice::mine : Choice::theirs;
   }
 
   Task<> transact(User& user) {
@@ -291,18 +308,24 @@ class Joints final : public SideShow {
   Task<> sync(User& user) {
     const std::optional<Snapshot> seen = co_await read(user);
     if (!seen) co_return;
-    const Intent intent = draw(user, *seen, "a sync");
-    std::vector<std::string> edits;
-    for (const auto& [own, road] : intent.writes) {
-      std::string text = fmt::format(R"({{"collection":"{}","id":"{}")", name(own.first), own.second);
-      if (seen->roads.contains(own))
-        text +=
-            fmt::format(R"(,"etag":{},"was":{})", seen->etags.at(own), feature_of(own, seen->roads.at(own)));
-      if (road) text += R"(,"mine":)" + feature_of(own, *road);
-      edits.push_back(text + '}');
-    }
-    co_await user.think(user.random().chance(0.2) ? 40 : 4);
-    co_await send(user, sync_of(edits), intent, true, {409});
+    Intent intent = draw(user, *seen, "a sync");
+    std::map<FullName, OfflineFile::Row> rows;
+    for (const auto& [own, road] : seen->roads)
+      rows[{name(own.first), own.second}] = {seen->etags.at(own), feature_of(own, road),
+                                             feature_of(own, road)};
+    for (const auto& [own, road] : intent.writes)
+      rows[{name(own.first), own.second}].mine = road ? feature_of(own, *road) : "";
+    const auto send_edits = [&](HttpRequest request) -> Task<Reply> {
+      co_await user.think(user.random().chance(0.2) ? 40 : 4);
+      co_return co_await send(user, std::move(request), intent, true, {409});
+    };
+    const auto answer = [&](Listing& listing, const Reply& /*refusal*/) {
+      const Choice choice = choose(user.random(), intent);
+      for (Dispute& one : listing) one.answer = choice;
+      return choice != Choice::merge;
+    };
+    OfflineFile file(std::move(rows), /*is_import=*/false);
+    co_await file.sync({send_edits, answer, [&](const Listing& /*answered*/) { intent.overrules = true; }});
   }
 
   // It also rebases after the rule has refused it, since that must not help.
@@ -313,12 +336,11 @@ class Joints final : public SideShow {
       if (reply.status == 200) co_return;
       const Reply listed = co_await user.ask(get(root + "/conflicts"), {200, 410});
       if (listed.status != 200) break;
-      std::string_view answer = "merge";
-      if (reply.status == 409 && !intent.parts && !intent.is_revert && user.random().chance(0.5))
-        answer = user.random().chance(0.5) ? "mine" : "theirs";
-      const std::string body = fmt::format(R"({{"upTo":"{}","others":"{}"}})", listed.document.up_to, answer);
+      const Choice answer = reply.status == 409 ? choose(user.random(), intent) : Choice::merge;
+      const std::string body =
+          fmt::format(R"({{"upTo":"{}","others":"{}"}})", listed.document.up_to, name_of(answer));
       if ((co_await settle(user, post(root + "/rebase", body), {200, 409, 410})).status != 200) break;
-      intent.overrules |= answer != "merge";
+      intent.overrules |= answer != Choice::merge;
     }
     co_await user.ask({"DELETE", root}, {204, 404});
   }
@@ -346,25 +368,13 @@ class Joints final : public SideShow {
     const auto& [at, undone] = recent_of(user, landed_, 6);
     if (!undone.after || undone.intent.overrules || landed_.count(at) > 1) co_return;
     const Name& written = undone.intent.writes.begin()->first;
-    const Reply past = co_await user.ask(
-        get(fmt::format("/collections/{}/items/{}/history", name(written.first), written.second)),
-        {200, 404});
-    if (past.status != 200) co_return;
-    std::string pick;
-    simdjson::dom::parser parser;
-    for (const Json version : parser.parse(past.response.body)["versions"]) {
-      if (std::string_view(version["commit"]) == describe(at)) pick = std::string_view(version["pick"]);
-    }
-    if (pick.empty()) co_return;
     Intent intent{*undone.after, undone.intent.writes, "a revert of " + undone.intent.what,
                   undone.intent.nodes};
     intent.is_revert = true;
     intent.rejoins = undone.intent.parts;
     intent.parts = undone.intent.rejoins;
-    const Reply opened = co_await settle(
-        user, post(fmt::format("/commits/{}/revert?pick={}", describe(at), pick), R"({"name":"side"})"),
-        {201, 410});
-    if (opened.status == 201) co_await land(user, "/workspaces/" + opened.document.id, std::move(intent));
+    if (const auto opened = co_await open_revert(user, at, name(written.first), written.second))
+      co_await land(user, "/workspaces/" + opened->document.id, std::move(intent));
   }
 
   [[nodiscard]] std::string story_of(double node, Timestamp until) const {
@@ -435,7 +445,8 @@ class Joints final : public SideShow {
   bool opened_ = false;
   std::multimap<Timestamp, Landed> landed_;
   std::vector<Refused> refused_;
-  std::set<std::pair<Timestamp, double>> torn_;  // With the junction.
+  std::list<std::pair<Nodes, Timestamp>> partings_;  // What each request may have parted, and when.
+  std::set<std::pair<Timestamp, double>> torn_;      // With the junction.
 };
 
 }  // namespace

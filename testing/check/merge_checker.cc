@@ -73,26 +73,37 @@ bool follows_a_join(const Merge& merge, Spot spot, size_t field) {
   return false;
 }
 
-std::string thing_of(std::string id, const Lineage& lineage) {
-  while (lineage.contains(id)) id = lineage.at(id);
-  return id;
-}
-
 bool is_new_thing(const Stretches& base, const std::string& id, const Lineage& lineage) {
   return std::ranges::none_of(std::views::keys(base), [&](const std::string& old) {
     return thing_of(old, lineage) == thing_of(id, lineage);
   });
 }
 
-// One side has put another thing there, and the other has changed what was.
+// One side has put another thing there, and the other has changed what was, unless only to that very shape.
 bool races_a_replacement(const Merge& merge, Spot spot, const Lineage& lineage) {
   const auto replaces = [&](const Stretches& side) {
     return std::ranges::any_of(side, [&](const auto& one) {
       return covers(one.second, spot) && is_new_thing(merge.base, one.first, lineage);
     });
   };
-  return (replaces(merge.mine) && (replaces(merge.theirs) || differ_at(merge.base, merge.theirs, spot))) ||
-         (replaces(merge.theirs) && differ_at(merge.base, merge.mine, spot));
+  const auto course_in = [&](const Stretches& side) { return traits_at(side, spot, &Stretch::course); };
+  const auto changes = [&](const Stretches& side) {
+    return traits_at(side, spot, &Stretch::values) != traits_at(merge.base, spot, &Stretch::values) ||
+           (course_in(side) != course_in(merge.base) && course_in(merge.mine) != course_in(merge.theirs));
+  };
+  return (replaces(merge.mine) && (replaces(merge.theirs) || changes(merge.theirs))) ||
+         (replaces(merge.theirs) && changes(merge.mine));
+}
+
+// A file may still have old versions of features that nobody has touched in this step.
+Merge without_bystanders(Merge merge) {
+  for (const auto& [id, one] : Stretches(merge.base)) {
+    const std::array sides{&merge.base, &merge.mine, &merge.theirs, &merge.result};
+    if (std::ranges::any_of(sides, [&](const Stretches* side) { return find_in(*side, id) != one; }))
+      continue;
+    for (Stretches* side : sides) side->erase(id);
+  }
+  return merge;
 }
 
 // `asked` has what the editor was asked about there.
@@ -193,6 +204,11 @@ Breach check_clash(const Merge& merge, const ListedClash& clash, const Lineage& 
 
 }  // namespace
 
+std::string thing_of(std::string id, const Lineage& lineage) {
+  while (lineage.contains(id)) id = lineage.at(id);
+  return id;
+}
+
 bool differ_at(const Stretches& one, const Stretches& other, Spot spot) {
   return traits_at(one, spot, std::identity()) != traits_at(other, spot, std::identity());
 }
@@ -230,13 +246,14 @@ Breach find_breach(const Merge& merge, const Lineage& lineage) {
       if (clash.answer == Choice::theirs || contests_shapes(clash)) decided.insert(spot);
     }
   }
+  const Merge touched = without_bystanders(merge);
   for (int track = 0; track < kTracks; ++track) {
     for (int cell = 0; cell < kCells; ++cell) {
       if (decided.contains({track, cell})) continue;
       if (asked[{track, cell}].empty() && races_a_replacement(merge, {track, cell}, lineage))
         return fmt::format("invariant 1: unasked, cell {} of track {} merged two different things", cell,
                            track);
-      if (Breach breach = check_spot(merge, {track, cell}, asked[{track, cell}])) return breach;
+      if (Breach breach = check_spot(touched, {track, cell}, asked[{track, cell}])) return breach;
     }
   }
   return {};

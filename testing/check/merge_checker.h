@@ -2,19 +2,14 @@
 // which Varde finds pieces or answers clashes. The numbers are those of docs/internals/simulator.md.
 #pragma once
 
-#include <set>
-
+#include "check/listing.h"
 #include "check/tracks.h"
 
 namespace varde::check {
 
-enum class Choice : uint8_t { merge, mine, theirs };
-inline constexpr std::array<std::string_view, 3> kChoiceNames{"merge", "mine", "theirs"};
-
 struct ListedClash {
   struct Member {
     std::optional<Stretch> theirs, merged;
-    std::string etag;
     bool shows_merged = true;
   };
   std::string id;  // Of the member that names it.
@@ -31,6 +26,7 @@ struct Merge {
 
 // What each piece was cut from. Any other feature is a thing of its own, also if it has replaced one.
 using Lineage = std::map<std::string, std::string>;
+std::string thing_of(std::string id, const Lineage& lineage);
 
 // Of invariants 1 to 3.
 std::optional<std::string> find_breach(const Merge& merge, const Lineage& lineage);

@@ -1,5 +1,6 @@
-// Roads and strips of land are split, joined, replaced and fixed, by transactions, workspaces, syncs, imports
-// and reverts that race each other. merge_checker.h judges each step by its ground.
+// Roads and strips of land are split, joined, replaced and fixed, by transactions, workspaces, co-editors,
+// syncs, imports and reverts that race each other. merge_checker.h judges each step by its ground.
+#include "check/open_steps.h"
 #include "check/track_editor.h"
 
 namespace varde::check {
@@ -20,7 +21,8 @@ class Network final : public SideShow {
     };
     add([this](User& user) { return commit_at_once(user); });
     add([this](User& user) { return undo(user); });
-    for (const Way way : {Way::workspace, Way::workspace, Way::sync, Way::import})
+    const Way second = recorder_.plays(OpenStep::co_editors) ? Way::team : Way::workspace;
+    for (const Way way : {Way::workspace, second, Way::sync, Way::import})
       add([this, way](User& user) { return edit(user, way); });
   }
 
@@ -30,18 +32,19 @@ class Network final : public SideShow {
 
   [[nodiscard]] std::vector<Violation> find_violations() const override { return layer_.find_violations(); }
 
-  Stroke draw(User& user, const Stretches& map, bool deletes) const {
-    Random& random = user.random();
-    const int track = random.chance(0.2) ? kWindingTrack : static_cast<int>(random.below(kTracks));
-    return draw_stroke(
-        random, map, track,
-        {deletes, recorder_.plays(OpenStep::adjustments), recorder_.plays(OpenStep::replacements)});
+  static int draw_track(Random& random) {
+    return random.chance(0.2) ? kWindingTrack : static_cast<int>(random.below(kTracks));
+  }
+
+  Stroke draw(Random& random, const Stretches& map, int track, Way way) const {
+    return draw_stroke(random, map, track,
+                       {way != Way::import, recorder_.plays(OpenStep::adjustments), way != Way::team});
   }
 
   Task<> commit_at_once(User& user) {
     std::optional<TrackMap> seen = co_await layer_.read(user);
     if (!seen) co_return;
-    const Stroke stroke = draw(user, seen->stretches, /*deletes=*/true);
+    const Stroke stroke = draw(user.random(), seen->stretches, draw_track(user.random()), Way::sync);
     if (!co_await transact(user, layer_, *seen, stroke)) co_return;
     // A cell that has changed hands is moved at once.
     if (stroke.kind != Stroke::Kind::border || stroke.track != kWindingTrack) co_return;
@@ -52,18 +55,18 @@ class Network final : public SideShow {
 
   Task<> edit(User& user, Way way) {
     Random& random = user.random();
-    const double pace = way == Way::workspace ? 1 : 3;
-    Stroke stroke;
-    const Conduct conduct{
-        .draw =
-            [&](const Stretches& map) { return stroke = draw(user, map, /*deletes=*/way != Way::import); },
-        .wait = [&] { return user.think(pace * (random.chance(0.15) ? 15 : 1)); },
-        .choose = [&]() -> std::optional<Choice> {
-          // A file sends its answer as a new edit, which is an adjusted one if they have moved a vertex.
-          const bool adjusts = way != Way::workspace && stroke.track == kWindingTrack;
-          if (random.chance(0.2) || (adjusts && !recorder_.plays(OpenStep::adjustments))) return std::nullopt;
-          return way == Way::import || random.chance(0.6) ? Choice::mine : Choice::theirs;
-        }};
+    const double pace = way == Way::sync || way == Way::import ? 3 : 1;
+    const int track = draw_track(random);
+    const Conduct conduct{.draw = [&](const Stretches& map) { return draw(random, map, track, way); },
+                          .wait = [&] { return user.think(pace * (random.chance(0.15) ? 15 : 1)); },
+                          .choose = [&]() -> std::optional<Choice> {
+                            // A file sends its answer as a new edit, which is an adjusted one if they have
+                            // moved a vertex.
+                            const bool adjusts = track == kWindingTrack;
+                            if (random.chance(0.2) || (adjusts && !recorder_.plays(OpenStep::adjustments)))
+                              return std::nullopt;
+                            return way == Way::import || random.chance(0.6) ? Choice::mine : Choice::theirs;
+                          }};
     co_await edit_by(way, user, layer_, conduct);
   }
 

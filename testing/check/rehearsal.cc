@@ -4,6 +4,8 @@
 
 #include <ranges>
 
+#include "check/open_steps.h"
+
 namespace varde::check {
 namespace {
 
@@ -36,7 +38,7 @@ class Rehearsals final : public SideShow {
   Task<> open() override {
     User& user = add_user();
     co_await layer_.create(user);
-    keep_busy(user, 2, [this](User& user) { return compare_ways(user); });
+    keep_busy(user, 6, [this](User& user) { return compare_ways(user); });
   }
 
   Task<> look(User& /*user*/) override { co_return; }
@@ -46,33 +48,15 @@ class Rehearsals final : public SideShow {
     Random& random = user.random();
     const Way way = random.chance(0.5) ? Way::sync : Way::import;
     const int track = static_cast<int>(random.below(kTracks));
-    const Repertoire all{true, recorder_.plays(OpenStep::adjustments),
-                         recorder_.plays(OpenStep::replacements)};
-    const auto drawings = [&](uint64_t count, Repertoire repertoire) {
-      std::vector<Rehearsal::Drawing> some;
-      while (some.size() < count) {
-        some.emplace_back([=, seed = random.next()](const Stretches& map) {
-          Random own(seed);
-          Stroke stroke = draw_stroke(own, map, track, repertoire);
-          stroke.is_stated &= repertoire.deletes;
-          return stroke;
-        });
-      }
-      return some;
-    };
-    Repertoire own = all;
-    own.deletes = way != Way::import;
-    const Rehearsal rehearsal{
-        drawings(random.below(4), all), drawings(1, own)[0], drawings(1 + random.below(3), all),
-        random.chance(0.7) && recorder_.plays(OpenStep::mine_by_two_ways) ? Choice::mine : Choice::theirs};
-    if (track == kWindingTrack && !all.adjusts) co_return;
+    if (track == kWindingTrack && !recorder_.plays(OpenStep::adjustments)) co_return;
+    const Rehearsal rehearsal = draw_rehearsal(random, recorder_, way, track);
     const std::optional<Finale> first = co_await rehearse(user, layer_, rehearsal, Way::workspace);
     if (recorder_.stopping) co_return;
     const std::optional<Finale> second = co_await rehearse(user, layer_, rehearsal, way);
     if (!first || !second || agree(*first, *second)) co_return;
-    user.complain("pieces", fmt::format("invariant 6: a workspace gave{}, and {} gave{}{}",
-                                        describe(first->map, track), kWayNames[static_cast<size_t>(way)],
-                                        describe(second->map, track), layer_.story_of(track, kForever)));
+    user.complain("pieces",
+                  fmt::format("invariant 6: a workspace gave{}, and {} gave{}{}", describe(first->map, track),
+                              name_of(way), describe(second->map, track), layer_.story_of(track, kForever)));
   }
 
   TrackLayer layer_{"rehearsals", recorder_.options};
@@ -80,11 +64,30 @@ class Rehearsals final : public SideShow {
 
 }  // namespace
 
+Rehearsal draw_rehearsal(Random& random, const Recorder& recorder, Way way, int track) {
+  const auto drawings = [&](uint64_t count, Repertoire repertoire) {
+    std::vector<Rehearsal::Drawing> some;
+    while (some.size() < count) {
+      some.emplace_back([=, seed = random.next()](const Stretches& map) {
+        Random own(seed);
+        Stroke stroke = draw_stroke(own, map, track, repertoire);
+        stroke.is_stated &= repertoire.deletes;
+        return stroke;
+      });
+    }
+    return some;
+  };
+  const Repertoire all{true, recorder.plays(OpenStep::adjustments)}, own{way != Way::import, all.adjusts};
+  return {drawings(random.below(4), all), drawings(1, own)[0], drawings(1 + random.below(3), all),
+          random.chance(0.7) ? Choice::mine : Choice::theirs};
+}
+
 Task<std::optional<Finale>> rehearse(User& user, TrackLayer& layer, Rehearsal rehearsal, Way way) {
   bool is_whole = co_await set_the_scene(user, layer, rehearsal);
   if (!is_whole) co_return std::nullopt;
   const auto let_them_land = [&]() -> Task<> {
     is_whole &= co_await land_all(user, layer, std::exchange(rehearsal.theirs, {}));
+    std::exchange(rehearsal.interlude, [] {})();
   };
   const Conduct conduct{rehearsal.mine, let_them_land, [&] { return rehearsal.choice; }};
   const Outcome outcome = co_await edit_by(way, user, layer, conduct);

@@ -12,7 +12,11 @@ struct Rehearsal {
   Drawing mine;
   std::vector<Drawing> theirs;  // They land while mine is being drawn.
   Choice choice = Choice::mine;
+  std::function<void()> interlude = [] {};  // Between theirs and my first try to land.
 };
+
+// Of one track, with strokes that can go that way.
+Rehearsal draw_rehearsal(Random& random, const Recorder& recorder, Way way, int track);
 
 struct Finale {
   Outcome outcome;

@@ -9,6 +9,11 @@
 #include "client/http_client.h"
 
 namespace varde::check {
+namespace {
+
+bool is_a_wait(const Violation& one) { return one.promise == "progress"; }
+
+}  // namespace
 
 SideShow::SideShow(Gateway& gateway, WorkloadOptions options) : recorder_{gateway, options} {
   recorder_.options.seed = Random(options.seed).next();
@@ -32,7 +37,8 @@ Task<Reply> settle(User& user, HttpRequest request, std::vector<int> expected) {
     request = with_retry_key(std::move(request), user.random().next());
   Reply reply = co_await user.ask(request, expected);
   const Duration sent = reply.call.sent;
-  while (reply.status == 0 && user.recorder().history.complaints.empty())
+  // After a mere wait it must go on, or an unknown outcome would pass for a wrong answer.
+  while (reply.status == 0 && std::ranges::all_of(user.recorder().history.complaints, is_a_wait))
     reply = co_await user.ask(request, expected);
   reply.call.sent = sent;
   co_return reply;
@@ -92,7 +98,9 @@ Task<std::vector<Violation>> SideShow::finish() {
       co_return std::vector<Violation>{{"progress", "a request beside the main workload hangs"}};
   }
   co_await look(add_user());
-  co_return recorder_.history.complaints.empty() ? find_violations() : recorder_.history.complaints;
+  std::vector<Violation> all = recorder_.history.complaints;
+  if (std::ranges::all_of(all, is_a_wait)) std::ranges::move(find_violations(), std::back_inserter(all));
+  co_return all;
 }
 
 }  // namespace varde::check

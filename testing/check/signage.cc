@@ -1,5 +1,5 @@
-// Ways with generated fields are fixed, split, joined and deleted, while signs that refer to them are put up
-// and moved, by transactions, workspaces, syncs and reverts that race each other.
+// Ways with generated fields are fixed, split, joined, replaced and deleted, while signs that refer to them
+// are put up and moved, by transactions, workspaces, syncs and reverts that race each other.
 #include <fmt/ranges.h>
 #include <simdjson.h>
 
@@ -7,6 +7,9 @@
 #include <numbers>
 #include <ranges>
 
+#include "check/offline_file.h"
+#include "check/open_steps.h"
+#include "check/reference_checker.h"
 #include "check/side_show.h"
 #include "check/timeline.h"
 #include "map/feature/feature.h"
@@ -15,27 +18,8 @@ namespace varde::check {
 namespace {
 
 using Json = simdjson::dom::element;
-using Fields = std::map<std::string, std::string>;  // As JSON, without those that are null.
 
 constexpr size_t kWays = 6, kSigns = 8;
-
-// A way runs east. A sign is a point, at `from`.
-struct Thing {
-  int y = 0, from = 0, to = 0;
-  Fields fields;
-  std::string etag;
-
-  [[nodiscard]] std::string operator[](const std::string& name) const {
-    const auto found = fields.find(name);
-    return found == fields.end() ? "null" : found->second;
-  }
-};
-using Things = std::map<std::string, Thing>;
-
-struct Snapshot {
-  Timestamp at{};
-  Things ways, signs;
-};
 
 struct Change {
   bool is_sign = false;
@@ -44,17 +28,20 @@ struct Change {
 };
 
 struct Intent {
-  enum class Kind : uint8_t { fix, reshape, add, split, join, erase, sign, revert };
+  enum class Kind : uint8_t { fix, reshape, add, split, join, trimmed_join, replace, erase, sign, revert };
   Kind kind{};
   std::vector<Change> changes;  // Of a join, the heir comes first.
   Timestamp seen{};
   std::string way;
   bool overrules = false;  // It was answered "mine".
+  Knowledge knowledge;
+
+  [[nodiscard]] bool deletes() const { return kind == Kind::erase || kind == Kind::replace; }
 };
 
 struct Landed {
   Intent intent;
-  std::optional<Snapshot> before, after;
+  std::optional<Streets> before, after;
 };
 
 // Along a parallel of the ellipsoid. So short a geodesic is the same to within a thousandth.
@@ -77,7 +64,7 @@ class Signage final : public SideShow {
   static std::string name(bool of_signs) { return std::string(kSidePrefix) + (of_signs ? "signs" : "ways"); }
 
   [[nodiscard]] std::string name_of(const std::string& id, const Thing& way) const {
-    return by_uuid_ ? way["uuid"] : in_quotes(id);
+    return Streets{.by_uuid = by_uuid_}.name_of(id, way);
   }
 
   [[nodiscard]] std::string references() const {
@@ -105,7 +92,7 @@ class Signage final : public SideShow {
                     R"(,"schema":{"properties":{"uuid":{"x-varde-generated":"uuid"},"kind":{"default":7},)"
                     R"("at":{"x-varde-generated":"modified"},"metres":{"x-varde-generated":"length"}}})");
     co_await create(true, from_the_start ? "," + references() : "");
-    co_await settle(admin, post("/transactions", body_of(first_writes(random))), {200});
+    co_await settle(admin, transaction_of(first_writes(random)), {200});
     opened_ = true;
     keep_busy(admin, 3, [this](User& user) { return bound_from_ ? look(user) : bind(user); });
     for (const auto way : {&Signage::transact, &Signage::transact, &Signage::transact, &Signage::work_apart,
@@ -130,12 +117,12 @@ class Signage final : public SideShow {
 
   // It first takes the orphans away, while others make more.
   Task<> bind(User& user) {
-    const std::optional<Snapshot> seen = co_await read(user);
+    const std::optional<Streets> seen = co_await read(user);
     if (!seen) co_return;
     std::vector<std::string> writes;
     for (const std::string& id : orphans_in(*seen))
       writes.push_back(write_of({true, id, seen->signs.at(id)}, false));
-    if (!writes.empty()) co_await settle(user, post("/transactions", body_of(writes)), {200, 404, 422});
+    if (!writes.empty()) co_await settle(user, transaction_of(writes), {200, 404, 422});
     Reply reply;
     while (!recorder_.stopping && (reply.status == 0 || reply.status == 202)) {
       reply = co_await user.ask({"PATCH", "/collections/" + name(true), {}, '{' + references() + '}'},
@@ -143,7 +130,7 @@ class Signage final : public SideShow {
       co_await user.think();
     }
     if (reply.status != 200) co_return;
-    if (const std::optional<Snapshot> now = co_await read(user)) bound_from_ = now->at;
+    if (const std::optional<Streets> now = co_await read(user)) bound_from_ = now->at;
   }
 
   static Thing thing_in(Json feature) {
@@ -162,8 +149,8 @@ class Signage final : public SideShow {
   }
 
   // Of a workspace, or else of the live map, which is then judged.
-  Task<std::optional<Snapshot>> read(User& user, std::string root = {}, std::optional<Timestamp> at = {}) {
-    Snapshot snapshot;
+  Task<std::optional<Streets>> read(User& user, std::string root = {}, std::optional<Timestamp> at = {}) {
+    Streets snapshot{.by_uuid = by_uuid_};
     for (const bool of_signs : {false, true}) {
       const std::optional<Reply> page = co_await read_whole(user, root, name(of_signs), at);
       if (!page) co_return std::nullopt;
@@ -183,7 +170,7 @@ class Signage final : public SideShow {
     if (opened_) co_await read(user);
   }
 
-  void check_values(User& user, const Snapshot& snapshot, bool is_live) {
+  void check_values(User& user, const Streets& snapshot, bool is_live) {
     std::set<std::string> uuids;
     for (const auto& [id, way] : snapshot.ways) {
       const std::string uuid = way["uuid"];
@@ -197,7 +184,7 @@ class Signage final : public SideShow {
     }
   }
 
-  [[nodiscard]] std::vector<std::string> orphans_in(const Snapshot& snapshot) const {
+  [[nodiscard]] std::vector<std::string> orphans_in(const Streets& snapshot) const {
     std::set<std::string> ways{"null"}, signs{"null"};
     for (const auto& [id, way] : snapshot.ways) ways.insert(name_of(id, way));
     for (const std::string& id : std::views::keys(snapshot.signs)) signs.insert(in_quotes(id));
@@ -221,7 +208,7 @@ class Signage final : public SideShow {
     return {is_sign, id, thing, thing};
   }
 
-  Change draw_sign(Random& random, const Snapshot& seen, const Change& way) const {
+  Change draw_sign(Random& random, const Streets& seen, const Change& way) const {
     const auto place = [&] { return static_cast<int>(random.below(recorder_.options.map_size)); };
     const int x = place();
     Change sign = random.below(kSigns) < seen.signs.size() ? kept(seen.signs, true, random)
@@ -237,11 +224,13 @@ class Signage final : public SideShow {
   [[nodiscard]] Duration round() const { return 6 * recorder_.options.think_time; }
 
   // Writers who draw in the same round want the same way. One who duels deletes it, or refers to it.
-  Intent draw(User& user, const Snapshot& seen, std::string how, bool duels = false) const {
+  Intent draw(User& user, const Streets& seen, std::string how, bool duels = false) const {
     Random& random = user.random();
     const int size = std::max(recorder_.options.map_size, 4);
     Intent intent{.seen = seen.at, .way = std::move(how)};
+    for (const auto& [id, sign] : seen.signs) intent.knowledge.seen[id] = sign.fields;
     const auto become = [&](Kind kind, std::vector<Change> changes) {
+      if (kind == Kind::sign) intent.knowledge.own = changes[0].id;
       std::tie(intent.kind, intent.changes) = std::pair(kind, std::move(changes));
       return intent;
     };
@@ -254,12 +243,23 @@ class Signage final : public SideShow {
     const uint64_t kind = random.below(duels ? 6 : 20);
     if (kind < 3 || kind == 6) return become(Kind::sign, {draw_sign(random, seen, way)});
     if (kind < 6 && (duels || kind == 3)) return become(Kind::erase, {{false, way.id, way.before}});
+    if (kind == 19)
+      return become(Kind::replace,
+                    {{false, way.id, way.before},
+                     added(random, false,
+                           {after.y,
+                            after.from,
+                            after.to,
+                            {{"a", std::to_string(random.below(kValueLimit))}, {"b", after["b"]}}})});
     for (const auto& [id, west] : seen.ways) {
       for (const auto& [other, east] : seen.ways) {
         if (kind >= 10 || west.y != east.y || west.to != east.from) continue;
         Thing joined = east;
         joined.from = west.from;
-        return become(Kind::join, {{false, other, east, joined}, {false, id, west}});
+        const bool trims = kind == 9 && west.to - west.from > 1;
+        if (trims) ++joined.from;
+        return become(trims ? Kind::trimmed_join : Kind::join,
+                      {{false, other, east, joined}, {false, id, west}});
       }
     }
     if (kind < 16 && after.to - after.from > 1) {
@@ -309,10 +309,6 @@ class Signage final : public SideShow {
                               properties_of(*one.after, *one.before));
   }
 
-  static std::string body_of(std::span<const std::string> writes) {
-    return fmt::format(R"({{"writes":[{}]}})", fmt::join(writes, ","));
-  }
-
   static std::vector<std::string> writes_of(const Intent& intent, bool are_conditional) {
     std::vector<std::string> writes;
     writes.reserve(intent.changes.size());
@@ -330,12 +326,14 @@ class Signage final : public SideShow {
     entry->second.after = co_await read(user, "", at);
   }
 
-  // On the live map, only a reference to what has gone and a deletion that the rule forbids break a rule.
+  // On the live map, only a reference to what has gone breaks a rule, or a deletion that the rule forbids or
+  // whose meaning is in doubt.
   void check_refusal(User& user, const Intent& intent, const Reply& reply) const {
+    const bool is_in_doubt = intent.kind == Kind::replace || intent.kind == Kind::trimmed_join;
     const bool may_break = intent.kind == Kind::sign    ? intent.changes[0].after || !is_bound(intent)
                            : intent.kind == Kind::erase ? on_way_ == "refuse" || !is_bound(intent)
                                                         : intent.kind == Kind::join && !is_bound(intent);
-    if (reply.status != 422 || may_break) return;
+    if (reply.status != 422 || may_break || is_in_doubt || intent.overrules) return;
     user.complain(intent.kind == Kind::split ? "generated" : "references",
                   fmt::format("{} was refused: {}", intent.way, reply.response.body));
   }
@@ -363,26 +361,82 @@ class Signage final : public SideShow {
     return contested;
   }
 
+  // The server may give a new sign another id.
+  static void note_ids(Intent& intent, const Reply& reply) {
+    if (intent.kind == Kind::sign && reply.status == 200) intent.knowledge.own = reply.document.ids.at(0);
+  }
+
   // A GIS sends a split as two requests.
   Task<> transact(User& user) {
-    const std::optional<Snapshot> seen = co_await read(user);
+    const std::optional<Streets> seen = co_await read(user);
     if (!seen) co_return;
     const bool duels = user.random().chance(0.5);
     if (duels) co_await recorder_.gateway.sleep(round() - recorder_.gateway.now() % round());
-    const Intent intent = draw(user, *seen, "a transaction", duels);
+    Intent intent = draw(user, *seen, "a transaction", duels);
+    intent.knowledge.is_blind = user.random().chance(0.6);
     // A deletion takes longer, and is to end between the other's look at the way and its commit.
     if (duels && intent.kind == Kind::sign)
       co_await recorder_.gateway.sleep(Duration(user.random().below((round() / 8).count())));
     const std::vector<std::string> writes = writes_of(intent, intent.kind != Kind::erase);
     const size_t at_once = intent.kind == Kind::split && user.random().chance(0.5) ? 1 : writes.size();
     for (size_t next = 0; next < writes.size(); next += at_once) {
-      const Reply reply =
-          co_await settle(user, post("/transactions", body_of(std::span(writes).subspan(next, at_once))),
-                          {200, 404, 412, 422});
+      HttpRequest request = transaction_of(std::span(writes).subspan(next, at_once));
+      std::vector expected{200, 404, 412, 422};
+      if (!intent.knowledge.is_blind) {
+        request.headers.emplace_back("varde-seen", describe(seen->at));
+        expected.push_back(409);
+      }
+      const Reply reply = co_await settle(user, std::move(request), std::move(expected));
       check_refusal(user, intent, reply);
       if (reply.status != 200) break;
+      note_ids(intent, reply);
       co_await note_landing(user, intent, reply.document.commit.value());
     }
+  }
+
+  // A fix is kept, and may bring its way back. Each clash of a deletion or a join has its own answer.
+  static bool choose(User& user, Intent& intent, Listing& listing, const Reply& refusal) {
+    const bool has_a_choice = intent.deletes() || intent.kind == Kind::join;
+    if (is_contested(user, intent, refusal) && !has_a_choice && intent.kind != Kind::fix) return false;
+    for (Dispute& one : listing) {
+      if (!one.contested.empty())
+        one.answer = has_a_choice && user.random().chance(0.6) ? Choice::theirs : Choice::mine;
+    }
+    return true;
+  }
+
+  static void note_answers(Intent& intent, const Listing& listing) {
+    simdjson::dom::parser parser;
+    const auto promise = [&](const FullName& sign, const std::string& theirs, const std::string& stored) {
+      const auto fields_in = [&](const std::string& json) {
+        return json.empty() ? std::nullopt : std::optional(thing_in(parser.parse(json)).fields);
+      };
+      if (sign.first == name(true))
+        intent.knowledge.listed[sign.second] = {fields_in(theirs), fields_in(stored)};
+    };
+    for (auto& earlier : std::views::values(intent.knowledge.listed)) earlier.is_last = false;
+    std::set<FullName> dropped;
+    for (const Dispute& one : listing) {
+      intent.overrules |= one.answer == Choice::mine;
+      if (one.answer == Choice::theirs)
+        std::ranges::copy(std::views::keys(one.members), std::inserter(dropped, dropped.end()));
+    }
+    for (const Dispute& one : listing) {
+      const Dispute::Member& own = one.members.at(one.name);
+      const auto lapsed =
+          std::ranges::count_if(one.depends_on, [&](const auto& cause) { return dropped.contains(cause); });
+      promise(one.name, own.theirs,
+              one.answer == Choice::theirs ? own.theirs
+              : lapsed > 0                 ? one.otherwise
+                                           : own.merged);
+      // The listing does not show a mixture.
+      if (lapsed > 0 && std::cmp_less(lapsed, one.depends_on.size()))
+        intent.knowledge.listed[one.name.second].is_last = false;
+      if (one.answer == Choice::theirs) continue;
+      for (const auto& [sign, other] : one.related) promise(sign, other.theirs, other.merged);
+    }
+    // It may now rest on pieces that it did not write.
+    if (intent.kind == Kind::fix) intent.kind = Kind::reshape;
   }
 
   Task<> land(User& user, const std::string& root, Intent intent) {
@@ -392,19 +446,12 @@ class Signage final : public SideShow {
       const Reply reply = co_await settle(user, post(root + "/commit"), {200, 409, 410, 422});
       if (reply.status == 200)
         co_return co_await note_landing(user, std::move(intent), reply.document.commit.value());
-      if (reply.status != 409) break;
-      // A deletion that is given up must leave the signs as they are. A fix is kept, and may bring its way
-      // back.
-      std::string_view keep = "merge";
-      if (is_contested(user, intent, reply)) {
-        if (intent.kind != Kind::join && intent.kind != Kind::erase && intent.kind != Kind::fix) break;
-        keep = intent.kind == Kind::fix ? "mine" : "theirs";
-        intent.overrules |= keep == "mine";
-      }
-      // After a rebase it may rest on pieces that it did not write.
-      if (intent.kind == Kind::fix) intent.kind = Kind::reshape;
-      const std::string answer = fmt::format(R"({{"upTo":"{}","others":"{}"}})", reply.document.up_to, keep);
-      if ((co_await settle(user, post(root + "/rebase", answer), {200, 409, 410})).status != 200) break;
+      if (reply.status != 409 || !reply.document.next.empty()) break;
+      Listing listing = listing_in(reply.response.body);
+      if (!choose(user, intent, listing, reply)) break;
+      const HttpRequest rebase = post(root + "/rebase", rebase_body(reply.document.up_to, listing));
+      if ((co_await settle(user, rebase, {200, 409, 410})).status != 200) break;
+      note_answers(intent, listing);
     }
     co_await user.ask({"DELETE", root}, {204, 404});
   }
@@ -412,75 +459,85 @@ class Signage final : public SideShow {
   Task<> work_apart(User& user) {
     const std::string root = co_await open_workspace(user);
     const std::optional<Timestamp> bound = bound_from_;
-    if (const std::optional<Snapshot> seen = co_await read(user, root)) {
+    if (const std::optional<Streets> seen = co_await read(user, root)) {
       Intent intent = draw(user, *seen, "a workspace");
       intent.seen = bound ? *bound + 1ns : kNever;
       const std::vector<std::string> writes = writes_of(intent, false);
-      const size_t at_once = user.random().chance(0.5) ? 1 : writes.size();
+      const bool may_doubt = intent.kind == Kind::replace || intent.kind == Kind::trimmed_join;
+      // A deletion that comes by itself is a plain one.
+      const size_t at_once = intent.kind != Kind::replace && user.random().chance(0.5) ? 1 : writes.size();
       bool is_whole = true;
       for (size_t next = 0; next < writes.size() && is_whole; next += at_once) {
-        const HttpRequest request =
-            post(root + "/transactions", body_of(std::span(writes).subspan(next, at_once)));
-        is_whole = (co_await settle(user, request, {200, 410})).status == 200;
+        const Reply reply =
+            co_await settle(user, transaction_of(std::span(writes).subspan(next, at_once), root),
+                            may_doubt ? std::vector{200, 410, 422} : std::vector{200, 410});
+        note_ids(intent, reply);
+        is_whole = reply.status == 200;
       }
       if (is_whole) co_return co_await land(user, root, std::move(intent));
     }
     co_await user.ask({"DELETE", root}, {204, 404});
   }
 
+  static bool brings_back_a_way(const Dispute& one) {
+    return one.answer == Choice::mine && std::ranges::any_of(one.members, [](const auto& member) {
+             return member.second.theirs.empty() &&
+                    (!member.second.merged.empty() || !member.second.shows_merged);
+           });
+  }
+
   Task<> sync(User& user) {
-    const std::optional<Snapshot> seen = co_await read(user);
+    const std::optional<Streets> seen = co_await read(user);
     if (!seen) co_return;
-    const Intent intent = draw(user, *seen, "a sync");
-    std::vector<std::string> edits;
-    for (const Change& one : intent.changes) {
-      std::string text = fmt::format(R"({{"collection":"{}","id":"{}")", name(one.is_sign), one.id);
-      if (one.before)
-        text += fmt::format(R"(,"etag":{},"was":{})", one.before->etag, feature_of(*one.before));
-      if (one.after) text += R"(,"mine":)" + feature_of(*one.after);
-      edits.push_back(text + '}');
+    Intent intent = draw(user, *seen, "a sync");
+    std::map<FullName, OfflineFile::Row> rows;
+    for (const bool of_signs : {false, true}) {
+      for (const auto& [id, one] : of_signs ? seen->signs : seen->ways)
+        rows[{name(of_signs), id}] = {one.etag, feature_of(one), feature_of(one)};
     }
-    co_await user.think(user.random().chance(0.2) ? 20 : 2);
-    const Reply reply = co_await settle(user, sync_of(edits), {200, 409, 422});
-    if (reply.status == 409) is_contested(user, intent, reply);
-    check_refusal(user, intent, reply);
-    if (reply.status == 200) co_await note_landing(user, intent, reply.document.commit.value());
+    for (const Change& one : intent.changes)
+      rows[{name(one.is_sign), one.id}].mine = one.after ? feature_of(*one.after) : "";
+    const auto send = [&](HttpRequest request) -> Task<Reply> {
+      co_await user.think(user.random().chance(0.2) ? 20 : 2);
+      request.headers.emplace_back("varde-seen", describe(seen->at));
+      Reply reply = co_await settle(user, std::move(request), {200, 409, 422});
+      check_refusal(user, intent, reply);
+      if (reply.status == 200) co_await note_landing(user, intent, reply.document.commit.value());
+      co_return reply;
+    };
+    const auto answer = [&](Listing& listing, const Reply& refusal) {
+      return choose(user, intent, listing, refusal) &&
+             (recorder_.plays(OpenStep::returns_by_sync) || std::ranges::none_of(listing, brings_back_a_way));
+    };
+    OfflineFile file(std::move(rows), /*is_import=*/false);
+    co_await file.sync({send, answer, [&](const Listing& answered) { note_answers(intent, answered); }});
   }
 
   Task<> revert(User& user) {
     co_await user.think(4);
     if (landed_.empty()) co_return;
     const auto& [at, undone] = recent_of(user, landed_, 8);
-    if (undone.intent.changes.empty()) co_return;
-    // It takes one of the commit's versions to tell it from others of that time.
+    if (undone.intent.changes.empty() || !undone.before) co_return;
+    // It writes the signs as they were, and takes nothing else.
+    Intent intent{.kind = Kind::revert, .seen = undone.intent.seen, .way = "a revert"};
+    intent.knowledge.is_blind = true;
+    for (const auto& [id, sign] : undone.before->signs) intent.knowledge.seen[id] = sign.fields;
     const Change& written = undone.intent.changes.front();
-    const Reply past = co_await user.ask(
-        get(fmt::format("/collections/{}/items/{}/history", name(written.is_sign), written.id)), {200, 404});
-    if (past.status != 200) co_return;
-    std::string pick;
-    simdjson::dom::parser parser;
-    for (const Json version : parser.parse(past.response.body)["versions"]) {
-      if (std::string_view(version["commit"]) == describe(at)) pick = std::string_view(version["pick"]);
-    }
-    if (pick.empty()) co_return;
-    const Reply opened = co_await settle(
-        user, post(fmt::format("/commits/{}/revert?pick={}", describe(at), pick), R"({"name":"side"})"),
-        {201, 410});
-    if (opened.status == 201)
-      co_await land(user, "/workspaces/" + opened.document.id, {.kind = Kind::revert});
+    if (const auto opened = co_await open_revert(user, at, name(written.is_sign), written.id))
+      co_await land(user, "/workspaces/" + opened->document.id, std::move(intent));
   }
 
   // What a commit has done to a sign that it did not name must follow from its deletions.
   [[nodiscard]] bool is_explained(const Landed& landed, const std::string& id, const Thing& was) const {
     const auto& [intent, before, after] = landed;
-    if (intent.changes.front().id == id) return true;
+    if (intent.changes.front().id == id || intent.knowledge.listed.contains(id)) return true;
     const auto is_gone = [](const Things& now, const std::string& one) { return !now.contains(one); };
     const auto way = std::ranges::find_if(
         before->ways, [&](const auto& one) { return name_of(one.first, one.second) == was["way"]; });
     const bool loses_way = way != before->ways.end() && is_gone(after->ways, way->first);
     const bool loses_sign =
         was["beside"] != "null" && is_gone(after->signs, was["beside"].substr(1, was["beside"].size() - 2));
-    const bool is_deleted = loses_way && intent.kind == Kind::erase;
+    const bool is_deleted = loses_way && intent.deletes();
     if (is_gone(after->signs, id))
       return (is_deleted && on_way_ == "cascade") || (loses_sign && on_sign_ == "cascade");
     const Thing& is = after->signs.at(id);
@@ -511,15 +568,19 @@ class Signage final : public SideShow {
   [[nodiscard]] std::optional<std::string> sign_amiss(const Landed& landed, const Landed& deletion) const {
     const std::string& way = landed.intent.changes.front().id;
     const std::string name = name_of(way, landed.after->ways.at(way));
-    const auto etag_in = [](const Snapshot& snapshot, const std::string& id) {
+    const auto etag_in = [](const Streets& snapshot, const std::string& id) {
       return snapshot.signs.contains(id) ? snapshot.signs.at(id).etag : "";
     };
     const auto changes = [&](const Landed& commit, const std::string& id) {
       return etag_in(*commit.before, id) != etag_in(*commit.after, id);
     };
+    // The answer also drops what has taken its place, and may list the signs of that.
+    const bool drops_a_way =
+        !std::ranges::includes(std::views::keys(landed.after->ways), std::views::keys(landed.before->ways));
     for (const Things* signs : {&landed.before->signs, &landed.after->signs}) {
       for (const std::string& id : std::views::keys(*signs)) {
-        if (changes(landed, id) && !changes(deletion, id)) return id;
+        const bool is_listed = drops_a_way && landed.intent.knowledge.listed.contains(id);
+        if (changes(landed, id) && !changes(deletion, id) && !is_listed) return id;
       }
     }
     for (const auto& [id, was] : deletion.before->signs) {
@@ -532,14 +593,33 @@ class Signage final : public SideShow {
     return std::nullopt;
   }
 
+  [[nodiscard]] std::string story_until(Timestamp until) const {
+    constexpr size_t kTold = 6;
+    std::vector<std::string> lines;
+    for (const auto& [at, landed] : landed_) {
+      if (at > until || !landed.after || landed.intent.kind == Kind::sign) continue;
+      std::string& line = lines.emplace_back(fmt::format("\n  {} {}{}:", describe(at), landed.intent.way,
+                                                         landed.intent.overrules ? ", mine" : ""));
+      for (const auto& [id, way] : landed.after->ways) {
+        const std::string name = name_of(id, way);
+        line += fmt::format(" {}@{}[{},{})", name.substr(name.size() - 4, 3), way.y, way.from, way.to);
+      }
+    }
+    return fmt::to_string(fmt::join(std::span(lines).last(std::min(kTold, lines.size())), ""));
+  }
+
   [[nodiscard]] std::vector<Violation> find_violations() const override {
     if (const auto first = orphans_.lower_bound(bound_from_.value_or(kForever)); first != orphans_.end())
       return {
           {"references", fmt::format("at {}, sign {} is an orphan", describe(first->first), first->second)}};
     for (const auto& [at, landed] : landed_) {
       if (!landed.before || !landed.after || landed_.count(at) > 1 || !is_bound(landed.intent)) continue;
+      if (const auto breach = find_breach(*landed.before, *landed.after, landed.intent.knowledge))
+        return {{"references", fmt::format("{}. It was {}{}", *breach, landed.intent.way, story_until(at))}};
+      if (landed.intent.kind == Kind::revert) continue;
       if (const std::string& way = landed.intent.changes.front().id;
           landed.intent.overrules && !landed.before->ways.contains(way) && landed.after->ways.contains(way)) {
+        if (landed.intent.kind != Kind::reshape) continue;  // A join also moves signs of its own.
         const Landed* deletion = deletion_undone_at(at, landed.intent);
         if (const auto sign = deletion != nullptr ? sign_amiss(landed, *deletion) : std::nullopt)
           return {{"references", fmt::format(R"(at {}, "mine" brought back {}, and sign {} is amiss)",

@@ -4,12 +4,11 @@
 
 #include <ranges>
 
+#include "check/offline_file.h"
 #include "check/timeline.h"
 
 namespace varde::check {
 namespace {
-
-constexpr int kRounds = 5;
 
 Stretches with_changes(Stretches map, const std::vector<Change>& changes) {
   for (const Change& one : changes) set_in(map, one.id, one.after);
@@ -48,35 +47,18 @@ Task<Reply> write(User& user, TrackLayer& layer, std::span<Change> changes, Http
   co_return reply;
 }
 
-// An edit on its way to the map.
+// An edit on its way to the live map, or into a workspace that nobody else changes meanwhile.
 class Journey {
  public:
   Journey(User& user, TrackLayer& layer, Conduct conduct)
       : user_(user), layer_(layer), conduct_(std::move(conduct)) {}
 
-  // As a GIS does it, a request for each write, or else all in one.
-  Task<Outcome> work_apart() {
-    Random& random = user_.random();
-    const std::string root = co_await open_workspace(user_);
-    const std::optional<TrackMap> seen = co_await layer_.read(user_, root);
-    bool is_whole = seen.has_value();
-    if (seen) {
-      const Stroke stroke = conduct_.draw(seen->stretches);
-      std::vector<Change> changes = layer_.changes_of(stroke, seen->stretches, random);
-      if (random.chance(0.3)) std::ranges::reverse(changes);
-      const size_t at_once = stroke.is_stated || random.chance(0.5) ? changes.size() : 1;
-      for (size_t next = 0; next < changes.size() && is_whole; next += at_once) {
-        const std::span some = std::span(changes).subspan(next, at_once);
-        std::vector<std::string> writes;
-        for (const Change& one : some) writes.push_back(layer_.write_of(one));
-        is_whole =
-            (co_await write(user_, layer_, some, transaction_of(writes, root), {200, 410})).status == 200;
-      }
-      begin(*seen, stroke, changes, Way::workspace);
+  Task<Outcome> work_apart(bool has_co_editor) {
+    if (co_await open()) {
+      const bool is_whole = co_await (has_co_editor ? draw_together() : draw_in_workspace());
+      if (is_whole) co_await land();
     }
-    if (is_whole) co_await land(root);
-    if (!outcome_.is_done) co_await user_.ask({"DELETE", root}, {204, 404});
-    co_return outcome_;
+    co_return co_await close();
   }
 
   Task<Outcome> revert(Timestamp commit) {
@@ -90,103 +72,173 @@ class Journey {
     if (written == undone.after->etags.end()) co_return outcome_;
     const std::optional<Reply> opened = co_await open_revert(user_, commit, layer_.name(), written->first);
     if (!opened) co_return outcome_;
-    const std::string root = "/workspaces/" + opened->document.id;
+    root_ = "/workspaces/" + opened->document.id;
     errand_ = {"a revert of " + describe(commit), undone.errand.track};
     if (const std::optional<TrackMap> found = co_await layer_.read(user_, "", opened->document.base);
         found && layer_.landings().count(commit) == 1) {
       merge_ = {base_of_revert(base, mine, found->stretches), mine};
-      co_await land(root);
+      co_await land();
     }
-    if (!outcome_.is_done) co_await user_.ask({"DELETE", root}, {204, 404});
-    co_return outcome_;
+    co_return co_await close();
   }
 
-  // As docs/reference/sync-protocol.md says. An import sends all its features whole, also those that it only
-  // shows, and asks again without withdrawing.
-  Task<Outcome> send_file(Way way) {
-    const std::optional<TrackMap> seen = co_await layer_.read(user_);
-    if (!seen) co_return outcome_;
-    Stroke stroke = conduct_.draw(seen->stretches);
+  Task<Outcome> send_file(TrackMap seen, Way way) {
+    Stroke stroke = conduct_.draw(seen.stretches);
     stroke.is_stated &= way == Way::sync;
-    const std::vector<Change> changes = layer_.changes_of(stroke, seen->stretches, user_.random());
+    const std::vector<Change> changes = layer_.changes_of(stroke, seen.stretches, user_.random());
     layer_.note_pieces(changes);
-    begin(*seen, stroke, changes, way);
-    for (const Change& one : changes) sources_[one.id] = one.is_stated ? one.source : "";
-    etags_ = seen->etags;
-    const bool are_whole = way == Way::import || user_.random().chance(0.3);
-    for (int round = 0; round < kRounds && !outcome_.is_done; ++round) {
-      co_await conduct_.wait();
-      Reply reply = co_await send_edits(are_whole, /*withdraws=*/false);
-      if (reply.status != 409) break;
-      layer_.note_listing(errand_, merge_, since_, reply);
-      if (!choose_answers()) break;
-      // Their fixes reach a feature that comes back only once the server has been shown it.
-      if (show_members()) {
-        reply = co_await send_edits(/*are_whole=*/true, /*withdraws=*/way == Way::sync);
-        if (reply.status != 409 || !choose_answers()) break;
-      }
-      if (!take_answers()) break;
-      if (way == Way::sync) shown_.clear();
-      outcome_.is_done = merge_.base == merge_.mine;
+    errand_ = errand_of(stroke, root_.empty() ? name_of(way) : "a co-editor");
+    errand_.is_plain &= root_.empty();
+    merge_ = {seen.stretches, with_changes(seen.stretches, changes)};
+    since_ = seen.at;
+    std::map<FullName, OfflineFile::Row> rows;
+    for (const auto& [id, one] : seen.stretches)
+      rows[{layer_.name(), id}] = layer_.row_of({id, one, one}, seen.etags.at(id));
+    for (const Change& one : changes) {
+      OfflineFile::Row& row = rows[{layer_.name(), one.id}];
+      row = layer_.row_of(one, row.etag);
+      if (!root_.empty() || user_.random().chance(0.3)) row.brief.clear();
     }
+    OfflineFile file(std::move(rows), way == Way::import);
+    outcome_.is_done =
+        co_await file.sync({[this](HttpRequest request) { return send_edits(std::move(request)); },
+                            std::bind_front(&Journey::choose, this),
+                            [this](const Listing& /*answered*/) { note_answers_in_file(); }});
     co_return outcome_;
   }
 
  private:
-  void begin(const TrackMap& seen, const Stroke& stroke, const std::vector<Change>& changes, Way way) {
-    errand_ = errand_of(stroke, kWayNames[static_cast<size_t>(way)]);
-    merge_ = {seen.stretches, with_changes(seen.stretches, changes)};
-    since_ = seen.at;
+  Task<bool> open() {
+    root_ = co_await open_workspace(user_);
+    const std::optional<TrackMap> seen = co_await layer_.read(user_, root_);
+    if (!seen) co_return false;
+    merge_ = {seen->stretches, seen->stretches};
+    since_ = seen->at;
+    co_return true;
   }
 
-  // Of the map's side, it tells only what the clashes have.
-  void read_listing(const Reply& refusal) {
-    merge_.clashes = layer_.clashes_in(refusal);
+  Task<Outcome> close() {
+    if (!outcome_.is_done) co_await user_.ask({"DELETE", root_}, {204, 404});
+    co_return outcome_;
+  }
+
+  // As a GIS does it, a request for each write, or else all in one.
+  Task<bool> draw_in_workspace() {
+    Random& random = user_.random();
+    const Stroke stroke = conduct_.draw(merge_.mine);
+    std::vector<Change> changes = layer_.changes_of(stroke, merge_.mine, random);
+    if (random.chance(0.3)) std::ranges::reverse(changes);
+    const size_t at_once = stroke.is_stated || random.chance(0.5) ? changes.size() : 1;
+    for (size_t next = 0; next < changes.size(); next += at_once) {
+      const std::span some = std::span(changes).subspan(next, at_once);
+      std::vector<std::string> writes;
+      for (const Change& one : some) writes.push_back(layer_.write_of(one));
+      if ((co_await write(user_, layer_, some, transaction_of(writes, root_), {200, 410})).status != 200)
+        co_return false;
+    }
+    errand_ = errand_.what.empty() ? errand_of(stroke, name_of(Way::workspace))
+                                   : Errand{errand_.what + ", " + describe(stroke), stroke.track};
+    merge_.mine = with_changes(merge_.mine, changes);
+    co_return true;
+  }
+
+  // The owner draws and rebases, both before a co-editor reads the workspace and after.
+  Task<bool> draw_together() {
+    Random& random = user_.random();
+    const auto work_a_while = [&]() -> Task<bool> {
+      for (uint64_t left = random.below(3); left > 0; --left) {
+        co_await conduct_.wait();
+        if (!co_await (random.chance(0.6) ? draw_in_workspace() : catch_up())) co_return false;
+      }
+      co_return true;
+    };
+    if (!co_await draw_in_workspace() || !co_await work_a_while()) co_return false;
+    const Reply glimpse =
+        co_await user_.ask(get(fmt::format("{}/collections/{}/items?limit=10000&track=false&properties={}",
+                                           root_, layer_.name(), kConvertedField)),
+                           {200, 410});
+    const std::optional<TrackMap> seen = co_await layer_.read(user_, root_);
+    const std::string drawn_in = fmt::format("{}:{}", root_.substr(root_.rfind('/') + 1), describe(since_));
+    if (!seen || glimpse.status != 200 || !co_await work_a_while()) co_return false;
+    Journey guest(user_, layer_, {conduct_.draw, [&] { return user_.think(); }, conduct_.choose});
+    guest.root_ = root_;
+    guest.view_ = merge_.mine;
+    guest.drawn_in_ = drawn_in;
+    if (random.chance(0.3)) {
+      co_await guest.join_in(*seen, glimpse.document.receipt);
+    } else {
+      co_await guest.send_file(*seen, Way::sync);
+    }
+    if (!guest.view_) co_return false;
+    merge_.mine = *guest.view_;
+    errand_ = {errand_.what + ", and " + guest.errand_.what, errand_.track};
+    co_return true;
+  }
+
+  // By a transaction. A split may rest on a receipt that leaves the fields out, and all else rests on ETags.
+  Task<> join_in(TrackMap seen, std::string receipt) {
+    const Stroke stroke = conduct_.draw(seen.stretches);
+    std::vector<Change> changes = layer_.changes_of(stroke, seen.stretches, user_.random());
+    const bool has_receipt = stroke.is_plain() && !stroke.fix;
+    std::vector<std::string> writes;
+    writes.reserve(changes.size());
+    for (const Change& one : changes)
+      writes.push_back(layer_.write_of(one, one.before && !has_receipt ? seen.etags.at(one.id) : ""));
+    HttpRequest request = transaction_of(writes, root_);
+    if (has_receipt) request.body.insert(1, fmt::format(R"("reads":["{}"],)", receipt));
+    const Reply reply = co_await write(user_, layer_, changes, request, {200, 404, 409, 410, 412});
+    errand_ = {"a co-editor's transaction: " + describe(stroke), stroke.track};
+    merge_ = {seen.stretches, with_changes(seen.stretches, changes)};
+    since_ = seen.at;
+    if (reply.status == 200) co_await note_write();
+  }
+
+  // Of the map's side, a listing tells only what the clashes have.
+  bool choose(Listing& listing, const Reply& reply) {
+    const auto is_contested = [](const Dispute& one) { return !one.contested.empty(); };
+    for (Dispute& one : listing | std::views::filter(is_contested))
+      one.answer = conduct_.choose().value_or(Choice::merge);
+    merge_.clashes = layer_.clashes_in(listing);
     merge_.theirs = merge_.base;
     for (const ListedClash& clash : merge_.clashes) {
       for (const auto& [id, member] : clash.members) set_in(merge_.theirs, id, member.theirs);
     }
-  }
-
-  bool choose_answers() {
-    for (ListedClash& clash : merge_.clashes) {
-      if (clash.contested.empty()) continue;
-      const std::optional<Choice> answer = conduct_.choose();
-      if (!answer) return false;
-      clash.answer = *answer;
+    layer_.note_listing(errand_, merge_, since_, reply);
+    for (const Dispute& one : listing | std::views::filter(is_contested)) {
+      if (one.answer == Choice::merge) return false;
       outcome_.was_asked = true;
       errand_.is_plain = false;
-      errand_.what += fmt::format(", {}", kChoiceNames[static_cast<size_t>(*answer)]);
+      errand_.what += fmt::format(", {}", name_of(one.answer));
     }
     return true;
   }
 
-  Task<> land(std::string root) {
+  Task<> land() {
+    constexpr int kRounds = 5;
     for (int round = 0; round < kRounds; ++round) {
       co_await conduct_.wait();
-      const Reply reply = co_await settle(user_, post(root + "/commit"), {200, 409, 410});
-      if (reply.status == 200) co_return co_await note_commit(reply);
-      if (reply.status != 409 || !reply.document.next.empty() || reply.document.incomplete) co_return;
-      read_listing(reply);
-      layer_.note_listing(errand_, merge_, since_, reply);
-      if (!choose_answers() || !co_await rebase(root, reply.document.up_to)) co_return;
+      const Reply reply = co_await settle(user_, post(root_ + "/commit"), {200, 409, 410});
+      outcome_.is_done = reply.status == 200;
+      if (outcome_.is_done) co_await layer_.note_commit(user_, errand_, reply, {merge_.base, merge_.mine});
+      if (reply.status != 409 || !co_await rebase(reply)) co_return;
     }
   }
 
-  Task<bool> rebase(std::string root, std::string up_to) {
-    std::vector<std::string> answers;
-    for (const ListedClash& clash : merge_.clashes) {
-      if (clash.answer != Choice::merge)
-        answers.push_back(fmt::format(R"({{"collection":"{}","id":"{}","keep":"{}"}})", layer_.name(),
-                                      clash.id, kChoiceNames[static_cast<size_t>(clash.answer)]));
-    }
-    const std::string body =
-        fmt::format(R"({{"upTo":"{}","resolve":[{}],"others":"merge"}})", up_to, fmt::join(answers, ","));
-    const Reply rebased = co_await settle(user_, post(root + "/rebase", body), {200, 409, 410});
+  Task<bool> catch_up() {
+    const Reply listed = co_await user_.ask(get(root_ + "/conflicts"), {200, 410});
+    co_return listed.status == 200 && co_await rebase(listed);
+  }
+
+  Task<bool> rebase(const Reply& listed) {
+    Listing listing = listing_in(listed.response.body);
+    if (!listed.document.next.empty() || listed.document.incomplete || !choose(listing, listed))
+      co_return false;
+    const Reply rebased = co_await settle(
+        user_, post(root_ + "/rebase", rebase_body(listed.document.up_to, listing)), {200, 409, 410});
     if (rebased.status != 200) co_return false;
     since_ = rebased.document.base.value();
     const std::optional<TrackMap> theirs = co_await layer_.read(user_, "", since_),
-                                  result = co_await layer_.read(user_, root);
+                                  result = co_await layer_.read(user_, root_);
     if (!theirs || !result) co_return false;
     merge_.theirs = theirs->stretches;
     merge_.result = result->stretches;
@@ -199,82 +251,56 @@ class Journey {
     merge_ = {merge_.theirs, merge_.result};
   }
 
-  Task<> note_commit(const Reply& reply) {
-    outcome_.is_done = true;
-    return layer_.note_commit(user_, errand_, reply, Merge{merge_.base, merge_.mine});
-  }
-
-  Task<Reply> send_edits(bool are_whole, bool withdraws) {
-    std::set<std::string> ids = shown_;
-    for (const Stretches* side : {&merge_.base, &merge_.mine}) {
-      for (const std::string& id : std::views::keys(*side)) {
-        if (find_in(merge_.base, id) != find_in(merge_.mine, id)) ids.insert(id);
-      }
-    }
-    std::vector<std::string> edits;
-    for (const std::string& id : ids) {
-      const Change one{id, find_in(merge_.base, id), find_in(merge_.mine, id), sources_[id],
-                       !sources_[id].empty()};
-      if (one.before || one.after)
-        edits.push_back(layer_.edit_of(one, etags_[id], are_whole || ids.size() > 1));
-    }
-    HttpRequest request = sync_of(edits);
-    if (withdraws) request.target += "?withdraw=true";
+  Task<Reply> send_edits(HttpRequest request) {
+    co_await conduct_.wait();
+    request.target.insert(0, root_);
     request.headers.emplace_back("varde-seen", describe(since_));
-    Reply reply = co_await settle(user_, std::move(request), {200, 409});
-    if (reply.status == 200) co_await note_commit(reply);
-    if (reply.status == 409) read_listing(reply);
+    if (!drawn_in_.empty()) request.headers.emplace_back("varde-drawn-in", drawn_in_);
+    Reply reply = co_await settle(user_, std::move(request),
+                                  root_.empty() ? std::vector{200, 409} : std::vector{200, 409, 410});
+    if (reply.status != 200) co_return reply;
+    co_await (root_.empty() ? layer_.note_commit(user_, errand_, reply, {merge_.base, merge_.mine})
+                            : note_write());
     co_return reply;
   }
 
-  // It is in a clash of pieces that is to become "mine", and the listing does not say what that gives.
-  static bool is_unmerged(const ListedClash& clash, const ListedClash::Member& member) {
-    return clash.answer == Choice::mine && clash.members.size() > 1 && !member.shows_merged;
+  Task<> note_write() {
+    const std::optional<TrackMap> result = co_await layer_.read(user_, root_);
+    if (result)
+      layer_.note_merge(errand_, {merge_.base, merge_.mine, view_.value(), result->stretches}, since_);
+    view_ = result ? std::optional(result->stretches) : std::nullopt;
   }
 
-  bool show_members() {
-    bool has_any = false;
-    for (const ListedClash& clash : merge_.clashes) {
-      const auto members = std::views::values(clash.members);
-      if (std::ranges::none_of(members, [&](const auto& one) { return is_unmerged(clash, one); })) continue;
-      std::ranges::copy(std::views::keys(clash.members), std::inserter(shown_, shown_.end()));
-      has_any = true;
-    }
-    return has_any;
-  }
-
-  // False if "mine" needs a feature that the file lacks.
-  bool take_answers() {
+  void note_answers_in_file() {
     merge_.result = merge_.mine;
     for (ListedClash& clash : merge_.clashes) {
       for (auto& [id, member] : clash.members) {
-        if (is_unmerged(clash, member)) return false;
         if (!member.shows_merged) member.merged = find_in(merge_.mine, id);
         set_in(merge_.result, id, clash.answer == Choice::theirs ? member.theirs : member.merged);
-        etags_[id] = member.etag;
-        sources_.erase(id);
       }
     }
     go_on_from_merge();
-    return true;
   }
 
   User& user_;
   TrackLayer& layer_;
   Conduct conduct_;
+  std::string root_;               // Of its workspace.
+  std::optional<Stretches> view_;  // Of a co-editor: what that now has, unless it could not be read.
+  std::string drawn_in_;           // Likewise: the workspace, and the base that it had when it was read.
   Errand errand_;
   Merge merge_;        // The next one, as far as it is known.
   Timestamp since_{};  // Its base has all commits up to then.
   Outcome outcome_;
-  std::map<std::string, std::string> etags_, sources_;  // Of a file's features.
-  std::set<std::string> shown_;                         // It sends these even if it has not edited them.
 };
 
 }  // namespace
 
 Task<Outcome> edit_by(Way way, User& user, TrackLayer& layer, Conduct conduct) {
   Journey journey(user, layer, std::move(conduct));
-  co_return co_await (way == Way::workspace ? journey.work_apart() : journey.send_file(way));
+  if (way == Way::workspace || way == Way::team) co_return co_await journey.work_apart(way == Way::team);
+  const std::optional<TrackMap> seen = co_await layer.read(user);
+  co_return seen ? co_await journey.send_file(*seen, way) : Outcome();
 }
 
 Task<Outcome> revert(User& user, TrackLayer& layer, Timestamp commit, Conduct conduct) {

@@ -5,8 +5,10 @@
 
 namespace varde::check {
 
-enum class Way : uint8_t { workspace, sync, import };
-inline constexpr std::array<std::string_view, 3> kWayNames{"a workspace", "a sync", "an import"};
+enum class Way : uint8_t { workspace, sync, import, team /* A workspace with a co-editor. */ };
+constexpr std::string_view name_of(Way way) {
+  return std::array{"a workspace", "a sync", "an import", "a team"}[static_cast<size_t>(way)];
+}
 
 struct Conduct {
   std::function<Stroke(const Stretches&)> draw;

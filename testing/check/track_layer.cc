@@ -46,14 +46,6 @@ Stretch stretch_in(Json feature, int32_t scale) {
   return {course, {uint64_t(feature["properties"]["a"]), uint64_t(feature["properties"]["b"])}};
 }
 
-ListedClash::Member member_in(Json member, int32_t scale) {
-  const auto side = [&](std::string_view name) {
-    return member[name].is_object() ? std::optional(stretch_in(member[name], scale)) : std::nullopt;
-  };
-  return {side("theirs"), side("merged"), member["etag"].is_string() ? simdjson::minify(member["etag"]) : "",
-          member["merged"].error() == simdjson::SUCCESS};
-}
-
 }  // namespace
 
 TrackLayer::TrackLayer(std::string_view name, const WorkloadOptions& options)
@@ -82,8 +74,13 @@ std::string TrackLayer::new_id(Random& random) const {
   return has_client_ids_ ? fmt::format("p{:x}", random.next()) : format_id({home, random.next()});
 }
 
-std::vector<Change> TrackLayer::changes_of(const Stroke& stroke, const Stretches& map, Random& random) const {
-  return check::changes_of(stroke, map, {new_id(random), new_id(random)});
+std::vector<Change> TrackLayer::changes_of(const Stroke& stroke, const Stretches& map, Random& random) {
+  std::vector<Change> changes = check::changes_of(stroke, map, {new_id(random), new_id(random)});
+  for (const Change& one : changes) {
+    if (one.before && !one.source.empty())
+      joins_.push_back({one.id, one.source, stroke.kind == Stroke::Kind::join});
+  }
+  return changes;
 }
 
 void TrackLayer::note_pieces(std::span<const Change> changes) {
@@ -124,28 +121,27 @@ std::string TrackLayer::write_of(const Change& one, const std::string& etag) con
                             properties_of(*one.after, *one.before));
 }
 
-std::string TrackLayer::edit_of(const Change& one, const std::string& etag, bool is_whole) const {
-  std::string text = fmt::format(R"({{"collection":"{}","id":"{}"{})", name_, one.id, statement_of(one));
-  if (one.before) text += R"(,"etag":)" + etag;
-  if (!is_whole && one.before && one.after && one.before->course == one.after->course)
-    return text + fmt::format(R"(,"base":{{{}}},"mine":{{"type":"Feature",{}}}}})",
-                              properties_of(*one.before, *one.after), properties_of(*one.after, *one.before));
-  if (one.before) text += R"(,"was":)" + feature_of(*one.before);
-  if (one.after) text += R"(,"mine":)" + feature_of(*one.after);
-  return text + '}';
+OfflineFile::Row TrackLayer::row_of(const Change& one, const std::string& etag) const {
+  OfflineFile::Row row{etag, one.before ? feature_of(*one.before) : "",
+                       one.after ? feature_of(*one.after) : ""};
+  if (one.before && one.after && one.before->course == one.after->course)
+    row.brief = fmt::format(R"(,"base":{{{}}},"mine":{{"type":"Feature",{}}})",
+                            properties_of(*one.before, *one.after), properties_of(*one.after, *one.before));
+  row.more = statement_of(one);
+  return row;
 }
 
-std::vector<ListedClash> TrackLayer::clashes_in(const Reply& refusal) const {
-  std::vector<ListedClash> clashes;
+std::vector<ListedClash> TrackLayer::clashes_in(const Listing& listing) const {
   simdjson::dom::parser parser;
-  simdjson::dom::array listed;
-  if (parser.parse(refusal.response.body)["conflicts"].get(listed) != simdjson::SUCCESS) return clashes;
-  for (const Json one : listed) {
-    ListedClash& clash = clashes.emplace_back(id_in(one));
-    for (const std::string_view place : one["contested"]) clash.contested.emplace(place);
-    clash.members[clash.id] = member_in(one, scale_);
-    if (!one["pieces"].is_array()) continue;
-    for (const Json piece : one["pieces"]) clash.members[id_in(piece)] = member_in(piece, scale_);
+  const auto stretch = [&](const std::string& json) {
+    return json.empty() ? std::nullopt : std::optional(stretch_in(parser.parse(json), scale_));
+  };
+  std::vector<ListedClash> clashes;
+  for (const Dispute& one : listing) {
+    clashes.push_back({one.name.second, {}, one.contested, one.answer});
+    for (const auto& [name, member] : one.members)
+      clashes.back().members[name.second] = {stretch(member.theirs), stretch(member.merged),
+                                             member.shows_merged};
   }
   return clashes;
 }
@@ -168,23 +164,23 @@ Task<std::optional<TrackMap>> TrackLayer::read(User& user, std::string root, std
   co_return map;
 }
 
-Task<> TrackLayer::note_commit(User& user, Errand errand, const Reply& reply, std::optional<Merge> merge) {
+Task<> TrackLayer::note_commit(User& user, Errand errand, const Reply& reply, Merge merge) {
   const Timestamp at = reply.document.commit.value();
   Landing& landing = landings_.emplace(at, Landing{errand, reply.call.sent})->second;
   landing.before = co_await read(user, "", at - 1ns);
   landing.after = co_await read(user, "", at);
-  if (!merge || !landing.before || !landing.after) co_return;
-  merge->theirs = landing.before->stretches;
-  merge->result = landing.after->stretches;
-  merges_.push_back({std::move(errand), *std::move(merge), at, /*is_commit=*/true});
+  if (!landing.before || !landing.after) co_return;
+  merge.theirs = landing.before->stretches;
+  merge.result = landing.after->stretches;
+  merges_.push_back({std::move(errand), std::move(merge), at, joins_.size(), /*is_commit=*/true});
 }
 
 void TrackLayer::note_merge(const Errand& errand, Merge merge, Timestamp at) {
-  merges_.push_back({errand, std::move(merge), at});
+  merges_.push_back({errand, std::move(merge), at, joins_.size()});
 }
 
 void TrackLayer::note_listing(const Errand& errand, Merge merge, Timestamp since, const Reply& reply) {
-  if (errand.is_plain) listings_.push_back({errand, std::move(merge), since, false, reply.call.answered});
+  if (errand.is_plain) listings_.push_back({errand, std::move(merge), since, 0, false, reply.call.answered});
 }
 
 // Its last commits up to a time.
@@ -206,8 +202,24 @@ std::string TrackLayer::story_of(const Step& step, Timestamp until) const {
                                   row(merge.mine), row(merge.theirs), row(merge.result));
   for (const ListedClash& clash : merge.clashes)
     story += fmt::format("\n  {} contests {}: {}", std::views::keys(clash.members), clash.contested,
-                         kChoiceNames[static_cast<size_t>(clash.answer)]);
+                         name_of(clash.answer));
   return story + story_of(step.errand.track, until);
+}
+
+// A thing that takes ground from another becomes one with it, and so does one that is swallowed.
+Lineage TrackLayer::lineage_of(const Step& step) const {
+  Lineage lineage = lineage_;
+  const auto unite = [&](const std::string& id, const std::string& other) {
+    const std::string thing = thing_of(id, lineage);
+    const auto is_it = [&](const auto& one) { return thing_of(one.first, lineage) == thing; };
+    if (thing != thing_of(other, lineage) && std::ranges::none_of(step.merge.base, is_it))
+      lineage[thing] = other;
+  };
+  for (const auto& [heir, source, swallows] : std::span(joins_).first(step.joins)) {
+    unite(heir, source);
+    if (swallows) unite(source, heir);
+  }
+  return lineage;
 }
 
 // Plain splits and fixes must merge, unless they are rivals at some spot.
@@ -230,7 +242,7 @@ std::vector<Violation> TrackLayer::find_violations() const {
   const Timestamp sound_until = miscovered_.empty() ? kForever : miscovered_.begin()->first;
   for (const Step& step : merges_) {
     if (step.at > sound_until || (step.is_commit && landings_.count(step.at) > 1)) continue;
-    if (const std::optional<std::string> breach = find_breach(step.merge, lineage_))
+    if (const std::optional<std::string> breach = find_breach(step.merge, lineage_of(step)))
       return {{"pieces",
                fmt::format("{}, by {} of {} at {}{}", *breach, step.is_commit ? "the commit" : "an answer",
                            step.errand.what, describe(step.at), story_of(step, step.at))}};

@@ -80,7 +80,8 @@ std::vector<Change> changes_of(const Stroke& stroke, const Stretches& map,
 
 struct Repertoire {
   bool deletes = true;  // An import cannot.
-  bool adjusts = true, replaces = true;
+  bool adjusts = true;
+  bool replaces = true;  // A change that also cuts what it replaces cannot be told from a split with a fix.
 };
 Stroke draw_stroke(Random& random, const Stretches& map, int track, Repertoire repertoire);
 // Whether two features end there, and meet. Rival moves can part them.

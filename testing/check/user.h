@@ -18,10 +18,7 @@ enum class Room : uint8_t {
   ample
 };
 
-// Kinds of step that meet an open bug, and so are played only on request. Each has an expected failure in
-// sim/tests/open_merges_test.cc, and leaves this list with it.
-enum class OpenStep : uint8_t { adjustments, replacements, mine_by_two_ways };
-inline constexpr std::array kOpenStepNames{"adjustments", "replacements", "mine-by-two-ways"};
+enum class OpenStep : uint8_t;  // See open_steps.h.
 
 struct WorkloadOptions {
   uint64_t seed = 1;  // Each process that works on one cluster needs its own.

@@ -9,6 +9,7 @@
 #include <atomic>
 
 #include "base/rules.h"
+#include "check/open_steps.h"
 #include "sim/scenario.h"
 
 namespace varde::sim {

@@ -1,0 +1,13 @@
+// Kinds of step that meet an open bug, and so are played only on request. Each has an expected failure in
+// sim/tests/open_steps_test.cc, and leaves this list with it.
+#pragma once
+
+#include <array>
+#include <cstdint>
+
+namespace varde::check {
+
+enum class OpenStep : uint8_t { adjustments, co_editors, returns_by_sync, parted_ends };
+inline constexpr std::array kOpenStepNames{"adjustments", "co-editors", "returns-by-sync", "parted-ends"};
+
+}  // namespace varde::check
