@@ -30,7 +30,6 @@ std::string first_objection(OpenStep step,
 
 TEST(OpenSteps, AFilesMineKeepsTheTiesOfStretchesThatWereMoved) {
   const std::string objection = first_objection(OpenStep::adjustments, make_network);
-  std::puts(objection.c_str());
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(objection, ""), "seed");
 }
 
@@ -48,7 +47,6 @@ TEST(OpenSteps, MineAfterAPartingOfTheSameEndNeedsAToken) {
   const std::string objection = first_objection(OpenStep::parted_ends, [](Gateway& gateway, auto options) {
     return make_joints(gateway, std::move(options), /*joins_freely=*/true);
   });
-  std::puts(objection.c_str());
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(objection, ""), "is torn");
 }
 
