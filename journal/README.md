@@ -144,6 +144,7 @@ One file for each key decision: the problem, the options with their figures, and
 - [The map page's library](map-library.md)
 - [Listening on the machine's own name](listening-on-a-name.md)
 - [Pieces: a split never loses a colleague's fix](pieces.md)
+- [Doubts: a guess may only ask](doubts.md)
 - [Joints: a network stays whole under racing edits](joints.md)
 - [Defaults and generated fields](filled-fields.md)
 - [References](references.md)

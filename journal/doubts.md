@@ -47,6 +47,9 @@ If none differs, an old node's rebase still gives it the fix, as it would a piec
 - **Dropping heights.** The simulator's main workload keeps its features apart by them, and a tunnel is no piece of the road above. They stay. Merging a feature's old and new heights into one range failed 2 seeds in 150.
 - **A limit in bytes** put 42,036 plain splits in doubt, because of their fields. It is in edges now.
 - **A cut 3 mm from a vertex** left a sliver whose edge was gained twice. It was one of 100 real polygons.
+- **A second tester (a model)** found five more. One limit on cutting for a whole change put plain splits in doubt beside 70,000 smoothed vertices, so features with few changed edges are now always cut.
+  A workspace kept a doubt that a later request had explained, missed one that it had caused, and compared pieces with the base's values instead of the last. Five metres were two from east to west at 70° N.
+  Tracing also fetched a whole resurvey, and now follows doubts for 40 steps.
 - **A sure tie on top of a doubt** made a replacement a piece. A doubt now stays.
 
 ## Figures
@@ -67,4 +70,5 @@ Most were adjusted joins, whose signs must now be moved by hand.
 ## Left
 
 - A client sends `"mine"` as a fresh edit, so its ties are recognised anew. A piece that lay over 5 m off is then untied. Test: `tests/pieces/test_open_doubts.py`.
+- A file that fixes a field and then replaces the feature by two new ones has them in doubt, since it shows only the old values.
 - A pedigree is still rewritten whole. The limit on stated ties makes a large one cost its maker as much as its size.

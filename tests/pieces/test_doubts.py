@@ -250,6 +250,63 @@ def test_mine_for_one_road_does_not_undo_a_whole_resurvey(cluster, tmp_path, way
     assert track.state() == [(0, 7 if stays else 8, 30), *((at - 1, at + 1, 50) for at in starts)]
 
 
+def test_a_road_that_is_fixed_and_then_replaced_by_its_pieces_keeps_its_signs(track):
+    signs = Signs(track.live, track.name, "cascade")
+    signs.put_up(track.at(0))
+    me = RequestByRequest(track)
+    me.fix(speed=30)
+    me.write(*(track.new(half, speed=30, name="Main") for half in [(0, 3), (3, 8)]), delete(track.name, 1))
+    assert not me.land() and signs.roads() == [track.at(3)["id"]]
+
+
+def test_a_doubt_ends_when_a_later_request_explains_the_piece(live, roads):
+    first, second = live.add(roads, line((0, 1), (2, 1), n=0), line((1, 0), (1, 2), n=0))
+    me = live.workspace()
+    me.commit(redraw(roads, first, line((0, 1), (1, 1))))
+    me.commit(insert(roads, line((1, 1), (1, 2), n=0)))
+    me.commit(redraw(roads, second, line((1, 0), (1, 1))))
+    me.commit(insert(roads, line((1, 1), (2, 1), n=0)))
+    live.commit(update(roads, first, n=1), update(roads, second, n=2))
+    assert [clash["contested"] for clash in me.get("/conflicts")["conflicts"]] == [[], []]
+
+
+def test_a_piece_is_in_doubt_once_a_later_request_frees_its_ground(live, roads):
+    first, second = live.add(roads, line((0, 0), (1, 0), n=0), line((1, 0), (4, 0), n=0))
+    me = live.workspace()
+    me.commit(redraw(roads, first, line((0, 0), (1, 0), (4, 0))), delete(roads, second))
+    me.commit(insert(roads, line((2, 0), (3, METRE), (4, 0), n=0)))
+    me.commit(redraw(roads, first, line((0, 0), (1, 0), (2, 0))))
+    live.commit(update(roads, first, n=1), update(roads, second, n=1))
+    assert [clash["contested"] for clash in me.get("/conflicts")["conflicts"]] == [["/properties/n"]]
+
+
+def test_near_is_as_far_from_east_to_west_in_the_north(live, roads):
+    [road] = live.add(roads, line((0, 70), (0, 70.1), n=0))
+    me, east = live.workspace(), 11 * METRE
+    me.commit(update(roads, road, n=1))
+    live.commit(
+        redraw(roads, road, line((0, 70), (0, 70.05))), insert(roads, line((east, 70.05), (east, 70.1), n=0))
+    )
+    assert [clash["contested"] for clash in me.get("/conflicts")["conflicts"]] == [["/properties/n"]]
+
+
+def test_a_plain_split_is_sure_beside_a_great_many_redrawn_vertices(live, roads):
+    def trail(aside):
+        return line(*((n / 1000, 5 + aside * (n % 2)) for n in range(70_000)))
+
+    road, *others = live.add(roads, line((0, 0), (4, 0), n=0), trail(1e-3), line((0, 5), (1, 6)))
+    me = live.workspace()
+    me.commit(update(roads, road, n=1))
+    live.commit(
+        redraw(roads, road, line((0, 0), (1, 0))),
+        insert(roads, line((1, 0), (4, 0), n=0)),
+        redraw(roads, others[0], trail(2e-3)),
+        redraw(roads, others[1], line((0, 5), (1, 7))),
+    )
+    [clash] = me.get("/conflicts")["conflicts"]
+    assert clash["pieces"] and not clash["contested"]
+
+
 def test_a_sync_that_names_a_source_which_it_does_not_edit_is_refused(track):
     Direct(track).split(3)
     etag = track.at(0)["etag"]

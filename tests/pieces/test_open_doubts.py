@@ -1,6 +1,8 @@
 """Known gaps in what is recognised."""
 
+from fields.test_references import Signs
 from known import fails_from_here
+from service import delete
 
 from pieces.test_ways import Direct, InCheckout, InWorkspace, Track
 
@@ -17,3 +19,16 @@ def test_the_mine_of_a_sync_keeps_the_tie_to_a_piece_that_lay_far_off(cluster, t
     [clash] = fixer.place.get("/conflicts")["conflicts"]
     fails_from_here(request, "the answer is sent as a fresh edit, whose ties are recognised anew")
     assert clash.get("pieces")
+
+
+def test_a_file_may_fix_a_road_and_then_replace_it_by_its_pieces(cluster, request):
+    track = Track(cluster)
+    signs = Signs(track.live, track.name, "cascade")
+    signs.put_up(road := track.at(0))
+    pieces = (track.new(half, speed=30, name="Main") for half in [(0, 3), (3, 8)])
+    reply = track.live.call(
+        "POST", "/transactions", None, json={"writes": [delete(track.name, road["id"]), *pieces]}
+    )
+    assert len(signs.roads()) == 1
+    fails_from_here(request, "new pieces that all have a new value look like a replacement")
+    assert reply.status_code == 200

@@ -11,6 +11,8 @@ namespace {
 
 // That are handed down. A line that is joined from many and split again would have them by the square.
 constexpr size_t kMostSources = 100'000;
+// From an edit. Doubts that reach further are dropped anyway, and may lead through a whole town.
+constexpr size_t kMostStepsInDoubt = 40;
 
 class Tracer {
  public:
@@ -18,7 +20,7 @@ class Tracer {
       : reader_(reader), tracing_(std::move(tracing)), meter_(reader.env()) {}
 
   Task<Result<Descents>> run() {
-    for (std::map<FeatureKey, Sight> next = std::move(tracing_.seeds); !next.empty();) {
+    for (std::map<FeatureKey, Sight> next = std::move(tracing_.seeds); !next.empty(); ++steps_) {
       CO_TRY(co_await fetch(next));
       for (const auto& [key, sight] : std::exchange(next, {})) {
         if (meter_.spent()) co_await meter_.refill();
@@ -101,6 +103,10 @@ class Tracer {
       for (const Relations* relations : {&ties.sources, &ties.heirs}) {
         for (const auto& [id, client_id] : *relations) {
           descents_[{key.collection, id}].client_id = client_id;
+          if (steps_ >= kMostStepsInDoubt && !ties.is_sure(id)) {
+            descents_[key].is_in_doubt = true;
+            continue;
+          }
           Timestamp& known = next.try_emplace({key.collection, id}, Sight{from}).first->second.since;
           known = std::min(known, from);
           descents_[key].own_ties = read.own_ties;
@@ -163,6 +169,7 @@ class Tracer {
   Meter meter_;
   std::map<FeatureKey, Read> read_;  // Those that have a pedigree or ties.
   Descents descents_;
+  size_t steps_ = 0;
 };
 
 std::set<std::string> unique_fields(const CatalogView& catalog, CollectionId id) {

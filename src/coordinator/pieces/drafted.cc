@@ -8,6 +8,7 @@
 #include "coordinator/search/cells.h"
 #include "coordinator/workspace/merging.h"
 #include "map/feature/geometry_traits.h"
+#include "map/feature/patch.h"
 
 namespace varde {
 namespace {
@@ -52,6 +53,7 @@ class Tier {
       }
     }
     co_await link();
+    co_await settle_doubts();
     co_await note_steps();
     co_await note_own_changes();
     CO_TRY(co_await mirror());
@@ -216,7 +218,11 @@ class Tier {
       if (one.is_from_base) {
         changes.push_back(one.change);
       } else if (moves(one.base, one.change->after)) {
-        changes.push_back(std::make_shared<const Reshaping>(id, one.base, one.change->after));
+        // Its pieces have copied the values that it had last.
+        std::optional<Bytes> base = one.base;
+        if (base && one.change->before)
+          base = with_properties(Feature(*base), Feature(*one.change->before).properties());
+        changes.push_back(std::make_shared<const Reshaping>(id, std::move(base), one.change->after));
       }
     }
     co_return changes;
@@ -237,8 +243,11 @@ class Tier {
       charge(200ns);
       const auto [source, heir] = next->first;
       const Ties &giver = known_.at(source).ties, &taker = known_.at(heir).ties;
+      const auto is_written = [&](const auto& one) { return moved_.contains(one.first); };
+      const bool is_affected =
+          moved_.contains(heir) || (taker.sources.empty() && std::ranges::any_of(giver.heirs, is_written));
       const bool is_needless = next->second == Tie::doubtful && !moved_.contains(source) &&
-                               (!moved_.contains(heir) || explained.contains(heir) ||
+                               (!is_affected || explained.contains(heir) ||
                                 (has_sure(giver, giver.heirs) && has_sure(taker, taker.sources)));
       next = is_needless ? from_base_.erase(next) : std::next(next);
     }
@@ -287,6 +296,22 @@ class Tier {
         }
         if (may_be_misread || is_stale(source, to)) draft_.record.stale_pieces.insert({collection_, heir});
       }
+    }
+  }
+
+  // One whose ground has now been found exactly has none of the others that it was guessed to have.
+  Task<> settle_doubts() {
+    std::set<FeatureId> settled;
+    for (const auto& [link, tie] : from_base_) {
+      if (meter_.spent()) co_await meter_.refill();
+      charge(100ns);
+      if (tie == Tie::doubtful || !settled.insert(link.heir).second) continue;
+      Ties& ties = known_.at(link.heir).ties;
+      charge(Duration(200ns) * ties.sources.size());
+      std::erase_if(ties.sources, [&](const auto& source) {
+        return !ties.is_stated && !ties.is_sure(source.first) &&
+               !from_base_.contains({source.first, link.heir});
+      });
     }
   }
 

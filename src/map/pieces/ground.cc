@@ -1,6 +1,7 @@
 #include "map/pieces/ground.h"
 
 #include <cmath>
+#include <numbers>
 #include <numeric>
 #include <ranges>
 
@@ -22,7 +23,7 @@ constexpr int64_t kRoundingSteps = 2;  // Of the grid.
 
 // The budget. A feature looks for no more doubts than it takes to be asked about.
 constexpr size_t kMostDoubts = 8, kMostNeighbours = 64, kMostEdges = 3'000'000;
-constexpr size_t kEdgesToCut = 50'000, kEdgesToCutForEach = 8;
+constexpr size_t kEdgesToCut = 100'000, kEdgesToCutOfEach = 16;
 constexpr int64_t kSteps = 2'000'000, kStepsForEach = 200;
 
 std::optional<Box> box_of(const std::optional<Bytes>& side) {
@@ -33,6 +34,12 @@ std::optional<Box> box_of(const std::optional<Bytes>& side) {
 Box box_of(const Reshaping& one) {
   const std::optional<Box> before = box_of(one.before), after = box_of(one.after);
   return before && after ? before->merged(*after) : before.value_or(after.value_or(Box{}));
+}
+
+// In degrees, it is that far from east to west, and so further from north to south.
+double near_in(const Box& box) {
+  const double metre = metre_in(box), latitude = std::max(std::abs(box.min_y), std::abs(box.max_y));
+  return kNear * (metre == 1 ? 1 : metre / std::max(std::cos(latitude * std::numbers::pi / 180), 0.1));
 }
 
 size_t bytes_of(const Reshaping& one) {
@@ -93,7 +100,7 @@ class Recogniser {
       spend(4 * kGeometryStep);
       if (has_polygons(*one) != of_polygons) continue;
       const Box box = box_of(*one);
-      members_.push_back({one.get(), one->kind(), box, kNear * metre_in(box), first_key(to_grid(box))});
+      members_.push_back({one.get(), one->kind(), box, near_in(box), first_key(to_grid(box))});
     }
     std::ranges::sort(members_, {}, [](const Member& one) { return std::pair(one.place, one.change->id); });
     groups_.resize(members_.size());
@@ -220,12 +227,18 @@ class Recogniser {
       return pass(edge, losers, gainers);
     };
     cancel(edges, passes);
-    if (edges.size() <= kEdgesToCut + kEdgesToCutForEach * members_.size()) {
-      if (auto cut = spending_at_most(kGeometryStep * steps_, [&] { return cut_at_ends(edges); })) {
-        edges = *std::move(cut);
-        cancel(edges, passes);
-      }
+    // A plain split or join leaves few, so it is still found among features that are all redrawn.
+    std::vector<size_t> counts(members_.size());
+    for (const Edge& edge : edges) ++counts[edge.owner];
+    const bool are_few = edges.size() <= kEdgesToCut;
+    const auto others = std::ranges::partition(
+        edges, [&](const Edge& edge) { return are_few || counts[edge.owner] <= kEdgesToCutOfEach; });
+    if (auto cut = spending_at_most(kGeometryStep * (steps_ + kSteps),
+                                    [&] { return cut_at_ends({edges.begin(), others.begin()}); })) {
+      edges.erase(edges.begin(), others.begin());
+      edges.insert(edges.end(), cut->begin(), cut->end());
     }
+    cancel(edges, passes);
     for (const Edge& edge : edges) members_[edge.owner].rest[edge.is_gained ? 1 : 0].push_back(edge);
     if (of_polygons_) {
       judge_polygons(edges);
@@ -469,7 +482,7 @@ Reshaping::Kind Reshaping::kind_of(std::optional<Feature> before, std::optional<
 
 GridBox Reshaping::box() const {
   const Box own = box_of(*this);
-  return to_grid(own.grown(kNear * metre_in(own)));
+  return to_grid(own.grown(near_in(own)));
 }
 
 uint8_t Reshaping::partners_of(uint8_t kinds) {
