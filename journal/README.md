@@ -190,6 +190,7 @@ One file for each key decision: the problem, the options with their figures, and
 - [Simulation and the history checker](simulation.md)
 - [The real QGIS in CI](ci-with-qgis.md)
 - [Checks that had been loosened](loosened-checks.md)
+- [Checking merges by their ground](invariants-of-merges.md)
 - [Checking the promises from outside](independent-check.md)
 - [The last check of the promises from outside](final-checks-record.md)
 - [The last known losses and wrong answers](remaining-rows.md)

@@ -32,3 +32,16 @@ def test_a_file_may_fix_a_road_and_then_replace_it_by_its_pieces(cluster, reques
     assert len(signs.roads()) == 1
     fails_from_here(request, "new pieces that all have a new value look like a replacement")
     assert reply.status_code == 200
+
+
+def test_the_mine_of_a_sync_gives_a_joined_road_its_sign_back(cluster, tmp_path, request):
+    them = Direct(track := Track(cluster, ids="client"))
+    them.split(6)
+    signs = Signs(track.live, track.name, "cascade")
+    signs.put_up(track.at(6))
+    me = InCheckout(track, tmp_path)
+    me.split(1)
+    them.write(track.new((0, 8), speed=50, name="Main"), delete(track.name, 1), delete(track.name, 2))
+    assert not me.land("mine") and track.at(6)["id"] == 2
+    fails_from_here(request, "the answer is sent as a fresh edit, so the sign follows the largest piece")
+    assert signs.roads() == [2]
