@@ -97,8 +97,9 @@ class Soak:
         self.insert("areas", [{"type": "Polygon", "coordinates": [[*ring, ring[0]]]} for ring in rings])
 
     def split(self) -> None:
-        shards = self.ask("GET", "/cluster")["shards"]
-        low, high = (int(key, 16) for key in max(shards, key=lambda shard: shard["features"])["keys"])
+        shards: list[Report] = self.ask("GET", "/cluster")["shards"]
+        largest = max(shards, key=lambda shard: int(shard["features"]))
+        low, high = (int(key, 16) for key in largest["keys"])
         self.ask("POST", "/cluster/splits", {"keys": [f"{(low + high) // 2:016x}"]})
 
     def kill(self) -> None:

@@ -98,9 +98,10 @@ FileHandle FilePool::adopt(uint64_t id, std::shared_ptr<File> file) {
     delete raw;
     if (*keep) return;
     open_.erase(last.id);
-    // Freeing a large file's blocks is slow. One that is left behind goes in the next sweep.
+    // Freeing a large file's blocks is slow. One that is left behind goes in the next sweep. There are
+    // several for each checkpoint, which must not queue behind them.
     env_.offload(
-        Work::background,
+        Work::spare,
         [&disk = env_.disk(), name = name_of(last.id), file = std::move(last.file)]() mutable {
           if (disk.remove(name) && file.use_count() == 1 && !file->has_a_name()) empty_in_steps(*file);
           file.reset();

@@ -289,6 +289,9 @@ Error Router::out_of_time(const Errand& errand) {
   const ShardInfo& shard = map_.at(errand.key).shard;
   const Errc code = errand.in_doubt ? Errc::outcome_unknown : Errc::unavailable;
   if (shard.epoch == 0) return {code, "this node has not yet heard from the catalogue"};
+  // A replica that is on its way here lacks its snapshot, and that keeps no leader from answering.
+  const bool is_bystander = std::ranges::count(shard.replicas, rpc_.self()) == 0;
+  if (is_bystander && leader_for(errand.key) != kNoHost && lost_areas_.all().empty()) cause.clear();
   if (cause.empty()) cause = inquiries_[shard.id].trouble;
   const bool troubled = !cause.empty();
   const bool had_little_time = errand.deadline < errand.began + kTooShortToTell;

@@ -13,6 +13,8 @@ namespace {
 constexpr Duration kFirstBackoff = 250us, kLongestBackoff = 32ms, kLongestRelief = 500ms;
 // For a round of votes between distant nodes. An attempt that the deadline cuts short is left in doubt.
 constexpr Duration kTimeToSettle = 350ms;
+// Past the deadline, for learning what became of such an attempt, also of a shard that splits or moves.
+constexpr Duration kTimeToInquire = (kAnswerWithin - kRequestTime) / 2;
 // A canvass fails if any shard without a part changes during the votes, which may be always.
 constexpr int kAbortsBeforeAskingAll = 3;
 // With more, the overload that a commit meets may be the work of its own parts, so it tries again.
@@ -229,7 +231,7 @@ Task<Result<Vote>> Committer::attempt(const Planner& planner, std::optional<Vote
   Ballot::Terms terms{.has_a_queue = static_cast<bool>(standing.ticket),
                       .planned_under = format >= VoteRequest::kPlannedFormat ? format : Format{0},
                       .last_vote = deadline - margin,
-                      .deadline = deadline + margin};
+                      .deadline = deadline + (hurried ? kTimeToInquire : 0s)};
   if (standing.unkeyed) {
     const Result<Duration> allowance = standing.unkeyed->allowance(env.now());
     if (!allowance) co_return standing.crowded ? standing.give_up() : allowance.error();

@@ -217,8 +217,8 @@ BatchNumber Hub::rewrite_own_records(BatchNumber keep_from) {
   return own_batch_ = wal.open_batch();
 }
 
-Future<Status> Hub::verify(const FileHandle& handle) {
-  return offload(env, Work::background, [check = options.verify_file, file = handle->file] {
+Future<Status> Hub::verify(const FileHandle& handle, Work kind) {
+  return offload(env, kind, [check = options.verify_file, file = handle->file] {
     return check ? check(*file) : Status(Done{});
   });
 }

@@ -68,7 +68,7 @@ class Hub {
   // returns their batch.
   BatchNumber rewrite_own_records(BatchNumber keep_from);
 
-  Future<Status> verify(const FileHandle& handle);
+  Future<Status> verify(const FileHandle& handle, Work kind = Work::background);
 
   Rpc& rpc;
   Env& env;

@@ -54,7 +54,7 @@ Task<Result<Loan>> Snapshots::take_loan(GroupId group, HostId leader, uint64_t t
   Loan loan{source.offer.at, {std::move(source.offer.state)}};
   while (loan.checkpoint.files.size() < source.offer.files.size()) {
     FileHandle file =
-        CO_TRY(co_await copy(source, loan.checkpoint.files.size(), 4 * hub_.options.reserve_bytes));
+        CO_TRY(co_await copy(group, source, loan.checkpoint.files.size(), 4 * hub_.options.reserve_bytes));
     loan.checkpoint.files.push_back(std::move(file));
   }
   co_return loan;

@@ -30,12 +30,17 @@ bool survives_a_failure(const Replica& replica, HostId self) {
          });
 }
 
-// Whether the group can commit nothing until this host has its snapshot.
-bool is_stopped_for(const Hub& hub, GroupId group) {
+// Whether the group can commit nothing until that host has its snapshot.
+bool is_stopped_for(const Hub& hub, GroupId group, HostId needy) {
   const Replica* replica = hub.find(group);
-  if (replica == nullptr || !replica->members().votes(hub.self)) return false;
+  if (replica == nullptr || !replica->members().votes(needy)) return false;
   return !replica->members().is_majority(
-      [&](HostId voter) { return voter != hub.self && hub.peers.alive(voter); });
+      [&](HostId voter) { return voter != needy && (voter == hub.self || hub.peers.alive(voter)); });
+}
+
+// Requests wait for such a snapshot, so its many small jobs do not each queue behind checkpoints and repairs.
+Work work_for(const Hub& hub, GroupId group, HostId needy) {
+  return is_stopped_for(hub, group, needy) ? Work::read : Work::background;
 }
 
 StatedLoad percent_of(double load) { return static_cast<StatedLoad>(std::clamp(100 * load, 0.0, 100.0)); }
@@ -45,7 +50,7 @@ StatedLoad percent_of(double load) { return static_cast<StatedLoad>(std::clamp(1
 Snapshots::Snapshots(Hub& hub)
     : hub_(hub), pace_(hub.env, hub.vitals, hub.options.snapshot_bytes_per_second), checkpointed_(hub.env) {
   hub.rpc.serve<OpenSnapshot>([this](HostId from, OpenSnapshot request) { return open(from, request); });
-  hub.rpc.serve<ReadSnapshot>([this](HostId, ReadSnapshot request) { return read(request); });
+  hub.rpc.serve<ReadSnapshot>([this](HostId from, ReadSnapshot request) { return read(from, request); });
   hub.rpc.on<CloseSnapshot>([this](HostId, CloseSnapshot request) { checks_.spawn(close(request)); });
   serve_loans();
 }
@@ -140,7 +145,7 @@ std::vector<HostId> Snapshots::stand_ins_for(const Replica& replica, HostId aske
   return followers;
 }
 
-Task<Result<ReadSnapshot::Reply>> Snapshots::read(ReadSnapshot request) {
+Task<Result<ReadSnapshot::Reply>> Snapshots::read(HostId from, ReadSnapshot request) {
   const auto found = outgoing_.find(request.transfer);
   if (found != outgoing_.end() && found->second.has_a_stand_in) {
     found->second.expires_at = hub_.env.now() + kLease;
@@ -157,7 +162,7 @@ Task<Result<ReadSnapshot::Reply>> Snapshots::read(ReadSnapshot request) {
   if (const Duration wait = pace_.reserve(size, found->second.can_wait); wait > 0ns)
     co_await sleep(hub_.env, wait);
   auto reply = co_await offload(
-      hub_.env, Work::background,
+      hub_.env, work_for(hub_, group, from),
       [file = handle->file, reads = handle->reads, offset = request.offset,
        size]() -> Result<ReadSnapshot::Reply> {
         ReadSnapshot::Reply chunk{Bytes(size, '\0')};
@@ -183,15 +188,18 @@ Task<> Snapshots::close(CloseSnapshot request) {
 }
 
 void Snapshots::fetch(GroupId group) {
-  if (std::exchange(incoming_[group].busy, true)) return;
-  queue_.push_back(group);
-  if (workers_.size() < kMostIncoming) workers_.spawn(work());
+  const bool is_new = !std::exchange(incoming_[group].busy, true);
+  if (is_new) queue_.push_back(group);
+  const bool cannot_wait = is_stopped_for(hub_, group, hub_.self) && std::ranges::count(queue_, group) > 0;
+  if (cannot_wait ? workers_.size() < 2 * kMostIncoming : is_new && workers_.size() < kMostIncoming)
+    workers_.spawn(work());
 }
 
 Task<> Snapshots::work() {
   while (!queue_.empty()) {
     charge(30ns * queue_.size());
-    auto next = std::ranges::find_if(queue_, [&](GroupId id) { return is_stopped_for(hub_, id); });
+    auto next = std::ranges::find_if(queue_, [&](GroupId id) { return is_stopped_for(hub_, id, hub_.self); });
+    if (next == queue_.end() && workers_.size() > kMostIncoming) break;
     if (next == queue_.end()) next = queue_.begin();
     const GroupId group = *next;
     queue_.erase(next);
@@ -283,14 +291,15 @@ Task<Status> Snapshots::take(GroupId group, Source& source) {
   for (const OpenSnapshot::FileInfo& info : offer.files) {
     FileHandle file = copies_[{source.host, info.id}].lock();
     if (!file) {
-      file = CO_TRY(co_await copy(source, checkpoint.files.size(), reserve));
+      file = CO_TRY(co_await copy(group, source, checkpoint.files.size(), reserve));
       copies_[{source.host, info.id}] = file;
       incoming_.at(group).files.push_back(file);
     }
     checkpoint.files.push_back(std::move(file));
   }
   incoming_.at(group).files = checkpoint.files;
-  CO_TRY(co_await offload(hub_.env, Work::background, [&disk = hub_.env.disk()] { return disk.sync(); }));
+  CO_TRY(co_await offload(hub_.env, work_for(hub_, group, hub_.self),
+                          [&disk = hub_.env.disk()] { return disk.sync(); }));
   Replica* replica = hub_.find(group);
   bool keys_have_leaders = false;
   if (replica != nullptr && replica->skips_a_fork(offer.at)) {
@@ -311,7 +320,8 @@ Task<Status> Snapshots::take(GroupId group, Source& source) {
   co_return Done{};
 }
 
-Task<Result<FileHandle>> Snapshots::copy(const Source& source, uint64_t file, uint64_t reserve) {
+Task<Result<FileHandle>> Snapshots::copy(GroupId group, const Source& source, uint64_t file,
+                                         uint64_t reserve) {
   const OpenSnapshot::FileInfo info = source.offer.files[file];
   if (hub_.env.disk().free_bytes() < info.size + reserve) {
     co_return fail(Errc::disk_full, "no room for a snapshot");
@@ -334,7 +344,7 @@ Task<Result<FileHandle>> Snapshots::copy(const Source& source, uint64_t file, ui
     if (written) CO_TRY(co_await *written);
     if (!chunk) co_return chunk.error();
     written =
-        offload(hub_.env, Work::background,
+        offload(hub_.env, work_for(hub_, group, hub_.self),
                 [into = handle->file, at = request.offset, chunk = *std::move(chunk), sync]() -> Status {
                   if (crc32c(chunk.bytes) != chunk.crc) return Error{Errc::io, "a chunk was garbled"};
                   TRY(into->write(at, chunk.bytes));
@@ -342,7 +352,7 @@ Task<Result<FileHandle>> Snapshots::copy(const Source& source, uint64_t file, ui
                 });
   }
   if (written) CO_TRY(co_await *written);
-  const Status intact = co_await hub_.verify(handle);
+  const Status intact = co_await hub_.verify(handle, work_for(hub_, group, hub_.self));
   if (intact) co_return handle;
   hub_.rpc.send(source.host, CloseSnapshot{source.transfer, file});
   co_return intact.error();

@@ -51,7 +51,7 @@ class Snapshots {
   };
 
   Task<Result<OpenSnapshot::Reply>> open(HostId from, OpenSnapshot request);
-  Task<Result<ReadSnapshot::Reply>> read(ReadSnapshot request);
+  Task<Result<ReadSnapshot::Reply>> read(HostId from, ReadSnapshot request);
   Task<> close(CloseSnapshot request);
 
   [[nodiscard]] std::vector<HostId> stand_ins_for(const Replica& replica, HostId asker) const;
@@ -61,7 +61,7 @@ class Snapshots {
   Task<> have_entries_kept(HostId leader, uint64_t transfer);
   Task<Status> pull(GroupId group, HostId asked, uint64_t transfer);
   Task<Status> take(GroupId group, Source& source);
-  Task<Result<FileHandle>> copy(const Source& source, uint64_t file, uint64_t reserve);
+  Task<Result<FileHandle>> copy(GroupId group, const Source& source, uint64_t file, uint64_t reserve);
   [[nodiscard]] bool frees_room(GroupId group, const OpenSnapshot::Reply& offer) const;
   [[nodiscard]] HostId choose_source(GroupId group) const;
 

@@ -16,7 +16,7 @@ constexpr Duration kDiskPatience = 3s;
 // The first in line may be waiting for something else, even for one of those behind it. It is looked at in
 // several turns of the loop, since it takes two of them to go on after a fetch.
 constexpr int kIdleLooksInATurn = 3;
-constexpr Duration kLookEvery = 1ms, kLookEveryWhileAlone = 1s;
+constexpr Duration kLookEvery = 1ms, kLookEveryWhileAlone = 200ms;  // Upkeep goes on only at its next tick.
 constexpr Duration kLongestWaitInLine = 1s;  // Then its owner sees whether it is still wanted.
 
 }  // namespace
