@@ -178,6 +178,7 @@ One file for each key decision: the problem, the options with their figures, and
 
 - [Offline sync in one request, without history](offline-sync.md)
 - [The morning's sync](morning-sync.md)
+- [A checkout replays its lost commits](replaying-lost-commits.md)
 - [Several editors in one workspace](shared-workspaces.md)
 - [An archive is a chain of versions](archive.md)
 - [Dating the catalogue's changes for the archive](dated-catalogue-changes.md)

@@ -33,3 +33,37 @@ def test_what_follows_a_restore_leaves_the_news_to_the_next_read(make_cluster, t
         with pytest.raises(varde.HistoryGone, match="restored"):
             db.search(wells)
         assert len(db.search(wells)) == 0
+
+
+@pytest.mark.parametrize("has_mirror", [False, True])
+def test_a_workspace_that_has_lost_writes_does_not_land_untold(make_cluster, tmp_path, has_mirror):
+    old = Service(make_cluster(nodes=1).url)
+    wells = old.collection()
+    with relay_to(old.url) as relay:
+        db = varde.Client(relay.url, route=False)
+        mirror, edit = db.mirror(wells), db.open_workspace("two wells")
+        edit.transact(lambda tx: tx.insert(wells, PLACE))
+        backup = backed_up(old, tmp_path / "backup")
+        edit.transact(lambda tx: tx.insert(wells, PLACE))
+        relay.node = restore(make_cluster, backup).url
+        if has_mirror:
+            mirror.sync()
+        with pytest.raises(varde.HistoryGone, match="restored"):
+            edit.land("merge")
+        assert len(db.search(wells)) == 0 and len(edit.changes()) == 1
+        edit.land("merge")
+        assert len(db.search(wells)) == 1
+
+
+def test_the_repeat_of_a_commit_that_the_backup_has_gets_its_result(make_cluster, tmp_path):
+    old = Service(make_cluster(nodes=1).url)
+    wells = old.collection()
+    with relay_to(old.url) as relay:
+        db = varde.Client(relay.url, route=False)
+        edit = db.open_workspace("a well")
+        edit.transact(lambda tx: tx.insert(wells, PLACE))
+        commit = edit.commit()
+        backup = backed_up(old, tmp_path / "backup")
+        db.transact(lambda tx: tx.insert(wells, PLACE))
+        relay.node = restore(make_cluster, backup).url
+        assert edit.commit() == commit

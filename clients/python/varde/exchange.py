@@ -21,6 +21,7 @@ from .values import FeatureId, Json
 _PARTS, _WORD = 3, 0xFFFF_FFFF
 _MOST_MISSES = 3
 _LONGEST_RUN = 32 << 20
+LOST = '"ffffffffffffffff"'  # As an edit's `since`: a restore has lost its base.
 
 
 class Edit(NamedTuple):
@@ -66,6 +67,7 @@ def _perhaps_cut(edits: Sequence[Edit]) -> set[int]:
 
 def _spell(edit: Edit, is_whole: bool) -> Json:
     base, mine = edit.base, edit.mine
+    is_whole = is_whole or (edit.since == LOST and base is not None)
     whole = base or mine or {}
     keys = changed_keys(base, mine) if base and mine else whole["properties"]
     moves = is_moved(base, mine) if base and mine else True

@@ -16,15 +16,15 @@ import re
 import sqlite3
 import time
 from collections import Counter
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from functools import partial
 from hashlib import sha256
 from itertools import accumulate
 
 from .cells import may_be_shifted, same_value
 from .columns import ID_FIELD, Kind, to_json
-from .differences import changed_paths, overlap, with_changes, with_values
-from .exchange import Edit, Holding, narrowed, new_id, shape_of
+from .differences import changed_paths, with_changes, with_values
+from .exchange import LOST, Edit, Holding, narrowed, new_id, shape_of
 from .geopackage import Row, Table
 from .replaced import KEPT_SECONDS, Replaced
 from .unseen import Unseen
@@ -62,7 +62,7 @@ class Layer:
             self.unseen.note_all_saved(self.edits)
 
     def _select(self, columns: str, condition: str = "1", *values: str) -> sqlite3.Cursor:
-        query = f"SELECT {columns} FROM gpkgext_varde_features WHERE collection = ? AND {condition}"
+        query = f"SELECT {columns} FROM gpkgext_varde_features AS f WHERE collection = ? AND {condition}"
         return self._db.execute(query, (self._collection, *values))
 
     def _update(self, name: str, changes: str, *values: object) -> None:
@@ -315,7 +315,8 @@ class Layer:
         """Makes the row `chosen`, as an edit of the listed "theirs". What was edited after `edit` stays."""
         theirs, since = listed["theirs"], listed.get("etag")
         if self.table.is_in_use and not is_piece:  # Their other changes come in as any do.
-            theirs, chosen, since = narrowed(edit, theirs), narrowed(edit, chosen), None
+            theirs, chosen = narrowed(edit, theirs), narrowed(edit, chosen)
+            since = since if edit.since == LOST else None
         now = self.edits[edit.name].mine if edit.name in self.edits else edit.base
         result = with_changes(chosen, edit.mine, now)
         self.unseen.note_answered(edit)
@@ -323,31 +324,21 @@ class Layer:
         self.rebase(edit.name, theirs, since)
         self.write({edit.name: result})
 
-    def unsend(self, edit: Edit) -> None:
-        """Makes an edit that had landed count as unsent."""
-        _, base = self._base_of(edit.name)
-        if base is None and edit.mine and edit.name not in self._fids:
-            self.write({edit.name: edit.mine})
-        self.rebase(edit.name, with_changes(base or edit.mine, edit.mine, edit.base), edit.etag or edit.since)
+    def note_lost_bases(self, is_there: Callable[[str], bool]) -> None:
+        """Of the rows whose bases are versions that the cluster lacks."""
+        noted = "SELECT since FROM gpkgext_varde_bases WHERE collection = f.collection AND name = f.name"
+        for name, version in self._select(
+            f"name, CASE WHEN held ISNULL THEN etag ELSE ({noted}) END"
+        ).fetchall():
+            if version and not is_there(version):
+                self._note_since(name, LOST)
+                self._update(name, "held = coalesce(held, base)")
 
-    def take_as_landed(self, edit: Edit) -> bool:
-        """Undoes unsend(), where the row's edits still count from what that left. Returns whether any do."""
-        _, base = self._base_of(edit.name)
-        if not (base and edit.base):
-            result = edit.mine if base is edit.base else base
-        elif edit.mine:
-            since = changed_paths(edit.base, base)
-            paths = [
-                one
-                for one in changed_paths(edit.base, edit.mine)
-                if not any(overlap(one, other) for other in since)
-            ]
-            result = with_values(base, edit.mine, paths)
-        else:
-            result = base if edit.name in self._fids else None
-        if result is not base:
-            self.rebase(edit.name, result)
-        return result is not base
+    def with_identity(self, edit: Edit, uuids: Sequence[str]) -> Edit:
+        """An addition that has landed, with what the map then gave it in those fields."""
+        if edit.base or not edit.mine or not uuids or not (stored := self._base_of(edit.name)[1]):
+            return edit
+        return edit._replace(mine=with_values(edit.mine, stored, [["properties", key] for key in uuids]))
 
     def catch_up(self, holding: Holding) -> tuple[int, int]:
         """Takes on its snapshot. Returns how many features that changes in the file, and how many wait."""

@@ -3,33 +3,32 @@
 import json
 import sqlite3
 import time
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from functools import partial
 from hashlib import sha256
 from pathlib import Path
 
 from .columns import to_json
+from .commits import TABLES, Commits
 from .copies import Copies
-from .differences import pointer_to
+from .differences import pointer_to, with_changes
 from .errors import VardeError
-from .exchange import Edit, Holding
+from .exchange import LOST, Edit, Holding
 from .geopackage import add_index_functions, create_geopackage
 from .layer import NOTE_SINCE, REBASE, Layer
-from .restores import Line, era_of, has_commit
+from .restores import Line, Restored
 from .sharing import leave_wal_if_alone, may_be_edited, without_users_rules
 from .unseen import Unseen
 from .values import Json
 
 _FORMAT = 1
 _LOCK_SECONDS = 10
-_LANDED_NANOSECONDS = 90 * 86_400 * 10**9  # For how long edits can be sent again to a restored cluster.
 _TABLES = """
 CREATE TABLE gpkgext_varde_state (state TEXT NOT NULL);
 CREATE TABLE gpkgext_varde_features (collection TEXT NOT NULL, name TEXT NOT NULL, fid INTEGER, digest BLOB,
   etag TEXT, shape BLOB, shape_bytes INTEGER, held TEXT, base TEXT NOT NULL DEFAULT 'null',
   PRIMARY KEY (collection, name));
-CREATE TABLE gpkgext_varde_landed (at TEXT NOT NULL, edits TEXT NOT NULL);
 """
 # A checkout by an earlier release lacks some of these.
 _LATER_TABLES = """
@@ -44,19 +43,19 @@ CREATE TABLE IF NOT EXISTS gpkgext_varde_rewrites (layer TEXT NOT NULL, fid INTE
 CREATE TABLE IF NOT EXISTS gpkgext_varde_replaced (collection TEXT NOT NULL, name TEXT NOT NULL,
   at REAL NOT NULL, paths TEXT NOT NULL, former TEXT NOT NULL);
 CREATE INDEX IF NOT EXISTS gpkgext_varde_replaced_by_name ON gpkgext_varde_replaced (collection, name);
-CREATE TABLE IF NOT EXISTS gpkgext_varde_lost (at TEXT NOT NULL, era TEXT NOT NULL, edits TEXT NOT NULL);
 CREATE TABLE IF NOT EXISTS gpkgext_varde_bases (collection TEXT NOT NULL, name TEXT NOT NULL, since TEXT,
   PRIMARY KEY (collection, name));
 CREATE TABLE IF NOT EXISTS gpkgext_varde_copies (tag TEXT NOT NULL, answers TEXT NOT NULL DEFAULT '{}');
 """
-
-
-def _edits_in(text: str) -> list[Edit]:
-    return [Edit(*edit) for edit in json.loads(text)]
+# An edit, its clash as listed, what the feature is to become, and whether it is one of several pieces.
+Answer = tuple[Edit, Json, Json | None, bool]
 
 
 class Ledger:
-    """`state` has the "area", the "layers", any "batch" under way, and the clashes last "listed"."""
+    """`state` has the "area", the "layers", any "batch" under way, and the clashes last "listed".
+
+    The edits to send are the rows', unless commits are owed. Then they are those of the one that is due.
+    """
 
     def __init__(self, path: str, new_state: Json | None = None) -> None:
         self._path = Path(path).absolute()
@@ -68,7 +67,7 @@ class Ledger:
             self.db.execute("PRAGMA synchronous = OFF")
             if new_state:
                 create_geopackage(self.db)
-                self.db.executescript(_TABLES + _LATER_TABLES)
+                self.db.executescript(_TABLES + _LATER_TABLES + TABLES)
                 self.db.execute(
                     "INSERT INTO gpkgext_varde_state VALUES (?)", (to_json(new_state | {"format": _FORMAT}),)
                 )
@@ -81,8 +80,8 @@ class Ledger:
             self.state: Json = json.loads(self._saved)
             if self.state["format"] != _FORMAT:
                 raise VardeError("invalid", f"{path} was checked out by a later version of Varde")
-            self.db.executescript(_LATER_TABLES)
-            self.copies = Copies(self.db)
+            self.db.executescript(_LATER_TABLES + TABLES)
+            self.copies, self.commits = Copies(self.db), Commits(self.db)
         except BaseException:
             self.db.close()
             raise
@@ -113,7 +112,8 @@ class Ledger:
         self._saved = text
 
     def layer(self, collection: str) -> Layer:
-        sent = [Edit(*edit) for edit in (self.state["batch"] or {}).get("edits", ())]
+        batch = None if self.commits.due() else self.state["batch"]
+        sent = [Edit(*edit) for edit in (batch or {}).get("edits", ())]
         under_way = {edit.name: edit.mine for edit in sent if edit.collection == collection and edit.mine}
         if self._is_in_use is None:
             self._is_in_use = may_be_edited(self.db, str(self._path))
@@ -134,12 +134,58 @@ class Ledger:
 
     def edits(self) -> tuple[list[Edit], list[str]]:
         """And those that have been put back as doubtful. If there are any, the rest are out of date."""
+        if self.commits.due():
+            return self.commits.edits_of_due(), []
         layers = self.layers().values()
         undone = [one for layer in layers for one in layer.put_back_doubtful()]
         return [edit for layer in layers for _, edit in sorted(layer.edits.items())], undone
 
+    def seen(self) -> str | None:
+        """The map that the oldest of those edits may have been drawn on."""
+        if self.commits.due():
+            return self.commits.seen_of_due() or str(self.state["lost_time"])
+        return self._seen_by_rows()
+
+    def _seen_by_rows(self) -> str | None:
+        times = [about["since"] for about in self.state["layers"].values() if about["since"]]
+        return self.state.get("seen") or min(times, default=None)
+
+    def unchanged(self, names: Iterable[tuple[str, str]]) -> dict[tuple[str, str], Edit]:
+        """For each, an edit that changes nothing of it, as it was when the edits to send were made."""
+        layers = self.layers()
+        later = {(one.collection, one.name): one for each in self.commits.owed()[::-1] for one in each.edits}
+        edits = (later.get(name) or layers[name[0]].unchanged(name[1]) for name in names)
+        return {(edit.collection, edit.name): edit._replace(mine=edit.base) for edit in edits}
+
+    def answer(self, answers: Sequence[Answer]) -> None:
+        if answers and self.commits.due():
+            self.commits.amend_due(
+                edit._replace(etag=None, base=listed["theirs"], mine=chosen, since=listed.get("etag"))
+                for edit, listed, chosen, _ in answers
+            )
+        elif answers:
+            layers = self.layers()
+            for answer in answers:
+                layers[answer[0].collection].answer(*answer)
+
+    def unsent_in_rows(self) -> list[Edit]:
+        return [edit for layer in self.layers().values() for edit in layer.edits.values()]
+
+    def mend_due(self, names: Collection[tuple[str, str]]) -> None:
+        """Moves the rows' edits of those features into the commit that is due."""
+        due = {(edit.collection, edit.name): edit for edit in self.commits.edits_of_due()}
+        layers, mended = self.layers(), []
+        for collection, name in names:
+            if mend := layers[collection].edits.get(name):
+                edit = due.get((collection, name), mend)
+                mended.append(edit._replace(mine=with_changes(edit.mine, mend.base, mend.mine)))
+                layers[collection].rebase(name, mend.mine, LOST)
+        self.commits.amend_due(mended)
+
     def clashes_among(self, edits: Sequence[Edit]) -> list[Json]:
         """With changes that the file has, but that their author may not have seen."""
+        if self.commits.due():
+            return []
         unseen = {collection: Unseen(self.db, collection) for collection in self.state["layers"]}
         clashes = [clash for edit in edits if (clash := unseen[edit.collection].clash_of(edit))]
         for clash in clashes:
@@ -171,67 +217,48 @@ class Ledger:
         return b"".join(shape[:4] for (shape,) in self.db.execute(f"{query} LIMIT 1000"))
 
     def note_landed(self, edits: Sequence[Edit], commit: str) -> None:
+        if self.commits.due():
+            self.commits.note_landed(edits, commit, self.commits.seen_of_due())
+            return
         self.db.executemany(
             f"UPDATE gpkgext_varde_features SET {REBASE} WHERE collection = ? AND name = ?",
             [(to_json(edit.mine), edit.collection, edit.name) for edit in edits],
         )
         self.db.executemany(NOTE_SINCE, [(edit.collection, edit.name, f'"{commit}"') for edit in edits])
         self.copies.part()
-        oldest = f"{max(int(commit, 16) - _LANDED_NANOSECONDS, 0):016x}"
-        for table in ("gpkgext_varde_landed", "gpkgext_varde_lost"):
-            self.db.execute(f"DELETE FROM {table} WHERE at < ?", (oldest,))
-        self.db.execute("INSERT INTO gpkgext_varde_landed VALUES (?, ?)", (commit, to_json(edits)))
+        seen = self._seen_by_rows()
+        self.commits.note_landed(edits, commit, None if seen == self.state.get("lost_time") else seen)
 
     def former_etags(self, collection: str) -> list[str]:
         """Of the versions that its landed edits were made to."""
-        commits = self.db.execute("SELECT edits FROM gpkgext_varde_landed")
-        edits = (edit for (text,) in commits for edit in _edits_in(text))
+        edits = self.commits.landed_edits()
         return [edit.etag for edit in edits if edit.collection == collection and edit.etag]
 
     def _note_line(self, line: Line | None) -> None:
         """Of the file's present cluster. It holds until 0.4.0 syncs the file, perhaps with another."""
         self.state["line"] = [self.state["synced"], line]
 
-    def go_back_to(self, notice: Json) -> int:
-        """After a restore. Edits that this cluster lacks count as unsent. Returns how many.
-
-        Their commits are kept as lost, since a later restore may have them after all.
-        """
-        noted, own = self.state.get("line", (None, None))
-        line: Line | None = notice.get("restores")
-        is_exact = noted == self.state["synced"] and own is not None and line is not None
-
-        def is_there(at: str) -> bool:
-            if is_exact:
-                return has_commit(line or (), era_of(at, own), at)
-            return at <= notice["restoredTo"] or any(
-                span["from"] <= at <= span["to"] for span in notice.get("kept", ())
-            )
-
-        landed = self.db.execute("SELECT at, edits FROM gpkgext_varde_landed ORDER BY rowid DESC")
-        lost = [(at, edits) for at, edits in landed if not is_there(at)]
-        earlier = self.db.execute("SELECT at, era, edits FROM gpkgext_varde_lost ORDER BY at")
-        found = [one for one in earlier if line is not None and has_commit(line, one[1], one[0])]
-        layers, count = self.layers(), 0
-        for at, edits in lost:
-            for edit in _edits_in(edits):
-                layers[edit.collection].unsend(edit)
-                count += 1
-            self.db.execute("DELETE FROM gpkgext_varde_landed WHERE at = ?", (at,))
-            if is_exact:
-                self.db.execute(
-                    "INSERT INTO gpkgext_varde_lost VALUES (?, ?, ?)", (at, era_of(at, own), edits)
-                )
-        for at, era, edits in found:
-            count -= sum(layers[edit.collection].take_as_landed(edit) for edit in _edits_in(edits))
-            self.db.execute("DELETE FROM gpkgext_varde_lost WHERE at = ? AND era = ?", (at, era))
-            self.db.execute("INSERT INTO gpkgext_varde_landed VALUES (?, ?)", (at, edits))
-        if lost or found:
-            self.state["batch"] = None  # It came after those that are lost, or repeats those that are found.
+    def go_back_to(self, notice: Json, uuids: Mapping[str, Sequence[str]]) -> int:
+        """After a restore. Returns how many edits have come to be owed. `uuids` are generated fields."""
+        noted, former = self.state.get("line", (None, None))
+        cluster = Restored(notice, former if noted == self.state["synced"] else None)
+        layers, due, seen = self.layers(), self.commits.due(), self._seen_by_rows()
+        count = self.commits.go_back_to(
+            cluster, lambda edit: layers[edit.collection].with_identity(edit, uuids[edit.collection])
+        )
+        for layer in layers.values():
+            layer.note_lost_bases(cluster.has)
+        batch = self.state["batch"]
+        if count or self.commits.due() != due:  # It came after those that are lost, or is no longer owed.
+            self.state |= {"batch": None, "listed": {}, "snapped": {}, "answers": {}}
+        elif batch and batch.get("workspace") and not all(map(cluster.has, batch.get("uploads", [LOST]))):
+            batch["is_torn"] = True
+        is_known = seen and seen != self.state.get("lost_time") and cluster.has(seen)
+        self.state |= {"seen": seen if is_known else cluster.lost_time, "lost_time": cluster.lost_time}
         for about in self.state["layers"].values():
             about["since"] = notice["resume"]
-        self._note_line(line)
-        return max(count, 0)
+        self._note_line(cluster.line)
+        return count
 
     def catch_up(self, holdings: Mapping[str, Holding], line: Line | None) -> tuple[int, int, int]:
         """Returns how many features have changed in the file, must wait, and have unsent edits."""

@@ -20,11 +20,11 @@ from urllib.parse import quote
 from .awaiting import contents_of, has_other_work
 from .cells import wkb_of
 from .columns import Kind
-from .errors import Conflict, HistoryGone, Unavailable, VardeError
+from .errors import Conflict, HistoryGone, RuleBroken, Unavailable, VardeError
 from .exchange import Edit, Holding, body_of, in_parts, read_reply, still_wanted
 from .geopackage import common_shape, create_table
 from .joints import Parting, dropped_header, joint_headers, snapped_to
-from .ledger import Ledger
+from .ledger import Answer, Ledger
 from .pages import MEDIA_TYPE
 from .projected import in_system
 from .transport import Reply, Transport, Tries
@@ -38,8 +38,11 @@ _MOST_EDITS = 300_000  # Likewise, since one request has only so much time.
 _PART_BYTES = 8 << 20
 _TOKEN_SECONDS = 86_400  # An older resume token may be too old to date a batch by.
 _HEADERS = {"Accept": MEDIA_TYPE, "Accept-Encoding": "gzip"}
+OWED_ADVICE = '. A restore had lost these edits. To give one up, answer it with "theirs"'
+_REFUSALS = {"unprocessable", "forbidden", "too-large"}
 _CAUSES = {  # Of clashes in which the map's side looks unchanged, by the member that marks them.
     "sentByCopy": "Another copy of this file has sent some of them, and they have since been taken back",
+    "lostBase": "A restore has lost what some were made to. If another file has that, sync it first",
     "perhapsText": 'A column of text has got other types, so 14 there is now a number, and "14" the text',
 }
 _SCHEMA_KINDS = {
@@ -55,7 +58,10 @@ _SCHEMA_KINDS = {
 
 @dataclass
 class Synced:
-    """But for its unsent edits and what is waiting, the file equals a search at `snapshot`."""
+    """But for its unsent edits and what is waiting, the file equals a search at `snapshot`.
+
+    There is none while edits that a restore had lost await approval. The file then stays as it is.
+    """
 
     snapshot: str = ""
     received: int = 0  # Features that were added, changed or removed in the file.
@@ -233,15 +239,25 @@ class _Sync:
             raise
 
     def _run(self) -> Synced:
-        for _ in range(_MOST_ROUNDS):
-            if self._step():
+        commits, result, rounds = self._ledger.commits, self._result, 0
+        while True:
+            due = commits.due()
+            is_done = self._step_or_mend() if due else self._step()
+            if commits.due() != due:
+                rounds = 0
+            elif is_done:
                 break
-        else:
-            raise Unavailable("overloaded", "colleagues keep changing the edited features: sync again")
-        result = self._result
+            elif (rounds := rounds + 1) == _MOST_ROUNDS:
+                raise Unavailable("overloaded", "colleagues keep changing the edited features: sync again")
+        if due:  # The map's features would replace the work that it still lacks.
+            with self._ledger.transaction():
+                result.unsent = sum(len(one.edits) for one in commits.owed()) + len(
+                    self._ledger.unsent_in_rows()
+                )
+            return result
         result.snapshot = self._download.finish()
         with self._ledger.transaction():
-            seen = self._seen()
+            seen = self._ledger.seen()
             result.received, result.waiting, result.unsent = self._ledger.catch_up(
                 self._download.holdings, self._download.restores
             )
@@ -251,10 +267,24 @@ class _Sync:
                 self._state.pop("answers", None)
         return result
 
-    def _seen(self) -> str | None:
-        """The map that the oldest unsent edit may have been drawn on."""
-        times = [about["since"] for about in self._state["layers"].values() if about["since"]]
-        return self._state.get("seen") or min(times, default=None)
+    def _step_or_mend(self) -> bool:
+        """A commit that is owed and refused takes on the rows' edits of the features that are named."""
+        try:
+            return self._step()
+        except VardeError as error:
+            if error.code not in _REFUSALS or not self._ledger.commits.due():
+                raise
+            with self._ledger.transaction():
+                edits = self._ledger.commits.edits_of_due()
+                self._state["listed"] = {"/".join(edit[:2]): [None, []] for edit in edits}
+                named = _named_in(error.violations) if isinstance(error, RuleBroken) else set()
+                mends = [edit[:2] for edit in self._ledger.unsent_in_rows() if edit[:2] in named]
+            if not mends or (self._state["batch"] and not self._discard(self._state["batch"])):
+                error.detail += OWED_ADVICE
+                raise
+        with self._ledger.transaction():
+            self._ledger.mend_due(mends)
+        return False
 
     def _body_of(self, edits: Sequence[Edit], are_whole: bool = False) -> str:
         return body_of(edits, self._state.get("answers", {}), are_whole)
@@ -293,6 +323,10 @@ class _Sync:
         if "workspace" in batch:
             # A workspace would take the edits whatever map it is in, so the file is shown to the map first.
             if not self._download.introductions and not self._receive():
+                return False
+            if batch.get("is_torn"):  # The backup is from before its last upload.
+                if not self._discard(batch | {"contents": None}):
+                    self._set_batch()
                 return False
             is_wanted = still_wanted(_edits_of(batch), edits) and not self._to_drop(edits)
             return self._seek_approval(batch, is_current, is_wanted)
@@ -371,8 +405,8 @@ class _Sync:
             gzip.compress(body.encode(), 6),
             query=query,
             headers=self._download.headers(query)
-            | self._ledger.copies.headers()
-            | joint_headers(path == "/sync" and self._part_ends, self._seen())
+            | ({} if self._ledger.commits.due() else self._ledger.copies.headers())
+            | joint_headers(path == "/sync" and self._part_ends, self._ledger.seen())
             | dropped_header(snapped, _edits_of(batch) if batch and snapped else ())
             | {"Content-Encoding": "gzip"},
             tries=tries,
@@ -410,8 +444,7 @@ class _Sync:
         if not (names := names - edits.keys()):
             return {}
         with self._ledger.transaction():
-            layers = self._ledger.layers()
-            return {name: layers[name[0]].unchanged(name[1]) for name in names}
+            return self._ledger.unchanged(names)
 
     def _merged_in_full(self, clash: Json, edits: Mapping[tuple[str, str], Edit]) -> Json:
         """The cluster gives their fixes to a feature that comes back only once it has been shown that one."""
@@ -425,7 +458,7 @@ class _Sync:
 
     def _answer_clashes(self, batch: Sequence[Edit], problem: Json, after: str = "") -> None:
         edits = {(edit.collection, edit.name): edit for edit in batch}
-        answered: list[tuple[Edit, Json, Json | None, bool]] = []  # As Layer.answer() takes them.
+        answered: list[Answer] = []
         edits |= (unedited := self._unedited_pieces(problem["conflicts"], edits))
         clashes = [self._merged_in_full(one, edits) for one in problem["conflicts"]]
         left, listed, dropped = [], {}, set()
@@ -496,9 +529,7 @@ class _Sync:
                     answered.append((own, {"theirs": own.base}, own.base, False))
             dropped.add(label)
         with self._ledger.transaction():
-            layers = self._ledger.layers() if answered else {}
-            for answer in answered:
-                layers[answer[0].collection].answer(*answer)
+            self._ledger.answer(answered)
             if answered:
                 is_whole = (
                     not left
@@ -537,11 +568,16 @@ class _Sync:
                     f"this cluster has been restored, and its '{now['id']}' may be another collection than "
                     "the file's. Check out anew, and carry any unsent edits over",
                 )
+        uuids = {name: self._uuid_fields_of(name) for name in self._state["layers"]}
         with self._ledger.transaction():
-            lost = self._ledger.go_back_to(reply.json)
+            lost = self._ledger.go_back_to(reply.json, uuids)
         self._result.recovered += lost
         self._download = _Download(self._transport, self._state["area"], self._ledger.holdings())
         return True
+
+    def _uuid_fields_of(self, name: str) -> list[str]:
+        about = self._transport.send("GET", f"/collections/{quote(name, safe='')}").checked()
+        return [key for key, kind in about.get("generated", {}).items() if kind == "uuid"]
 
     def _may_be_the_same(self, now: Json, restored_to: str) -> bool:
         """The cluster has checked a layer's identity. One from 0.4.0 has none, so the features must tell."""
@@ -587,6 +623,8 @@ class _Sync:
             return is_current
         if reply.status == 404:  # It was discarded, or landed too long ago to be known.
             self._set_batch(_edits_of(batch), batch["after"])
+        elif reply.tells_of_restore:
+            self._download.introductions.clear()
         elif reply.status in (409, 410):
             self._discard(batch, "must be rebased")
         elif self._has_outdated_references(reply):
@@ -654,12 +692,15 @@ class _Sync:
             self._set_batch()
         opened = reply.checked()
         root = f"/workspaces/{opened['id']}"
-        refusals = self._fill(root, batch)
+        replies = self._fill(root, batch)
+        refusals = [reply for reply in replies if reply.status != 200]
         if not refusals and not self._to_drop(_edits_of(batch)):
             contents = None if _goes_in_parts(batch) else contents_of(self._transport, root)
             with self._ledger.transaction():
-                batch |= {"workspace": opened["id"], "contents": contents}
+                uploads = [reply.json["commit"] for reply in replies]
+                batch |= {"workspace": opened["id"], "contents": contents, "uploads": uploads}
                 self._state["sharing"] = {key: batch.get(key, []) for key in ("reviewers", "editors")}
+            self._download.introductions.clear()  # The cluster may have been restored meanwhile.
             return
         self._transport.send("DELETE", root)
         self._set_batch()
@@ -670,17 +711,25 @@ class _Sync:
         self._answer_clashes(_edits_of(batch), problem | {"conflicts": clashes}, batch["after"])
 
     def _fill(self, root: str, batch: Json) -> list[Reply]:
-        """Returns the workspace's refusals."""
-        refusals, query = [], {"triedAfter": batch["after"]} if batch.get("is_repeat") else {}
+        """Returns the reply to each part."""
+        replies, query = [], {"triedAfter": batch["after"]} if batch.get("is_repeat") else {}
         for part in in_parts(_edits_of(batch), _PART_BYTES):
             # The cluster tells the parts apart by their bodies.
             tries = Tries(batch["key"])
             reply = self._send(self._body_of(part), f"{root}/sync", query, tries, lambda one: one.was_let_in)
-            if reply.status != 200:
-                refusals.append(reply)
+            replies.append(reply)
             if reply.status not in (200, 409):
                 break
-        return refusals
+        return replies
+
+
+def _named_in(violations: Iterable[Json]) -> set[tuple[str, str]]:
+    named = (
+        each
+        for one in violations
+        for each in (one, one.get("other"), *one.get("junction", {}).get("features", ()))
+    )
+    return {(one["collection"], str(one["id"])) for one in named if one and "id" in one}
 
 
 def _with_sides(listed: Json, edit: Edit) -> Json:

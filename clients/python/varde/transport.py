@@ -206,17 +206,19 @@ class Transport:
         patience: float | None = None,
         grows_to: float = 0,
         lists_nodes: bool = True,
+        needs_news: bool = False,
         settles: Callable[[Reply], bool] = lambda reply: reply.settles,
     ) -> Reply:
         """The first reply that settles the request. Pass the same `tries` to repeat an earlier call.
 
         With `any_replica`, a follower is asked if the leader of `near` is busy.
         A try that runs out at a living node, and had less than `grows_to`, is repeated whatever the patience.
+        One that `needs_news` is refused, as a read is, while the program has not been told of a restore.
         """
         if self._process != os.getpid():
             self.close()  # After a fork the connections are the parent's, and so are the replies on them.
         may_pass_news = _follows_restores.get()
-        if method == "GET" and not may_pass_news:
+        if (method == "GET" or needs_news) and not may_pass_news:
             with suppress(IndexError):
                 return self._untold.pop()
         given = {name: value for name, value in (query or {}).items() if value is not None}
@@ -277,6 +279,8 @@ class Transport:
                 if not (reply.tells_of_restore and may_pass_news):
                     return reply
                 self._untold[:], may_pass_news = [reply], False
+                if method != "GET":
+                    return reply
             if time.monotonic() - sent >= wide:
                 wide *= _GROWTH
             if cause == "overloaded":

@@ -150,6 +150,7 @@ class Workspace(Map):
             query={"crs": self._wire_crs},
             headers=joint_headers(part_ends),
             tries=self._commit,
+            needs_news=not self._landed,
             patience=_COMMIT_PATIENCE_SECONDS,
             grows_to=_LONGEST_COMMIT_SECONDS,
         )

@@ -15,6 +15,7 @@ struct OfflineEdit {
   std::optional<std::string> base_geometry;  // Its hash, if the edit changes or deletes it.
   std::optional<Timestamp> since;            // Without an ETag: a time at which the map had its base.
   std::optional<Timestamp> seen;             // As in Transaction::Answers.
+  bool has_lost_base = false;                // See lost_bases.h.
   // The base and `mine` with all their parts, if the client has sent them so.
   std::optional<std::pair<Bytes, std::optional<Bytes>>> whole;
   std::optional<std::vector<Bytes>> sources;    // As in Stated.

@@ -9,6 +9,7 @@
 #include "api/read/resume_token.h"
 #include "api/sync/clashes.h"
 #include "api/sync/families.h"
+#include "api/sync/lost_bases.h"
 #include "api/sync/related.h"
 #include "api/sync/siblings.h"
 #include "api/sync/sights.h"
@@ -174,6 +175,7 @@ class Push {
     for (OfflineEdit& edit : edits) {
       if (meter_.spent()) co_await meter_.refill();
       charge(100ns);
+      note_lost_base(call_.catalog.view(), edit);
       steps_.push_back({std::move(edit)});
     }
     co_return Done{};
@@ -240,6 +242,7 @@ class Push {
       for (const size_t relative : step.relatives) step.is_reshaped |= steps_[relative].is_reshaped;
       if (step.is_reshaped && (step.writes || step.writes_pieces)) step.contest("/geometry");
     }
+    co_await contest_lost_bases(call_.env, steps_);
     co_return Done{};
   }
 
@@ -424,6 +427,7 @@ class Push {
                                           {"id", JsonText::raw(step.edit.id)},
                                           {"contested", step.merged.contested},
                                           {"reshaped", step.is_reshaped ? JsonText(true) : JsonText()},
+                                          {"lostBase", step.lacks_its_base ? JsonText(true) : JsonText()},
                                           {"sentByCopy", step.is_shared ? JsonText(true) : JsonText()},
                                           {"etag", step.version ? format_etag(*step.version) : JsonText()}};
       std::ranges::move(co_await describe_related(call_, step), std::back_inserter(about));

@@ -14,9 +14,10 @@ struct Step {
   std::optional<Timestamp> version;
   Merged merged;
   bool writes = false;
-  bool is_shared = false;     // Another copy of the file has sent what it writes, and the map has gone on.
-  bool is_previewed = false;  // Its version may become the condition of a write.
-  Related related;            // What references tie to it or its family, and its writer has not seen.
+  bool lacks_its_base = false;  // A restore has lost that, and the map is not known to be like it.
+  bool is_shared = false;       // Another copy of the file has sent what it writes, and the map has gone on.
+  bool is_previewed = false;    // Its version may become the condition of a write.
+  Related related;              // What references tie to it or its family, and its writer has not seen.
   Timestamp newest_related{};
   // The rest is for features that are tied by splits or joins.
   std::optional<Sight> sight;  // From where the ties of others are traced, if they are.

@@ -40,7 +40,10 @@ Status read_joint_headers(Call& call, const Route& route) {
     const std::optional<Resumed> resumed = read_resume_token(call.catalog, *seen);
     const std::optional<Timestamp> at = resumed ? resumed->at : parse_timestamp(*seen);
     if (!at || *at == kNever) return Error{Errc::invalid, "Varde-Seen must be a snapshot, or a resume token"};
-    call.session.seen = *at;
+    const std::optional<Restore>& restore = call.catalog.view().restore;
+    // Another restore of the same backup may have given out any time.
+    const bool is_foreign = resumed && !resumed->is_ours && restore && restore->may_lack(*at);
+    call.session.seen = is_foreign && !restore->lost(*at) ? restore->at + 1ns : *at;
   }
   if (takes_parting(route)) TRY(read_dropped_ends(call.header("varde-dropped").value_or(""), call.session));
   if (!parts) return Done{};

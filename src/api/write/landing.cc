@@ -62,6 +62,11 @@ Result<Rebase> parse_rebase(const Call& call) {
   return rebase;
 }
 
+// That answers for a workspace that has ended, or is another's.
+bool is_left_to_the_commit(const Result<Workspace>& workspace) {
+  return workspace.is(Errc::not_found) || workspace.is(Errc::forbidden) || (workspace && workspace->commit);
+}
+
 // A commit names no collection, so it passes no find_dataset(). No edit of a closed one can follow this.
 Task<Status> check_changes_none_closed(Call& call) {
   std::map<CollectionId, Error> closed;
@@ -72,9 +77,7 @@ Task<Status> check_changes_none_closed(Call& call) {
   if (closed.empty()) co_return Done{};
   const Result<Workspace> workspace =
       co_await as_a_first_step(call, call.database.workspace(call.session, call.workspace));
-  // The commit itself answers for a workspace that has ended, or is another's.
-  if (workspace.is(Errc::not_found) || workspace.is(Errc::forbidden) || (workspace && workspace->commit))
-    co_return Done{};
+  if (is_left_to_the_commit(workspace)) co_return Done{};
   if (!workspace) co_return workspace.error();
   for (std::string cursor;;) {
     const Result<OwnChanges> page =
@@ -86,6 +89,21 @@ Task<Status> check_changes_none_closed(Call& call) {
     cursor = page->next;
     if (cursor.empty()) co_return Done{};
   }
+}
+
+// A restore may have lost the session's last writes, and the rest must not land as if it were all.
+Task<Result<std::optional<HttpResponse>>> tell_of_lost_writes(Call& call) {
+  if (call.foreign_session.empty()) co_return std::nullopt;
+  const Status whole = call.database.check_not_lost(call.foreign_session);
+  if (whole) co_return std::nullopt;
+  const Result<Workspace> workspace =
+      co_await as_a_first_step(call, call.database.workspace(call.session, call.workspace));
+  if (is_left_to_the_commit(workspace)) co_return std::nullopt;
+  if (!workspace) co_return workspace.error();
+  call.foreign_session = {};
+  co_return problem(410, "history-gone",
+                    "nothing was committed, so look at what the workspace has: " + whole.error().detail,
+                    {{"final", true}});
 }
 
 }  // namespace
@@ -149,6 +167,7 @@ Reply release_hold(Call& call) {
 Reply commit_workspace(Call& call) {
   CO_TRY(crs_of_conflicts(call));
   LandingRequest request = CO_TRY(parse_landing(call));
+  if (auto refusal = CO_TRY(co_await tell_of_lost_writes(call))) co_return *std::move(refusal);
   CO_TRY(co_await check_changes_none_closed(call));
   Result<Outcome> landed = co_await call.database.land(call.session, call.workspace, std::move(request));
   call.is_barred = call.session.is_barred;

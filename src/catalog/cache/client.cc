@@ -506,7 +506,8 @@ Task<Status> CatalogClient::confirm_fence(uint64_t revision, Timestamp at, Insta
 
 Task<Status> CatalogClient::confirm_mended(std::set<uint64_t> overrides,
                                            std::optional<std::vector<Tear>> tears, Instant deadline) {
-  return change(command::ConfirmMended{std::move(overrides), std::move(tears)}, deadline);
+  const Timestamp at = overrides.empty() || format() < kMendedAtFormat ? kNever : rpc_.clock().now();
+  return change(command::ConfirmMended{std::move(overrides), std::move(tears), at}, deadline);
 }
 
 Task<Status> CatalogClient::add_pin(Pin pin, Errand errand) {

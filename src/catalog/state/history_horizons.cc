@@ -75,7 +75,8 @@ void restore_history(CatalogState& state, const LongHistory& backed_up) {
                   .eras = backed_up.eras,
                   .origin = backed_up.origin,
                   .tears = backed_up.tears,
-                  .misdated = backed_up.misdated};
+                  .misdated = backed_up.misdated,
+                  .mended_at = backed_up.mended_at};
   if (view.format >= kResiduesFormat)
     view.definitions.residues_from =
         std::min(view.definitions.residues_from.value_or(kForever), view.restore->at);

@@ -14,7 +14,7 @@
 
 namespace varde {
 
-inline constexpr Format kHistoryFormat = 2;
+inline constexpr Format kHistoryFormat = 2, kMendedAtFormat = 7;
 
 // From this timestamp on, cluster time was so far ahead of the wall clocks of a majority. One begins where
 // cluster time has leapt, as over a restore or a stop, and where those clocks were set back.
@@ -53,8 +53,10 @@ struct LongHistory {
   std::map<Timestamp, Timestamp> misdated;
   // Of copies that arrived without the versions which had ended by then, until their horizons pass that.
   std::map<CollectionId, Timestamp> whole_from;
+  Timestamp mended_at{};  // Of the last override.
   static constexpr std::tuple kAdded{Added{3, &LongHistory::overrides}, Added{4, &LongHistory::origin},
-                                     Added{5, &LongHistory::whole_from}};
+                                     Added{5, &LongHistory::whole_from},
+                                     Added{kMendedAtFormat, &LongHistory::mended_at}};
 
   // The collection has every version that ended after this, if none after `horizon` has been dropped.
   [[nodiscard]] Timestamp whole_since(CollectionId collection, Timestamp horizon) const {
@@ -77,6 +79,8 @@ struct LongHistory {
     }
     return names;
   }
+  // No override has lost a part of a later commit. Only features are mended, and not their notes.
+  [[nodiscard]] Timestamp intact_since() const { return unmended().empty() ? mended_at : kForever; }
   [[nodiscard]] Era last_era() const { return eras.empty() ? Era{} : eras.back(); }
   // Dates are readings of a majority's wall clocks.
   [[nodiscard]] Timestamp date_of(Timestamp at) const;

@@ -44,6 +44,7 @@ Made run(CatalogState& state, const ChangeSettings& change) {
 Made run(CatalogState& state, const ConfirmMended& confirm) {
   LongHistory& history = state.view.history;
   for (const uint64_t name : confirm.overrides) history.overrides[name] = true;
+  history.mended_at = std::max(history.mended_at, confirm.at);
   if (!confirm.tears) return 0;
   history.compared.insert(confirm.overrides.begin(), confirm.overrides.end());
   // The earlier ones stay, since a merge hides a tear from later passes.

@@ -137,7 +137,9 @@ struct InsertEra {
 struct ConfirmMended {
   std::set<uint64_t> overrides;
   std::optional<std::vector<Tear>> tears;  // If the past was compared too.
-  static constexpr std::tuple kAdded{Added{kTearsFormat, &ConfirmMended::tears}};
+  Timestamp at{};
+  static constexpr std::tuple kAdded{Added{kTearsFormat, &ConfirmMended::tears},
+                                     Added{kMendedAtFormat, &ConfirmMended::at}};
 };
 // From format 4. As in LongHistory.
 struct NoteMisdated {

@@ -393,8 +393,11 @@ Task<Status> Junctions::find_gone(Reader& reader, std::span<const Entry* const> 
     if (std::ranges::any_of(arrivals, undoes_it)) last = {};
     const auto has_missed_it = [&](Written line) {
       if (line->second.seen != kNever) return last.at > line->second.seen && (last.has_moved || !returns);
-      return last.lines.size() > 1 && last.has_moved && last.at + kOldestScreen > at && !returns &&
-             !session_.parts.all_seen;
+      const LongHistory& history = context_.catalog.view().history;
+      // Timestamps leap over a restore, and dates with a clock.
+      const bool is_recent =
+          last.at + kOldestScreen > at || history.date_of(last.at) + kOldestScreen > history.date_of(at);
+      return last.lines.size() > 1 && last.has_moved && is_recent && !returns && !session_.parts.all_seen;
     };
     const auto is_older = [&](Written line) { return line->second.written <= dropped; };
     if (std::ranges::any_of(arrivals, has_missed_it) ||
@@ -405,13 +408,18 @@ Task<Status> Junctions::find_gone(Reader& reader, std::span<const Entry* const> 
 }
 
 Timestamp Junctions::noted_since(const Ruling& ruling) const {
-  Timestamp since{};
+  Timestamp since = context_.catalog.view().history.intact_since();
   for (const CollectionId id : ruling.network) {
     charge(100ns);
     if (const Collection* collection = context_.catalog.view().collection_with(id))
       since = std::max(since, collection->proposes_joints() ? kForever : collection->joints_since);
   }
   return since;
+}
+
+bool Junctions::is_lost(Timestamp seen) const {
+  const std::optional<Restore>& restore = context_.catalog.view().restore;
+  return restore && restore->lost(seen);
 }
 
 // `box` is around these places.
@@ -425,7 +433,8 @@ Task<Status> Junctions::find_gone_in_history(Reader& reader, std::span<const Ent
     const auto take = [&](Feature feature, Timestamp /*version*/) {
       if (!lines_.contains({collection, feature.id()})) lines.emplace_back(feature.bytes());
     };
-    const Result<Timestamp> done = co_await reader.for_each(read, {ReadTime::exactly(seen)}, take);
+    Result<Timestamp> done = Error{Errc::history_gone};
+    if (!is_lost(seen)) done = co_await reader.for_each(read, {ReadTime::exactly(seen)}, take);
     if (done.is(Errc::history_gone)) {
       // Ends that meet each other, as after a split or a move, are hardly meant to meet a third.
       for (const Entry* entry : std::views::values(unexplained)) {
@@ -446,7 +455,8 @@ Task<Status> Junctions::find_gone_in_history(Reader& reader, std::span<const Ent
   co_return co_await reader.pause();
 }
 
-// No note tells what left a place before the rule was set, so an edit from before that needs the old map.
+// No note tells what left a place before the rule was set, or in a restore, and an override may lose notes.
+// An edit from such a time needs the map that it was drawn on.
 Task<Status> Junctions::find_gone_unnoted(Reader& reader, std::span<const Entry* const> empty) {
   constexpr double kSlack = 32;
   constexpr size_t kPlacesInASearch = 512;
@@ -458,7 +468,7 @@ Task<Status> Junctions::find_gone_unnoted(Reader& reader, std::span<const Entry*
     for (const Written line : entry->second.arrivals) {
       if (line->second.seen != kNever) seen = std::min(seen, line->second.seen);
     }
-    if (seen < noted_since(*entry->second.first()->second.ruling))
+    if (seen < noted_since(*entry->second.first()->second.ruling) || is_lost(seen))
       doubts[{seen, entry->first.first}].emplace(first_key(entry->first.second.box()), entry);
   }
   for (const auto& [when, places] : doubts) {
@@ -544,10 +554,11 @@ void Junctions::report(const Entry& entry, Fault fault) {
                                  "it ends at {}, where it would meet nothing: the junction there has since "
                                  "been moved or removed",
                                  where)
-      : fault == Fault::unknown ? fmt::format(
-                                      "it ends at {}, where it would meet nothing. It was drawn before the "
-                                      "rule was set, and no history shows whether a junction was there",
-                                      where)
+      : fault == Fault::unknown
+          ? fmt::format(
+                "it ends at {}, where it would meet nothing. It was drawn before a restore, "
+                "an override or the rule, and no history shows whether a junction was there",
+                where)
       : fault == Fault::torn
           ? fmt::format("its end leaves the junction at {}, where it meets {}", where,
                         fmt::join(others, ", "))

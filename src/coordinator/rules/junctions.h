@@ -109,6 +109,7 @@ class Junctions {
   Task<Status> find_unseen(Reader& reader, std::span<const Entry* const> left);
   Task<Status> find_gone(Reader& reader, std::span<const Entry* const> empty, Timestamp at);
   [[nodiscard]] Timestamp noted_since(const Ruling& ruling) const;
+  [[nodiscard]] bool is_lost(Timestamp seen) const;
   Task<Status> find_gone_unnoted(Reader& reader, std::span<const Entry* const> empty);
   Task<Status> find_gone_in_history(Reader& reader, std::span<const Entry* const> some, GridBox box,
                                     Timestamp seen);

@@ -8,6 +8,7 @@ from dataclasses import asdict
 from varde.client import Client
 from varde.columns import to_json
 from varde.errors import Conflict, OutcomeUnknown, RuleBroken, Unavailable, VardeError
+from varde.offline import OWED_ADVICE
 from varde.values import Clash, FeatureId, Json, Keep
 
 SIDES = ("base", "mine", "theirs")
@@ -111,7 +112,9 @@ def sync(
     except RuleBroken as broken:
         for violation in broken.violations:
             _print(to_json(violation) if as_json else violation["detail"])
+        is_owed = OWED_ADVICE in broken.detail
         broken.detail = "nothing was written, since the edits break rules. Mend them, and sync again"
+        broken.detail += OWED_ADVICE * is_owed
         if tokens := [one["junction"]["token"] for one in broken.violations if "junction" in one]:
             broken.detail += (
                 f". To leave those ends apart, add --part-ends {','.join(filter(None, [part_ends, *tokens]))}"
@@ -123,7 +126,12 @@ def sync(
     sent, unsent, recovered = (_count(number, "edit") for number in (done.sent, done.unsent, done.recovered))
     if done.recovered:
         _print(f"The cluster has been restored, and had lost {recovered} of this file.")
-    _print(f"Sent {sent} and received {_count(done.received, 'change')}, up to the snapshot {done.snapshot}.")
+    if done.snapshot:
+        _print(
+            f"Sent {sent} and received {_count(done.received, 'change')}, up to the snapshot {done.snapshot}."
+        )
+    else:
+        _print(f"Sent {sent}. Nothing comes in until all that the restore lost has landed again.")
     if done.waiting:
         _print(
             "Not yet in the layers, since another program may be editing the file: "
