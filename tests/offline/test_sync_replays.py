@@ -92,6 +92,7 @@ def test_a_deletion_and_a_later_drawing_do_not_become_a_join(story):
     s.live.collection(id="signs", ids="client")
     s.tablet.db.set_reference("signs", "road", "roads", on_delete="cascade")
     s.live.add("signs", point(2.5, 1, road="b") | {"id": "stop"})
+    s.tablet.sync()
     s.backup = backed_up(s.live, s.folder / "later")
     s.tablet.remove("b")
     s.tablet.sync()

@@ -556,8 +556,8 @@ void Junctions::report(const Entry& entry, Fault fault) {
                                  where)
       : fault == Fault::unknown
           ? fmt::format(
-                "it ends at {}, where it would meet nothing. It was drawn before a restore, "
-                "an override or the rule, and no history shows whether a junction was there",
+                "it ends at {}, where it would meet nothing. It was drawn before the rule was set, or before "
+                "a restore or an override, and no history shows whether a junction was there",
                 where)
       : fault == Fault::torn
           ? fmt::format("its end leaves the junction at {}, where it meets {}", where,
