@@ -27,7 +27,8 @@ A wrong guess: that a commit can be replayed byte for byte. An addition would ge
 
 ## Costs and limits
 
-- One request for each lost commit, and one approval for each where that is required.
+- One request for each lost commit, and one approval for each where that is required. With one node on a crowded machine, three runs each in turn: 20 lost commits of the same 200 features took 1.9-2.0 s, and 0.7-0.8 s folded by 0.6.0. One of 10 took 0.4-0.5 s, against 0.4 s.
+- Three tablets made 14 random commits in turn, and synced in random order after a restore. In 37 of 45 games the map came back exactly with no answer. In the other 8 a tablet was still asked.
 - Under joints, each dead end that was drawn after the backup's moment asks once, unless it was drawn on a map that the backup has.
 - "mine" on an edit whose result the map has writes nothing, so an older edit that another file sends later still lands. The clash says to sync that file first.
 - A file in which an earlier release has turned lost commits into unsent edits keeps them so, even if a further restore has those commits.
