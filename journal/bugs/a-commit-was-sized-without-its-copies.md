@@ -12,3 +12,4 @@
   - Counting the cost of each row towards the limit of 256 MiB refused the tester's request, which is within it. So did counting by the map of the moment, since staged rows split shards as they go.
     The limit is now checked before anything is staged. A request that is staged for its own size may store four times as much in copies before it gets 413.
 - **Cost.** A commit with over 4 MiB of copies is staged, which takes more rounds than one commit did where that had room.
+- **Also.** A landing whose merges were past that limit was at first staged, and ran out of time. It gets 413 at once again.

@@ -9,3 +9,4 @@
 - **Tests.** `tests/failures/test_late_writes.py`: pipelined, not yet accepted, half received and keyed, and also idle connections and a slow client, which must not be refused.
 - **Cost.** A change that comes at the very end of a pause of over 8 s gets 503 too, since nothing tells it from one that came at the start. An idle loop wakes ten times a second. A connection costs one more system call, and a change without a key one fewer.
 - **Not used.** `SO_TIMESTAMP` dates the last segment that a read took, and not the first, so it has the same fault.
+- **What failed.** A connection that had moved to another thread was not watched until its reply had left, so the next write took the age of a long request before it, and got 503. An independent tester (a model) found that. A stream is now watched from its start.

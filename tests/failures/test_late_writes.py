@@ -1,6 +1,7 @@
 """A change that lay at a paused node, and whose client has moved on, must not undo what came later."""
 
 import json
+import re
 import socket
 import time
 from contextlib import closing
@@ -29,9 +30,14 @@ def connect(node):
 
 
 def status_from(link):
+    """Reads one reply, and no more."""
     head = b""
     while not head.endswith(b"\r\n\r\n"):
         head += (more := link.recv(1))
+        assert more
+    left = int(length[1]) if (length := re.search(rb"Content-Length: (\d+)", head)) else 0
+    while left > 0:
+        left -= len(more := link.recv(left))
         assert more
     return int(head.split()[1])
 
@@ -85,3 +91,22 @@ def test_idle_time_and_a_slow_client_do_not_age_one(wells):
         for link, rest in ((slow, request[at + 1 :]), (fresh, request), (used, request * 2), (used, b"")):
             link.sendall(rest)
             assert status_from(link) == 204
+
+
+def test_a_long_request_that_has_changed_threads_does_not_age_the_next(make_cluster):
+    cluster = make_cluster(nodes=1, threads=2)
+    live = Service(cluster.url)
+    live.collection(id="wells", ids="client")
+    live.add("wells", *({**point(10, 60, notes="x" * 1_000_000), "id": f"w{n}"} for n in range(12)))
+    links = {thread: connect(cluster.nodes[0]) for thread in (0, 1)}
+    for thread, link in links.items():
+        for asked in (1 - thread, thread):
+            path = "/collections/wells/items?limit=12" if asked == thread else "/health"
+            link.sendall(f"GET {path} HTTP/1.1\r\nHost: localhost\r\nVarde-Thread: {asked}\r\n\r\n".encode())
+            if asked != thread:
+                status_from(link)
+    time.sleep(PROMISED_SECONDS - 1)  # The pages wait for their readers.
+    for link in links.values():
+        link.sendall(patch("w0", "Connection: close\r\n", depth="new"))
+        with link, link.makefile("rb") as replies:
+            assert re.findall(rb"HTTP/1.1 (\d+)", replies.read()) == [b"200", b"204"]

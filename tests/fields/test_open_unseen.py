@@ -6,8 +6,7 @@ from pieces.test_ways import Direct, InCheckout, InWorkspace
 from service import Service, delete, point, update
 from tablet import client
 
-from fields.test_given_up import answer
-from fields.test_unseen import WORK, split_and_sign, town_of
+from fields.test_unseen import split_and_sign
 
 
 def test_a_co_editors_new_sign_holds_up_a_split(request, cluster):
@@ -18,17 +17,6 @@ def test_a_co_editors_new_sign_holds_up_a_split(request, cluster):
     body = {"writes": [me.reshaping(road, (0, 3)), track.new((3, 8), **road["properties"])]}
     reply = me.place.call("POST", "/transactions", None, json=body, headers=seen)
     fails_from_here(request, "only versions of the live map are held against what a writer has seen")
-    assert reply.status_code == 409
-
-
-def test_a_receipt_in_a_workspace_has_not_seen_what_a_rebase_took_in(request, live):
-    town, edit = town_of(live), live.workspace()
-    receipt = edit.get(f"/collections/{town.roads}/items")["receipt"]
-    live.commit(WORK["added"](town.signs))
-    answer(edit, "merge")
-    body = {"reads": [receipt], "writes": [delete(town.roads, "A")]}
-    reply = edit.call("POST", "/transactions", None, json=body)
-    fails_from_here(request, "receipts date a transaction only on the live map")
     assert reply.status_code == 409
 
 

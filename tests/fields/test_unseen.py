@@ -285,3 +285,13 @@ def test_to_reshape_the_road_after_a_rebase_confirms_no_reference(cluster):
     answer(me.place, "merge")
     me.write(me.reshaping(track.at(0), (0, 2)))
     me.place.post("/commit", None, 422)
+
+
+def test_a_receipt_in_a_workspace_has_not_seen_what_a_rebase_took_in(live):
+    town, edit = town_of(live), live.workspace()
+    receipt = edit.get(f"/collections/{town.roads}/items")["receipt"]
+    live.commit(WORK["added"](town.signs))
+    answer(edit, "merge")
+    body = {"reads": [receipt], "writes": [delete(town.roads, "A")]}
+    reply = edit.call("POST", "/transactions", None, json=body)
+    assert reply.status_code == 409

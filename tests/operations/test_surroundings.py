@@ -224,7 +224,7 @@ def test_the_expiry_metric_counts_the_authority(tmp_path):
         options = ("--found", "--threads=1", f"--listen=127.0.0.1:{port}", f"--tls={own}")
         with started(f"--data={tmp_path}/data", *options):
             url = f"https://127.0.0.1:{port}/metrics"
-            reply = requests.get(url, auth=("", token), verify=authority / "ca.crt")
+            reply = wait_until(lambda: requests.get(url, auth=("", token), verify=authority / "ca.crt"))
         return int(re.search(r"^varde_certificate_expiry_seconds (\d+)", reply.text, re.MULTILINE)[1])
 
     for folder in (certs, public):

@@ -198,3 +198,14 @@ def test_a_deletion_asks_about_a_sign_that_a_colleague_has_just_put_on_the_road(
         answer(panel().refused, "Keep mine")
         press("Save again")
         assert not layer.isModified() and not signs.stored(workspace=workspace()), layer.commitErrors()
+
+
+def test_a_save_of_only_a_reference_asks_if_its_road_has_been_split(cluster):
+    roads = network(cluster)
+    signs = signs_on(roads, "cascade")
+    layer = signs.layer()
+    set_value(layer, edit(layer)["stop"], road=roads.ids["a"])
+    shortened = {"op": "update", "id": roads.ids["a"], "patch": {"geometry": road(A[0], (5, 0))["geometry"]}}
+    roads.commit(shortened, {"op": "insert", "feature": road((5, 0), A[1], name="a")})
+    refused(layer)
+    assert signs.stored("road")[0][1] == roads.ids["b"]

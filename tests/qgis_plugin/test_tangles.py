@@ -1,6 +1,6 @@
 """Splits and merges of the same roads in one save."""
 
-from qgis.core import QgsRectangle
+from qgis.core import QgsRectangle, QgsVectorLayerEditUtils
 from service import Service, update
 
 from qgis_plugin.editing import edit, merge, save, split
@@ -49,3 +49,22 @@ def test_a_merge_is_saved_where_clients_choose_the_ids(cluster):
     merge(layer, *edit(layer).values())
     save(layer)
     assert len(Service(cluster.url).ids(roads.name)) == 1
+
+
+def test_a_piece_of_a_merged_piece_is_not_stated_as_one_of_the_first_road(cluster):
+    live = Service(cluster.url)
+    roads = Roads(live, road(*A, name="a"), road((400, 0), (500, 0), name="b"))
+    layer = roads.layer()
+    edit(layer)
+    split(layer, 250)
+    piece, other = (layer.getFeature(at(layer, x)) for x in (300, 450))
+    assert piece.id() < 0
+    # As QGIS's tool does when the piece is chosen to stay.
+    whole = piece.geometry().combine(other.geometry()).mergeLines()
+    tools = QgsVectorLayerEditUtils(layer)
+    assert tools.mergeFeatures(piece.id(), [piece.id(), other.id()], piece.attributes(), whole)[0]
+    split(layer, 450)
+    save(layer)
+    last = max(roads.features(), key=lambda one: min(x for x, _ in one["geometry"]["coordinates"]))
+    (version,) = live.get(f"/collections/{roads.name}/items/{last['id']}/history")["versions"]
+    assert roads.ids["a"] not in (version.get("splitFrom"), *version.get("joinedFrom", ()))

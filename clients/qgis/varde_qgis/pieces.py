@@ -41,7 +41,8 @@ def _find_joins(edits: list[Edit], buffer: Buffer) -> None:
             heir.joined_from.append(source)
         if heir.base is None and heir.id is not None and heir.id == source.id:
             heir.id = random_id(heir.view)
-        cut = [piece for one in (source.number, heir.number, None) for piece in pieces.get(one, ())]
+        carried = {source.number, heir.number, heir.cut_from, None}  # The ids that later pieces may have.
+        cut = [piece for one in carried for piece in pieces.get(one, ())]
         for edit in (heir, *cut) if cut or source.mine else ():
             edit.is_tangled = True
     for edit in edits if any(edit.base and not edit.mine for edit in edits) else ():

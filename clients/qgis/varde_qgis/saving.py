@@ -266,7 +266,7 @@ def _dropped_ends(edits: list[Edit], answers: Answers) -> set[str]:
 def _seen_at(edits: list[Edit]) -> str | None:
     """When the user first saw where the shapes were or are. The save's own receipts are later than that."""
     boxes: defaultdict[View, QgsRectangle] = defaultdict(QgsRectangle)
-    for edit in (one for one in edits if one.is_moved):
+    for edit in edits:
         for side in filter(None, (edit.base, edit.mine)):
             boxes[edit.view].combineExtentWith(shape_of(edit.wkb(side["geometry"])).boundingBox())
     return min((at for view, box in boxes.items() for at in view.snapshots_of(box_of(box))), default=None)

@@ -179,12 +179,12 @@ class ShortTransaction {
                         "a receipt is only good where it was read: in its workspace, or on the live map"};
       }
       context_.clock.observe(receipts_.back().at);
-      oldest = std::min(oldest, receipts_.back().at);
+      const std::optional<OverlayView>& overlay = receipts_.back().overlay;  // It shows the map of its base.
+      oldest = std::min(oldest, overlay ? overlay->base : receipts_.back().at);
       read_at_.emplace_back(receipts_.back().at, receipts_.back().overlay.value_or(OverlayView{}).base);
       if (may_be_wide) areas.push_back(Predicate::area_of(receipts_.back().query));
     }
-    if (session_.seen == kNever && !receipts_.empty() && transaction_.workspace == kLiveMap)
-      session_.seen = oldest;
+    if (session_.seen == kNever && !receipts_.empty()) session_.seen = oldest;
     reader_.allow_time_for(areas);
     if (session_.unkeyed) session_.unkeyed->extend(reader_.deadline() - deadline_);
     rewriter_.set_deadline(deadline_ = reader_.deadline());

@@ -207,6 +207,7 @@ Task<Result<Plan>> Lander::plan_landing() {
     size.own += merge.theirs.bytes.size() + (merge.image ? merge.image->size() : 0);
     size.add_copies(context_, merge.theirs.feature(), std::optional<Feature>(merge.image));
   }
+  if (size.copied_images > kMostWrittenBytes) co_return plan_denial(std::move(draft), writes_too_much());
   Plan staged;
   std::vector<Change> notes = co_await inspection_.notes();
   if (size.needs_staging(context_, merges.size() + notes.size())) {

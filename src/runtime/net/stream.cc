@@ -84,6 +84,7 @@ bool seal_some(TlsSession& tls, std::span<BytesView>& pieces) {
 
 Stream::Stream(Loop& loop, Connection connection)
     : loop_(loop), connection_(std::move(connection)), watch_(std::in_place, loop, connection_.socket.get()) {
+  watch_->observe();
   // The kernel dates its last sending from the start of the connection, which may have waited to be accepted.
   if (!connection_.unread_since)
     connection_.unread_since =
@@ -138,7 +139,10 @@ Task<Io> Stream::handshake(Instant deadline) {
 
 Stream::Input Stream::received(Io status, BytesView bytes, bool has_emptied_socket) {
   const Input input{status, bytes, *connection_.unread_since};
-  if (has_emptied_socket) emptied_at_ = loop_.turn_began();
+  if (has_emptied_socket) {
+    emptied_at_ = loop_.turn_began();
+    watch_->observe();
+  }
   if (!secure() || !connection_.tls->has_input())
     connection_.unread_since = std::max(input.since, emptied_at_);
   return input;
