@@ -6,4 +6,4 @@
 - **Fix:** The jobs of a snapshot without which its group has no majority go to the reading threads, and it may pass the limit of four. That left 2 seeds of 130. Files are now removed in spare time, so that checkpoints do not queue behind that. Then none of 300 seeds timed out.
 - **Test:** Those seeds. It has no script of its own.
 - **Cost:** Such a snapshot competes with searches for the disk. On a saturated processor, disk space is freed later.
-- **Still open:** In seed 214 the replicas had not spread after two minutes.
+- **Still open:** In seed 214 the replicas had not spread after two minutes. On a later tree seed 118 timed out again, while its source kept answering that no snapshot was ready. That was not traced.
