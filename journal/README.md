@@ -106,6 +106,8 @@ One file for each key decision: the problem, the options with their figures, and
 - [One deadline around every request](one-deadline.md)
 - [One account of memory for every request](one-account-of-memory.md)
 - [Why the gates failed with CPU to spare](stalls.md)
+- [Who holds the blocks of the cache](held-blocks.md)
+- [Work that others wait for](shares-for-awaited-work.md)
 - [Keeping long edits out of the tail](bulky-work.md)
 - [Costly filters and many receipts](costly-requests.md)
 - [Pages within the memory budget](page-memory.md)
@@ -144,6 +146,8 @@ One file for each key decision: the problem, the options with their figures, and
 - [The map page's library](map-library.md)
 - [Listening on the machine's own name](listening-on-a-name.md)
 - [Pieces: a split never loses a colleague's fix](pieces.md)
+- [Clashes under references](clashes-under-references.md)
+- [Undoing tied features](undoing-tied-features.md)
 - [Doubts: a guess may only ask](doubts.md)
 - [Joints: a network stays whole under racing edits](joints.md)
 - [Defaults and generated fields](filled-fields.md)
