@@ -14,7 +14,8 @@ def test_an_orphan_of_one_reference_does_not_end_the_others(request, live):
     varde("collection", "delete", roads, f"--confirm={roads}", "--url", live.url)
     live.commit(delete(towns, town))
     varde("collection", "undelete", roads, "--as", roads, "--url", live.url)
-    wait_until(lambda: live.get(f"/collections/{roads}").get("proposedRules", {}).get("state") != "checking")
+    path = f"/collections/{roads}"
+    wait_until(lambda: live.get(path).get("proposedRules", {}).get("state") != "checking", 120)
     reply = live.call("POST", "/transactions", None, json={"writes": [delete(owners, owner)]})
     fails_from_here(request, "all rules that name other collections are proposed as one, and fail as one")
     assert reply.status_code == 422
