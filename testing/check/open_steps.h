@@ -7,7 +7,8 @@
 
 namespace varde::check {
 
-enum class OpenStep : uint8_t { adjustments, co_editors, returns_by_sync, parted_ends };
-inline constexpr std::array kOpenStepNames{"adjustments", "co-editors", "returns-by-sync", "parted-ends"};
+enum class OpenStep : uint8_t { adjustments, co_editors, mine_by_two_ways, returns_by_sync, parted_ends };
+inline constexpr std::array kOpenStepNames{"adjustments", "co-editors", "mine-by-two-ways", "returns-by-sync",
+                                           "parted-ends"};
 
 }  // namespace varde::check

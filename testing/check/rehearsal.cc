@@ -49,7 +49,8 @@ class Rehearsals final : public SideShow {
     const Way way = random.chance(0.5) ? Way::sync : Way::import;
     const int track = static_cast<int>(random.below(kTracks));
     if (track == kWindingTrack && !recorder_.plays(OpenStep::adjustments)) co_return;
-    const Rehearsal rehearsal = draw_rehearsal(random, recorder_, way, track);
+    Rehearsal rehearsal = draw_rehearsal(random, recorder_, way, track);
+    if (!recorder_.plays(OpenStep::mine_by_two_ways)) rehearsal.choice = Choice::theirs;
     const std::optional<Finale> first = co_await rehearse(user, layer_, rehearsal, Way::workspace);
     if (recorder_.stopping) co_return;
     const std::optional<Finale> second = co_await rehearse(user, layer_, rehearsal, way);

@@ -161,6 +161,8 @@ Task<std::optional<TrackMap>> TrackLayer::read(User& user, std::string root, std
   for (int track = 0; track < kTracks && root.empty() && !map.stretches.empty(); ++track) {
     if (std::ranges::count(counts[track], 1) != kCells) miscovered_.emplace(map.at, track);
   }
+  // No stroke fits a map that is doubled or has gaps.
+  if (!at && !miscovered_.empty()) co_return std::nullopt;
   co_return map;
 }
 

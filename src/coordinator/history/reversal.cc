@@ -300,7 +300,8 @@ void Reversal::note_written(const PastChange& change) {
 }
 
 void Reversal::note_left_out(PastChange change) {
-  if (ties_.contains(key_of(change))) left_out_.push_back(std::move(change));
+  if (ties_.contains(key_of(change)) && enforced("deleted-pieces-clash"))
+    left_out_.push_back(std::move(change));
 }
 
 Task<std::vector<PastChange>> Reversal::take_needed_after_all(Env& env) {

@@ -30,12 +30,18 @@ std::string first_objection(OpenStep step,
 
 TEST(OpenSteps, AFilesMineKeepsTheTiesOfStretchesThatWereMoved) {
   const std::string objection = first_objection(OpenStep::adjustments, make_network);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(objection, ""), "seed");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(objection, ""), "mine");
 }
 
 TEST(OpenSteps, ACoEditorsSyncFollowsTheGroundOfItsWorkspace) {
   const std::string objection = first_objection(OpenStep::co_editors, make_network);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(objection, ""), "co-editor");
+}
+
+TEST(OpenSteps, MineGivesOneMapByEveryWayAfterAnyChain) {
+  const std::string objection = first_objection(OpenStep::mine_by_two_ways, make_rehearsals);
+  std::puts(objection.c_str());
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(objection, ""), "invariant 6");
 }
 
 TEST(OpenSteps, ASyncsMineBringsBackALineWithItsUuidAndItsSigns) {
