@@ -182,7 +182,8 @@ Document to_document(Json json) {
   const auto is_mark = [](Json named) { return text(named["collection"]) == collection_name(kMarks); };
   const auto is_modelled = [&](Json named) {
     return !is_mark(named) && text(named["collection"]) != collection_name(kDeeds) &&
-           text(named["collection"]) != collection_name(kSketches);
+           text(named["collection"]) != collection_name(kSketches) &&
+           !text(named["collection"]).starts_with(kSidePrefix);
   };
   const auto ref_of = [](Json named) { return Ref{layer_named(named["collection"]), text(named["id"])}; };
   for_each(json["changes"], [&](Json change) {

@@ -40,7 +40,6 @@ TEST(OpenSteps, ACoEditorsSyncFollowsTheGroundOfItsWorkspace) {
 
 TEST(OpenSteps, MineGivesOneMapByEveryWayAfterAnyChain) {
   const std::string objection = first_objection(OpenStep::mine_by_two_ways, make_rehearsals);
-  std::puts(objection.c_str());
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(objection, ""), "invariant 6");
 }
 
