@@ -6,12 +6,11 @@ import pytest
 from api.test_undelete_tries import undelete
 from gis_clients import test_api_qgis
 from gis_clients.test_open_qgis import known
-from osgeo import ogr
 
 from bulk import test_bulk_edited_exports, test_bulk_export_mixed, test_bulk_repeats
-from bulk.test_bulk import load, point
+from bulk.test_bulk import point
+from bulk.test_bulk_copied_values import Street
 from bulk.test_bulk_export_doubts import await_forgetting, forgetful_district
-from bulk.test_bulk_formats import export
 
 crowded = test_bulk_repeats.crowded
 district = test_bulk_edited_exports.district
@@ -57,17 +56,10 @@ def test_a_long_deleted_addition_is_no_clash_after_an_undeletion(make_cluster, t
 
 
 @known("the file spells both alike, and quotes would show in every other program")
-def test_a_copied_number_stays_one_beside_text_that_looks_like_it(cluster, live, roads, tmp_path):
-    live.add(roads, *(point(1, 1, properties={"house": house}) for house in ("12", 3)))
-    export(cluster, roads, path := tmp_path / "houses.shp")
-    source = ogr.Open(str(path), 1)
-    layer = source.GetLayer(0)
-    [copy] = [one for one in layer if one["house"] == "3"]
-    copy["varde_id"] = copy["varde_etag"] = None
-    assert layer.CreateFeature(copy) == 0
-    del layer, source
-    load(cluster, roads, path, "--upsert")
-    if "3" in [one["properties"]["house"] for one in live.features(roads)]:
+def test_a_pasted_number_stays_one_beside_the_same_text(cluster, live, tmp_path):
+    street = Street(cluster, live, tmp_path / "houses.shp", "server")
+    street.edit("b", house="12")
+    if ("b", "'12'") in street.send():
         pytest.fail("it has become text")
 
 

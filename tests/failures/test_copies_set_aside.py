@@ -8,6 +8,7 @@ import pytest
 import requests
 from cluster import varde, wait_until
 
+from failures.outvoting import send_rescued
 from failures.test_lost_disks import Machines, names, put
 from failures.test_old_disks import replace, start_three, status
 
@@ -57,9 +58,9 @@ def test_a_node_that_an_override_did_not_know_of_keeps_its_copies(machines):
     def rescued():
         shutil.rmtree(out := machines.root / "rescued", ignore_errors=True)
         varde("admin", "rescue", "--data", machines.root / "3", "--url", survivor, out)
-        return next(out.glob("c.geojsonl"), None)
+        return next(out.glob("sync-*"), None)
 
-    varde("import", "--collection=c", "--upsert", "--url", survivor, wait_until(rescued))
+    assert send_rescued(survivor, wait_until(rescued)).ok
     assert names(survivor) == {"first", "second"}
 
     def give_them_up():

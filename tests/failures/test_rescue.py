@@ -2,14 +2,14 @@
 
 import itertools
 import json
-import shutil
 import threading
-import time
 from contextlib import contextmanager
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 import requests
-from cluster import notes_of, varde, wait_until
+from cluster import varde, wait_until
+
+from failures.outvoting import outvote, send_rescued, stop_the_last
 
 CRS = "EPSG:25833"
 
@@ -72,46 +72,33 @@ def without_histories(url):
 
 def test_outvoted_commits_are_brought_back_and_later_ones_stay(make_cluster, tmp_path):
     cluster, edits = make_cluster(nodes=3), Map()
-    ahead, reverted, behind = cluster.nodes
+    ahead, _, behind = cluster.nodes
     for name, ids in (("named", "client"), ("unnamed", "server")):
         assert requests.post(f"{ahead.url}/collections", json={"id": name, "ids": ids, "storageCrs": CRS}).ok
     assert requests.post(f"{ahead.url}/collections", json={"id": "unnamed.new", "ids": "client"}).ok
     for name in ("deleted later", "changed", "deleted", "both", "untouched", "changed, deleted", "newest"):
         edits.send(ahead.url, "POST", name, "old")
-    wait_until(lambda: varde("status", "--url", ahead.url, check=False).returncode == 0)
-    behind.stop()
-    wait_until(lambda: requests.get(f"{ahead.url}/collections/named/items").ok)
+    stop_the_last(cluster, "named")
     space = wait_until(lambda: requests.post(f"{ahead.url}/workspaces", json={"name": "w"})).json()["id"]
-    time.sleep(1)  # Until the follower has synced all that it was sent.
-    reverted.pause()
-    shutil.copytree(reverted.data, tmp_path / "image")
-    notes = {note: note.read_bytes() for note in notes_of(reverted.pid)}
-    reverted.resume()
-    edits.send(ahead.url, "POST", "new/1", "lost")
-    edits.send(ahead.url, "PUT", "changed", "lost")
-    edits.send(ahead.url, "PUT", "both", "lost")
-    edits.send(ahead.url, "PUT", "changed, deleted", "lost")
-    edits.send(ahead.url, "DELETE", "deleted")
-    draft = {"type": "Feature", "id": "draft", "geometry": None, "properties": {}}
-    assert requests.post(f"{ahead.url}/workspaces/{space}/collections/named/items", json=draft).ok
-    assert requests.post(f"{ahead.url}/collections/unnamed.new/items", json={**draft, "id": "dotted"}).ok
-    for node in (reverted, ahead):
-        node.pause()
-    ahead.kill()
-    reverted.wipe()
-    (tmp_path / "image").rename(reverted.data)
-    for note, content in notes.items():
-        note.write_bytes(content)
-    reverted.start()
-    behind.start()
-    url = behind.url
-    edits.send(url, "PUT", "both", "later")
-    deleted_since = ("changed, deleted", "deleted later", "newest")
-    for name in deleted_since:
-        edits.send(url, "DELETE", name)
-    ahead.start()
-    wait_until(lambda: "`varde admin rescue`" in varde("status", "--url", url, check=False).stdout)
-    wait_until(lambda: "catch up" not in varde("status", "--url", url, check=False).stdout)
+    url, deleted_since = behind.url, ("changed, deleted", "deleted later", "newest")
+
+    def lost():
+        edits.send(ahead.url, "POST", "new/1", "lost")
+        edits.send(ahead.url, "PUT", "changed", "lost")
+        edits.send(ahead.url, "PUT", "both", "lost")
+        edits.send(ahead.url, "PUT", "changed, deleted", "lost")
+        edits.send(ahead.url, "DELETE", "deleted")
+        draft = {"type": "Feature", "id": "draft", "geometry": None, "properties": {}}
+        assert requests.post(f"{ahead.url}/workspaces/{space}/collections/named/items", json=draft).ok
+        for items in (f"workspaces/{space}/collections/unnamed.new/items", "collections/unnamed.new/items"):
+            assert requests.post(f"{ahead.url}/{items}", json={**draft, "id": "dotted"}).ok
+
+    def later():
+        edits.send(url, "PUT", "both", "later")
+        for name in deleted_since:
+            edits.send(url, "DELETE", name)
+
+    outvote(cluster, tmp_path, lost, later)
 
     def rescue(out, at=url):
         return varde("admin", "rescue", "--data", ahead.data, "--url", at, tmp_path / out, check=False)
@@ -120,23 +107,25 @@ def test_outvoted_commits_are_brought_back_and_later_ones_stay(make_cluster, tmp
         torn = rescue("torn", proxy)
     assert torn.returncode == 0 and "/named.doubtful.absent.geojsonl: 4 features" in torn.stdout, torn.stderr
 
-    assert f"named.geojsonl: 2 features, for --crs {CRS}" in rescue("first").stdout
+    said = rescue("first").stdout
+    assert (
+        "/sync-0001.json: 7 edits" in said and f"named.doubtful.geojsonl: 4 features, for --crs {CRS}" in said
+    )
     assert "is not empty" in rescue("first").stderr
-    assert json.loads((tmp_path / "first/unnamed+new.geojsonl").read_text())["id"] == "dotted"
-    new = tmp_path / "first/unnamed.new.geojsonl"
-    varde("import", "--collection", "unnamed", "--crs", CRS, "--url", url, new)
+    assert (
+        json.loads((tmp_path / f"first/unnamed+new.workspace-{space}.geojsonl").read_text())["id"] == "dotted"
+    )
+    assert send_rescued(url, tmp_path / "first/sync-0001.json").ok
+    assert requests.get(f"{url}/collections/unnamed.new/items/dotted").ok
     for name in ("named", "unnamed"):
-        file = tmp_path / f"first/{name}.geojsonl"
-        varde("import", "--collection", name, "--upsert", "--crs", CRS, "--url", url, file)
-        for each in (tmp_path / f"first/{name}.deleted").read_text().split():
-            assert requests.delete(f"{url}/collections/{name}/items/{each}").ok
+        assert requests.get(edits.ids[name, "new/1"].replace("URL", url)).ok
         expected = [("both", "later"), ("changed", "lost"), ("new/1", "lost"), ("untouched", "old")]
         assert contents(url, name) == expected
         doubtful = (tmp_path / f"first/{name}.doubtful.geojsonl").read_text().splitlines()
         assert sorted(json.loads(line)["properties"]["name"] for line in doubtful) == ["both", *deleted_since]
     assert '"draft"' in (tmp_path / f"first/named.workspace-{space}.geojsonl").read_text()
     assert rescue("second").returncode == 0
-    assert not (tmp_path / "second/named.geojsonl").exists()
+    assert not (tmp_path / "second/sync-0001.json").exists()
 
     # Once the map has forgotten that time, nothing shows whether a feature was lost or deleted.
     assert requests.delete(f"{url}/collections/named/items/new%2F1").ok
@@ -145,7 +134,7 @@ def test_outvoted_commits_are_brought_back_and_later_ones_stay(make_cluster, tmp
 
     def has_forgotten():
         printed = rescue(next(outs)).stdout
-        assert "/named.geojsonl" not in printed
+        assert "/sync-" not in printed
         return "/named.doubtful.absent.geojsonl: 4 features" in printed
 
     wait_until(has_forgotten)

@@ -1,6 +1,7 @@
 """An edit that copies of a checkout share lands once, however each has gone on."""
 
 import shutil
+import uuid
 
 import pytest
 from osgeo import gdal
@@ -86,3 +87,42 @@ def test_copies_of_a_layer_that_was_replaced_whole_know_each_other(live, roads, 
     tablet.sync()
     live.commit(update(roads, by_name(live, roads)["a"]["id"], lanes=1))
     assert clashes_of(copy).keys() == {"a"}
+
+
+@pytest.mark.parametrize("keep", ["mine", "theirs"])
+@pytest.mark.parametrize("second_too", [False, True])
+def test_a_shared_edit_that_landed_through_a_workspace_stays_undone(
+    live, roads, tablet, monkeypatch, second_too, keep
+):
+    tablet.change("a", lanes=2)
+    tablet.change(None, "LINESTRING(1 1,2 2)", name="new")
+    copy = copy_of(tablet)
+    tablet.change("b", lanes=2)
+    monkeypatch.setattr(client.offline, "_LARGEST_BODY", 100)
+    tablet.sync()
+    if not second_too:
+        monkeypatch.undo()
+    now = by_name(live, roads)
+    live.commit(update(roads, now["a"]["id"], lanes=1), delete(roads, now["new"]["id"]))
+    assert clashes_of(copy).keys() == {"a", "new"}
+    copy.sync(keep)
+    now = by_name(live, roads)
+    assert (now["a"]["properties"]["lanes"], "new" in now) == ((2, True) if keep == "mine" else (1, False))
+
+
+def test_what_was_sent_to_a_workspace_that_has_not_landed_is_no_clash(live, roads, tablet):
+    edit = {"collection": roads, "id": by_name(live, roads)["a"]["id"], "base": {"properties": {"lanes": 1}}}
+    body = {"edits": [edit | {"mine": {"type": "Feature", "properties": {"lanes": 2}}}]}
+
+    def send(place, status=200):
+        headers = {"Varde-Copies": roads, "Idempotency-Key": uuid.uuid4().hex}
+        return place.post("/sync", body, status, headers=headers)
+
+    for _ in range(40):
+        send(discarded := live.workspace())
+        discarded.call("DELETE", "", 204)
+    send(live.workspace())
+    send(last := live.workspace())
+    last.post("/commit")
+    live.commit(update(roads, edit["id"], lanes=1))
+    assert send(live, 409)["conflicts"][0]["sentByCopy"]

@@ -6,6 +6,7 @@ from contextlib import ExitStack, contextmanager
 import pytest
 import requests
 from cluster import varde, wait_until
+from failures.outvoting import send_rescued
 from failures.test_lost_disks import Machines, names, put
 from failures.test_old_disks import replace, start_three, status
 
@@ -35,7 +36,7 @@ def rescued(machines, index):
     varde(
         "admin", "rescue", "--data", machines.root / str(index), "--url", machines.urls[0], out, check=False
     )
-    return next(out.glob("c.geojsonl"), None)
+    return next(out.glob("sync-*"), None)
 
 
 def passed_over(scene):
@@ -91,14 +92,7 @@ def test_it_keeps_its_copies(kept):
     with machines_of(kept(passed_over, "0.4.0")) as machines:
         start_before_node_4(machines, splits=(3, 2, 1, 4))  # New shards then outrank the one of node 4.
         survivor = machines.urls[0]
-        varde(
-            "import",
-            "--collection=c",
-            "--upsert",
-            "--url",
-            survivor,
-            wait_until(lambda: rescued(machines, 3)),
-        )
+        assert send_rescued(survivor, wait_until(lambda: rescued(machines, 3))).ok
         assert names(survivor) == {"first", "second"}
 
 

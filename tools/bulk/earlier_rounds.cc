@@ -121,6 +121,34 @@ Async<Result<std::vector<Landing>>> undone_of(const std::vector<Landing>& round,
   co_return undone;
 }
 
+// A split lands whole. So if one of its new pieces has arrived, all its edits have, and so have the earlier
+// ones of those features. To send only some again would make a rival of the file's own split.
+std::vector<Landing> splits_with(const std::vector<std::vector<Landing>>& rounds,
+                                 const std::set<FeatureId>& arrived_pieces) {
+  std::vector<Landing> arrived;
+  std::set<FeatureId> features;
+  for (const std::vector<Landing>& round : std::views::reverse(rounds)) {
+    const auto id_of = [&](size_t place) { return Feature(round[place].row).id(); };
+    SplitFinder finder;
+    for (size_t place = 0; place < round.size(); ++place) {
+      const auto& [row, before, after] = round[place];
+      finder.survey(place, before.empty() ? std::nullopt : std::optional(Feature(before)), Feature(after));
+    }
+    finder.end_survey(/*keeps_junctions=*/false);
+    std::set<std::optional<uint64_t>> splits;
+    for (size_t place = 0; place < round.size(); ++place) {
+      const bool has_arrived = features.contains(id_of(place)) ||
+                               (round[place].before.empty() && arrived_pieces.contains(id_of(place)));
+      if (has_arrived && finder.split_of(place)) splits.insert(finder.split_of(place));
+    }
+    for (size_t place = 0; place < round.size(); ++place) {
+      if (splits.contains(finder.split_of(place))) features.insert(id_of(place));
+      if (features.contains(id_of(place))) arrived.push_back(round[place]);
+    }
+  }
+  return arrived;
+}
+
 }  // namespace
 
 Async<Result<bool>> has_state(Client& client, std::string workspace, std::string state) {
@@ -131,18 +159,36 @@ Async<Result<bool>> has_state(Client& client, std::string workspace, std::string
 }
 
 Async<Status> follow_restore(ExportBase& base, Client& client, std::string collection, bool is_own_cluster) {
+  std::multimap<FeatureId, Feature> landed;
+  for (const Landing& edit : std::views::join(base.rounds()))
+    landed.emplace(Feature(edit.row).id(), Feature(edit.after));
   std::map<FeatureId, bool> has_addition;
+  std::set<FeatureId> arrived;
   LiveMap map(base, client, std::move(collection));
   for (const FeatureId id : base.added()) {
     const ExportBase::Entry& entry = *base.find(id);
     if (entry.stored.empty()) continue;
-    Result<bool> has_arrived = co_await map.has(Feature(entry.stored));
-    if (CO_TRY(has_arrived) && !is_stand_in(Feature(entry.stored))) continue;  // It may lack later edits.
-    if (!*has_arrived && is_own_cluster)
-      has_arrived = co_await map.shows_deletion(Feature(entry.stored), entry.sent_after);
+    const Feature added(entry.stored);
+    Result<bool> has_arrived = false;
+    if (is_stand_in(added)) {
+      has_arrived = co_await map.has(added);
+    } else {
+      const Result<EditOrigin> present = co_await map.read(added);
+      if (!present) co_return present.error();
+      if (present->feature) {  // It may lack later edits, or be another's with that id.
+        const auto [first, end] = landed.equal_range(id);
+        const Geometry shape = Feature(*present->feature).geometry();
+        if (std::any_of(first, end, [&](const auto& sent) { return sent.second.geometry() == shape; }))
+          arrived.insert(id);
+        continue;
+      }
+    }
+    if (!CO_TRY(has_arrived) && is_own_cluster)
+      has_arrived = co_await map.shows_deletion(added, entry.sent_after);
     has_addition[id] = CO_TRY(has_arrived);
+    if (*has_arrived) arrived.insert(id);
   }
-  co_return base.doubt_what_has_landed(std::move(has_addition));
+  co_return base.doubt_what_has_landed(std::move(has_addition), splits_with(base.rounds(), arrived));
 }
 
 Async<Result<std::optional<Landing>>> follow_undos(ExportBase& base, Client& client, std::string collection) {

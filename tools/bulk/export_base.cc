@@ -157,7 +157,9 @@ Status ExportBase::note_committed(const std::string& workspace) {
   return index_all();
 }
 
-Status ExportBase::doubt_what_has_landed(std::map<FeatureId, bool> has_addition) {
+Status ExportBase::doubt_what_has_landed(std::map<FeatureId, bool> has_addition,
+                                         const std::vector<Landing>& arrived) {
+  for (const Landing& edit : arrived) arrived_.insert(edit.row.data());
   has_addition_ = std::move(has_addition);
   return index_all();
 }
@@ -197,7 +199,7 @@ Status ExportBase::index(char kind, BytesView rows, Timestamp sent_after, BytesV
     const auto [found, is_new] = entries_.try_emplace(feature.id(), version);
     if (is_new && kind != kStored) added_.push_back(feature.id());
     Entry& entry = found->second;
-    bool may_be_lost = kind == kLanded && has_addition_;
+    bool may_be_lost = kind == kLanded && has_addition_ && !arrived_.contains(bytes.data());
     if (may_be_lost && has_addition_->contains(feature.id()))
       may_be_lost = entry.is_missing = !has_addition_->at(feature.id());
     if (undone_.contains(bytes.data())) {
@@ -209,6 +211,7 @@ Status ExportBase::index(char kind, BytesView rows, Timestamp sent_after, BytesV
     switch (may_be_lost ? kInDoubt : kind) {
       case kStored:
         entry = {version, bytes, bytes, bytes};
+        entry.original = bytes;
         break;
       case kAsInFile:
         entry.as_in_file = entry.exported = bytes;
@@ -236,6 +239,7 @@ void ExportBase::land(Feature in_file, Timestamp version, Timestamp sent_after) 
   if (before != nullptr && !before->stored.empty() && before->version == version) {
     after.stored = kept_.emplace_back(before->edited_to(in_file.bytes()));
     after.exported = before->exported;
+    after.original = before->original;
   }
   const bool is_added =
       before == nullptr || (before->exported.empty() && before->as_in_file == in_file.bytes());

@@ -71,6 +71,7 @@ class ExportBase {
     bool is_missing = false;  // An import added it, or may have, but the collection lacks it.
     std::vector<Try> tries;   // Of the imports that sent those in doubt.
     bool is_undone = false;   // One of those has landed, and been taken back on the map.
+    BytesView original;       // `stored` before any edit landed.
 
     [[nodiscard]] Feature last_sent() const { return Feature(perhaps.empty() ? as_in_file : perhaps.back()); }
     // `stored` with the edit. What the format did to the feature is undone.
@@ -89,8 +90,9 @@ class ExportBase {
   ExportBase(Stream stream, std::string path) : stream_(std::move(stream)), path_(std::move(path)) {}
   [[nodiscard]] std::vector<std::string> awaited_workspaces() const;
   Status note_committed(const std::string& workspace);
-  // For a collection that has been restored, and is known to have or to lack some of the file's additions.
-  Status doubt_what_has_landed(std::map<FeatureId, bool> has_addition);
+  // For a collection that has been restored. It is known to have or to lack some of the file's additions, and
+  // to have had the `arrived` edits.
+  Status doubt_what_has_landed(std::map<FeatureId, bool> has_addition, const std::vector<Landing>& arrived);
   Status doubt_undone(const std::vector<Landing>& undone);
   void note_missing(FeatureId id) { entries_.at(id).is_missing = true; }  // After those three.
   // Any thread may call the constant ones.
@@ -128,7 +130,7 @@ class ExportBase {
   std::map<off_t, std::string> workspaces_;  // Of the blocks whose edits went into one.
   std::set<std::string> committed_;
   std::optional<std::map<FeatureId, bool>> has_addition_;  // After a restore.
-  std::set<const char*> undone_;                           // Where their rows begin.
+  std::set<const char*> arrived_, undone_;                 // Where their rows begin.
   std::vector<std::vector<Landing>> rounds_;
   std::vector<FeatureId> added_;
   Bytes about_;

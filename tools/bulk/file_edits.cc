@@ -99,7 +99,7 @@ void FileEdits::survey(uint64_t number, Feature in_file, BytesView text) {
   const FeatureId id = id_named_by(in_file);
   if (id != FeatureId{}) ++uses_of_ids_[id];
   if (!base_) return;
-  Bytes named = with_own_names(in_file, base_->about("names"));
+  Bytes named = as_meant(in_file);
   add_keys(columns_, Feature(named));
   if (!options_.is_table) add_worded_keys(worded_, Feature(named));
   is_saved_by_gdal_ |= !options_.is_table && form_of_geojson(text) == SavedAs::geojson_of_gdal;
@@ -125,7 +125,7 @@ void FileEdits::survey(uint64_t number, Feature in_file, BytesView text) {
   if (has_etags_) return;
   const auto etag = etag_in(text);
   has_etags_ = etag && *etag;
-  renumbering_.survey(Feature(named), base_->find(id));
+  renumbering_.survey(Feature(with_own_names(in_file, base_->about("names"))), base_->find(id));
 }
 
 Status FileEdits::end_survey(Timestamp began, bool keeps_junctions) {
@@ -212,6 +212,13 @@ Bytes FileEdits::with_untouched(Feature saved, Feature given, SavedAs form) cons
   return with_untouched_as_given(saved, given, {columns_, worded_, mixed_fields_}, form);
 }
 
+Bytes FileEdits::as_meant(Feature in_file) const {
+  Bytes named = with_own_names(in_file, base_->about("names"));
+  if (!copied_) return named;
+  const FeatureId id = id_named_by(in_file);
+  return copied_->as_meant(Feature(named), id == FeatureId{} ? nullptr : base_->find(id));
+}
+
 Bytes FileEdits::as_edited(const Row& row) const {
   const Feature saved(row.first);
   return with_untouched(saved, Feature(base_->find(saved.id())->as_in_file), row.second);
@@ -283,7 +290,7 @@ Result<std::optional<FileEdit>> FileEdits::edit_of(uint64_t number, Feature in_f
   }
   const SavedAs form = options_.is_table ? SavedAs::table : form_of_geojson(text);
   if (id == FeatureId{}) return addition_of(number, form);
-  Bytes named = with_own_names(in_file, base_->about("names"));
+  Bytes named = as_meant(in_file);
   Bytes mine = with_id(Feature(named), id, in_file.client_id());
   const ExportBase::Entry* entry = base_->find(id);
   if (etag && (entry == nullptr || *etag != entry->version)) {

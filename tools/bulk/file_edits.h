@@ -5,6 +5,7 @@
 #include <map>
 #include <mutex>
 
+#include "bulk/copied_values.h"
 #include "bulk/export_base.h"
 #include "bulk/piece_edits.h"
 #include "bulk/renumbering.h"
@@ -57,7 +58,9 @@ class FileEdits {
   // Without a base, every feature counts as edited.
   // `gone` is all that the last import stored, if that is one addition which the map now lacks.
   FileEdits(std::unique_ptr<ExportBase> base, Options options, std::optional<ExportBase::Landing> gone)
-      : base_(std::move(base)), options_(options), gone_(gone) {}
+      : base_(std::move(base)), options_(options), gone_(gone) {
+    if (base_ && options_.is_table) copied_.emplace(*base_);
+  }
 
   void survey(uint64_t number, Feature in_file, BytesView text);
   // `began` is the same in every run of this import and in no other.
@@ -103,6 +106,7 @@ class FileEdits {
   [[nodiscard]] Status check_meant(Feature mine, Feature given, SavedAs form) const;
   [[nodiscard]] Status check_not_quoted(Feature mine, BytesView given_properties, SavedAs form) const;
   [[nodiscard]] Status check_not_undone(FeatureId id) const;
+  [[nodiscard]] Bytes as_meant(Feature in_file) const;
   [[nodiscard]] Bytes as_edited(const Row& row) const;
   [[nodiscard]] Bytes with_untouched(Feature saved, Feature given, SavedAs form) const;
   [[nodiscard]] bool has_more_than_undone() const;
@@ -119,6 +123,7 @@ class FileEdits {
   bool has_etags_ = false, is_saved_by_gdal_ = false;
   Renumbering renumbering_;  // Until a row has an etag.
   MixedFields mixed_fields_;
+  std::optional<CopiedValues> copied_;
   SplitFinder splits_;
   PropertyKeys worded_;  // See add_worded_keys(). After the survey, those that were so in the export too.
   std::vector<Row> edited_again_;   // Rows of the features that an import has stored.

@@ -275,7 +275,8 @@ class Import {
     RepeatFinder finder(client, workspace_, options_.collection, collection_.filler);
     if (TRY(block_on(io, finder.is_collection_empty()))) return Done{};
     const auto add_if_new = [&](uint64_t number, Feature feature, BytesView /*text*/) {
-      if (is_new(feature) && !(edits_ && edits_->was_added(number))) finder.add(number, feature);
+      if (is_new(feature) && !(edits_ && edits_->was_added(number)))
+        finder.add(number, feature, /*has_own_uuid=*/!edits_);
     };
     visit_features(*first_chunk_, add_if_new);
     TRY(refuse_repeat(TRY(block_on(io, finder.find()))));
@@ -345,16 +346,18 @@ class Import {
   }
 
   LoadMode load_mode() {
-    Headers joints;
+    Headers headers;
     const auto about = [&](std::string_view member) {
       const BytesView value = edits_ && edits_->has_base() ? edits_->base()->about(member) : BytesView();
       return value.empty() ? std::string() : json::unquote(value);
     };
-    if (!about("snapshot").empty()) joints.emplace_back("varde-seen", about("snapshot"));
+    if (!about("snapshot").empty()) headers.emplace_back("varde-seen", about("snapshot"));
     if (!about("workspace").empty())
-      joints.emplace_back("varde-drawn-in", about("workspace") + ":" + about("base"));
+      headers.emplace_back("varde-drawn-in", about("workspace") + ":" + about("base"));
     if (!options_.part_ends.empty() && !options_.atomic)
-      joints.emplace_back("varde-parts", options_.part_ends);
+      headers.emplace_back("varde-parts", options_.part_ends);
+    // In an edited export, a copy or a piece has the UUID of its original, and is to get another.
+    if (!edits_ && !options_.duplicates) headers.emplace_back("varde-uuids", "own");
     return {workspace_,
             options_.upsert,
             logbook_->earlier_runs(),
@@ -365,7 +368,7 @@ class Import {
             logbook_->session(),
             edits_ ? &*edits_ : nullptr,
             options_.overwrite_all,
-            std::move(joints),
+            std::move(headers),
             collection_.filler};
   }
 
@@ -599,6 +602,20 @@ Result<std::unique_ptr<ExportBase>> base_of(const Reading& options) {
   return ExportBase::open(path);
 }
 
+// As a JSON list.
+Result<Bytes> fields_with_defaults(const Reading& options) {
+  boost::asio::io_context io(1);
+  Client client(io, TRY(reach_cluster(options.cluster)));
+  const Result<CollectionShape> shape = block_on(io, describe_collection(client, options.collection));
+  if (shape.is(Errc::not_found)) return Bytes("[]");
+  if (!shape) return shape.error();
+  std::vector<Bytes> names;
+  for (const Filling& one : shape->filler.fillings()) {
+    if (one.kind == Filling::Kind::by_default) names.push_back(json::quote(one.field));
+  }
+  return fmt::format("[{}]", fmt::join(names, ","));
+}
+
 Status read_and_store(Reading options) {
   if (options.ids == ImportOptions::Ids::server && !options.id_property.empty())
     return fail(Errc::invalid, "--ids server would drop the values of --id-property; pass only one of them");
@@ -617,8 +634,12 @@ Status read_and_store(Reading options) {
   Bytes head(2, '\0');
   if (pread(fileno(file.get()), head.data(), head.size(), 0) > 0) TRY(check_first_bytes(head));
   const std::string crs = short_crs_name(options.crs);
-  options.conversion = {"read", options.path, options.layer,
-                        crs.empty() && !options.crs.empty() ? "EPSG:4326" : crs, options.id_property};
+  options.conversion = {"read",
+                        options.path,
+                        options.layer,
+                        crs.empty() && !options.crs.empty() ? "EPSG:4326" : crs,
+                        options.id_property,
+                        TRY(fields_with_defaults(options))};
   if (base) {
     options.conversion.emplace_back("export");
     options.conversion.emplace_back(base->about("spelt"));

@@ -1,5 +1,7 @@
 #include "bulk/loader.h"
 
+#include <fmt/ranges.h>
+
 #include <thread>
 
 #include "api/http/url.h"
@@ -87,7 +89,7 @@ HttpRequest transaction_request(const std::string& workspace, std::string retry_
 HttpRequest Loader::request_for(std::string retry_key, const binary::Transaction& transaction) {
   HttpRequest request = transaction_request(mode_.workspace, std::move(retry_key), transaction);
   if (!mode_.batch.empty()) request.headers.emplace_back("varde-batch", mode_.batch);
-  std::ranges::copy(mode_.joints, std::back_inserter(request.headers));
+  std::ranges::copy(mode_.headers, std::back_inserter(request.headers));
   if (session_.empty()) session_ = mode_.session;
   return request;
 }
@@ -250,7 +252,9 @@ Async<Status> Loader::merge_with_present(std::span<const LoadRecord> edits, int 
       const Result<bool> is_done = co_await merge_with_pieces({&record, 1});
       if (CO_TRY(is_done)) continue;
     }
-    if (!merged) {
+    if (!merged && may_have_pieces && is_in_doubt(origin)) {
+      if (Status goes_on = co_await refuse_doubted({&record, 1}, merged.error()); !goes_on) co_return goes_on;
+    } else if (!merged) {
       if (Status goes_on = on_refusal_(record.number, merged.error()); !goes_on) co_return goes_on;
     } else if (theirs->feature &&
                mode_.filler.differ_only_in_generated(Feature(*theirs->feature), Feature(*merged))) {
@@ -265,13 +269,14 @@ Async<Status> Loader::merge_with_present(std::span<const LoadRecord> edits, int 
 }
 
 // Gives a 200, or a refusal that blames the records.
-Async<Result<HttpResponse>> Loader::sync(const SyncedEdits& edits, std::span<const LoadRecord> records) {
+Async<Result<HttpResponse>> Loader::sync(const SyncedEdits& edits, std::span<const LoadRecord> records,
+                                         std::string query) {
   HttpRequest request{"POST",
-                      (mode_.workspace.empty() ? "" : "/workspaces/" + mode_.workspace) + "/sync",
+                      (mode_.workspace.empty() ? "" : "/workspaces/" + mode_.workspace) + "/sync" + query,
                       {{"content-type", "application/json"}, {"idempotency-key", client_.new_retry_key()}},
                       edits.body()};
   if (!mode_.batch.empty()) request.headers.emplace_back("varde-batch", mode_.batch);
-  std::ranges::copy(mode_.joints, std::back_inserter(request.headers));
+  std::ranges::copy(mode_.headers, std::back_inserter(request.headers));
   if (session_.empty()) session_ = mode_.session;
   note_outcome(records, Landed::perhaps);
   Result<HttpResponse> reply = co_await client_.send(std::move(request), {.token = &session_});
@@ -285,6 +290,20 @@ Async<Result<HttpResponse>> Loader::sync(const SyncedEdits& edits, std::span<con
 Status Loader::refuse_all(std::span<const LoadRecord> records, const Error& reason) {
   for (const LoadRecord& record : records) TRY(on_refusal_(record.number, reason));
   return Done{};
+}
+
+// Whoever is advised to overwrite must learn what that would take from the map.
+Async<Status> Loader::refuse_doubted(std::span<const LoadRecord> records, Error clash) {
+  SyncedEdits edits(collection_, records);
+  const Result<HttpResponse> reply = co_await sync(edits, records, "?withdraw=true");
+  if (!reply) co_return reply.error();
+  if (reply->status == 409) {
+    const SyncedEdits::Clashes clashes =
+        CO_TRY(edits.overrule(reply->body, mode_.edits != nullptr ? mode_.edits->base() : nullptr));
+    if (!clashes.deleted.empty())
+      clash.detail += fmt::format(". --overwrite would delete {}", fmt::join(clashes.deleted, ", "));
+  }
+  co_return refuse_all(records, clash);
 }
 
 // False if it is one record, and clashes by itself.
@@ -349,7 +368,7 @@ Status Loader::store_splits(std::span<const std::vector<LoadRecord>> splits) {
     }
     if (!is_meant && !is_meant.is(Errc::stale)) return is_meant;
     if (is_meant) meant.push_back(split);
-    if (!is_meant) TRY(refuse_all(split, is_meant.error()));
+    if (!is_meant) TRY(block_on(io_, refuse_doubted(split, is_meant.error())));
   }
   return meant.empty() ? Done{} : block_on(io_, send_splits(meant));
 }

@@ -41,7 +41,7 @@ struct LoadMode {
   std::string session;         // and a token from its beginning.
   FileEdits* edits = nullptr;  // Is told what becomes of each record.
   bool adds_missing = false;   // An upsert with a FeatureId that no feature has is added with that.
-  Headers joints;              // Varde-Seen, Varde-Drawn-In and Varde-Parts, if it has any.
+  Headers headers;             // For each write.
   rules::Filler filler;        // As in CollectionShape.
 };
 
@@ -81,7 +81,9 @@ class Loader {
   Async<Status> send_or_merge(std::string retry_key, std::span<const LoadRecord> batch);
   Async<Status> merge_with_present(std::span<const LoadRecord> edits, int merges);
   Async<Result<Bytes>> merge_alone(const LoadRecord& record, const EditOrigin& theirs);
-  Async<Result<HttpResponse>> sync(const SyncedEdits& edits, std::span<const LoadRecord> records);
+  Async<Result<HttpResponse>> sync(const SyncedEdits& edits, std::span<const LoadRecord> records,
+                                   std::string query = {});
+  Async<Status> refuse_doubted(std::span<const LoadRecord> records, Error clash);
   Async<Result<bool>> merge_with_pieces(std::span<const LoadRecord> records);
   Async<Status> send_splits(std::span<const std::vector<LoadRecord>> splits);
   Status refuse_all(std::span<const LoadRecord> records, const Error& reason);

@@ -23,6 +23,13 @@ std::string within(const Box& box) {
          api::percent_encode(fmt::format("{},{},{},{}", box.min_x, box.min_y, box.max_x, box.max_y));
 }
 
+uint64_t with_uuid(uint64_t hash, Feature feature, const rules::Filler& filler) {
+  const auto first = std::ranges::find(filler.fillings(), Filling::Kind::uuid, &Filling::kind);
+  const BytesView uuid =
+      first == filler.fillings().end() ? BytesView() : rules::uuid_in(feature, first->field);
+  return uuid.empty() ? hash : hash64(uuid, hash);
+}
+
 }  // namespace
 
 RepeatFinder::RepeatFinder(Client& client, const std::string& workspace, const std::string& collection,
@@ -42,8 +49,9 @@ Async<Result<bool>> RepeatFinder::is_collection_empty() {
   co_return page.header.count == 0 && page.header.next.empty();
 }
 
-void RepeatFinder::add(uint64_t number, Feature feature) {
-  if (!numbers_.emplace(hash64(filler_.without_filled(feature)), number).second) return;
+void RepeatFinder::add(uint64_t number, Feature feature, bool has_own_uuid) {
+  const uint64_t bare = hash64(filler_.without_filled(feature));
+  if (!numbers_.emplace(has_own_uuid ? with_uuid(bare, feature, filler_) : bare, number).second) return;
   const size_t before = places_.size();
   const Geometry geometry = feature.geometry();
   for_each_vertex(geometry, [&](const Vertex& vertex) {
@@ -130,7 +138,9 @@ Async<bool> RepeatFinder::search(std::string condition, size_t rows, bool to_the
 RepeatFinder::Found RepeatFinder::equal_in(BytesView rows) {
   while (!rows.empty()) {
     const Feature feature = take_row(rows).first;
-    const auto equal = numbers_.find(hash64(filler_.without_filled(Feature(with_id(feature, {}, {})))));
+    const uint64_t bare = hash64(filler_.without_filled(Feature(with_id(feature, {}, {}))));
+    auto equal = numbers_.find(bare);
+    if (equal == numbers_.end()) equal = numbers_.find(with_uuid(bare, feature, filler_));
     if (equal == numbers_.end()) continue;
     if (!all_) return equal->second;
     all_->insert(feature.id());

@@ -20,7 +20,8 @@ class RepeatFinder {
                const rules::Filler& filler);
 
   Async<Result<bool>> is_collection_empty();
-  void add(uint64_t number, Feature feature);     // It has no id.
+  // It has no id. If the UUID that it may have is its own, a feature with another is not equal.
+  void add(uint64_t number, Feature feature, bool has_own_uuid = false);
   Async<Result<Found>> find();                    // Among all that were added since the last call.
   Async<Result<std::set<FeatureId>>> find_all();  // Instead, the ids of all the equal features.
 

@@ -7,9 +7,11 @@
 #include "api/http/url.h"
 #include "base/numbers.h"
 #include "catalog/cache/view_file.h"
+#include "cli/lost_changes.h"
 #include "map/feature/geojson.h"
 #include "runtime/disk/posix_disk.h"
 #include "runtime/inline_env.h"
+#include "shard/protocol/overlay.h"
 #include "shard/state/replay.h"
 
 namespace varde {
@@ -27,16 +29,9 @@ struct Target {
   std::string crs;  // That it is stored in, unless that is longitude and latitude.
 };
 
-// The last change that any copy has of one feature.
-struct Change {
-  Timestamp at{};
-  bool removes = false;
-  std::string_view kind;  // What its file's name has before the ending.
-  Bytes line;             // For the file. Empty if the cluster has the change.
-};
+using Fate = CopiedChange::Fate;
 
-struct Findings {
-  std::map<FeatureId, Change> changes;
+struct Findings : CopiedChanges {
   // Lines for features whose home has a commit that their area has lost. Searches there lack the first kind,
   // or have an older version. They still find the second, which was deleted or has moved away.
   std::map<FeatureId, Bytes> missed, stale;
@@ -49,11 +44,6 @@ constexpr std::string_view kStale = ".doubtful.stale";
 
 // Why the map lacks a feature that a copy has.
 enum class Absence : uint8_t { lost, deleted, unknown };
-
-struct Held {
-  Timestamp version{};
-  Bytes feature;  // With a zero id.
-};
 
 using Versions = std::map<std::string, Timestamp>;  // By the features' names.
 
@@ -90,6 +80,18 @@ Bytes without_id(Feature feature) {
   Bytes text = to_geojson(feature);
   const std::string member = fmt::format(R"("id":"{}",)", format_id(feature.id()));
   return text.erase(text.find(member), member.size());
+}
+
+// What its file's name has before the ending.
+std::string_view kind_of(const Target& target, const CopiedChange& change) {
+  if (change.fate != Fate::lost) return change.fate == Fate::absent ? kAbsent : kDoubtful;
+  return change.held || target.client_ids ? "" : kNew;
+}
+
+Bytes line_of(const Target& target, const CopiedChange& change) {
+  const Feature feature(change.feature);
+  if (change.removes) return api::percent_encode(name_of(feature));
+  return change.held || target.client_ids ? to_geojson(feature) : without_id(feature);
 }
 
 Result<Timestamp> version_in(std::string etag, std::string_view name) {
@@ -155,7 +157,7 @@ class Rescue {
       : client_(io_, {.urls = {remote.url}, .route = false, .session = false, .http = remote.http}) {}
 
   Status read_lane(const fs::path& folder);
-  Status write(const fs::path& out) const;
+  Status write(const fs::path& out);
 
  private:
   Result<std::optional<HttpResponse>> get(std::string target);  // Nothing for 404.
@@ -166,6 +168,7 @@ class Rescue {
   Status confirm(const Layer& layer, const Screening& screening);
   Status learn_collections(Env& env);
   Status read_copy(Env& env, GroupId id);
+  void note_pedigrees(const Store& store, CollectionId collection);
   Status compare(const ShardState& state);
 
   boost::asio::io_context io_{1};
@@ -304,6 +307,18 @@ Status Rescue::learn_collections(Env& env) {
   return Done{};
 }
 
+void Rescue::note_pedigrees(const Store& store, CollectionId collection) {
+  store.scan(pedigree_layer(collection), kEverywhere, {}, {}, [&](const Version& row) {
+    if (row.end != kForever) return true;
+    auto pedigree = decode_trusted<Pedigree>(row.feature.payload());
+    if (pedigree.events.empty()) return true;
+    Pedigree& known = findings_[live_layer(collection)].pedigrees[row.feature.id()];
+    if (known.events.empty() || known.events.back().at < pedigree.events.back().at)
+      known = std::move(pedigree);
+    return true;
+  });
+}
+
 Status Rescue::compare(const ShardState& state) {
   const Store& store = state.store();
   Screening screening;
@@ -319,7 +334,7 @@ Status Rescue::compare(const ShardState& state) {
     if (removes ? is_draft || !state.ledger().keys.contains(id.home) || store.find(layer, id)
                 : row.feature.is_stub())
       return Done{};
-    Change& change = findings_[layer].changes[id];
+    CopiedChange& change = findings_[layer].changes[id];
     if ((removes ? row.end : row.begin) < change.at) return Done{};
     const std::optional<Held> held = TRY(look_up(target, row.feature));
     change = {removes ? row.end : row.begin, removes};
@@ -327,20 +342,15 @@ Status Rescue::compare(const ShardState& state) {
     if (removes ? !held : held && (is_same_version || held->feature == with_id(row.feature, {}, {})))
       return Done{};
     const Absence absence = held || is_draft ? Absence::lost : TRY(explain_absence(target, row));
-    if (absence == Absence::unknown) {
-      change.kind = kAbsent;
-    } else if (absence == Absence::deleted || (!is_draft && held && held->version > change.at)) {
-      change.kind = kDoubtful;
-    } else if (!held && !target.client_ids) {
-      change.kind = kNew;
-    }
-    change.line = removes                     ? api::percent_encode(name_of(row.feature))
-                  : held || target.client_ids ? to_geojson(row.feature)
-                                              : without_id(row.feature);
+    const bool is_overtaken = absence == Absence::deleted || (!is_draft && held && held->version > change.at);
+    change.fate = absence == Absence::unknown ? Fate::absent : is_overtaken ? Fate::doubtful : Fate::lost;
+    change.feature = row.feature.bytes();
+    change.held = held;
     return Done{};
   };
   Status status = Done{};
   for (const auto& [layer, info] : store.layers()) {
+    if (layer == pedigree_layer(layer.collection)) note_pedigrees(store, layer.collection);
     if (layer.kind != Layer::Kind::features || is_staging(layer.space)) continue;
     store.scan(layer, kEverywhere, {}, {},
                [&](const Version& row) { return bool(status = weigh(layer, row)); });
@@ -385,22 +395,25 @@ Status Rescue::read_lane(const fs::path& folder) {
   return Done{};
 }
 
-Status Rescue::write(const fs::path& out) const {
+Status Rescue::write(const fs::path& out) {
   if (copies_ == 0) return Error{Errc::not_found, "this data folder has no copy that is set aside"};
   fs::create_directories(out);
   size_t written = 0;
-  for (const auto& [layer, findings] : findings_) {
+  LostEdits lost;
+  for (auto& [layer, findings] : findings_) {
+    if (findings.changes.empty() && findings.missed.empty() && findings.stale.empty()) continue;
     const Target& target = targets_.at(layer.collection);
     const std::string space = layer.space == kLiveMap ? "" : fmt::format(".workspace-{:016x}", layer.space);
+    if (space.empty()) lost.add(target.name, findings);
     std::map<std::string, Bytes> files;
     for (const auto& [id, change] : findings.changes) {
-      if (change.line.empty()) continue;
-      files[fmt::format("{}{}{}{}", stem_of(target), space, change.kind,
-                        change.removes ? ".deleted" : ".geojsonl")] += change.line + '\n';
+      if (change.fate == Fate::on_map || (change.fate == Fate::lost && space.empty())) continue;
+      files[fmt::format("{}{}{}{}", stem_of(target), space, kind_of(target, change),
+                        change.removes ? ".deleted" : ".geojsonl")] += line_of(target, change) + '\n';
     }
     for (const auto& [id, line] : findings.missed) {
       const auto later = findings.changes.find(id);
-      if (later == findings.changes.end() || later->second.line.empty())
+      if (later == findings.changes.end() || later->second.fate == Fate::on_map)
         files[stem_of(target) + ".geojsonl"] += line + '\n';
     }
     for (const auto& [id, line] : findings.stale)
@@ -411,6 +424,12 @@ Status Rescue::write(const fs::path& out) const {
                  target.crs.empty() || name.ends_with(".deleted") ? "" : ", for --crs " + target.crs);
     }
     written += files.size();
+  }
+  for (size_t number = 0; const LostEdits::Request& request : lost.requests()) {
+    const fs::path file = out / fmt::format("sync-{:04}.json", ++number);
+    TRY(replace_file(file, request.body));
+    fmt::print("{}: {} edits, for POST /sync\n", file.native(), request.edits);
+    ++written;
   }
   if (!unread_.empty()) return fail(Errc::io, "cannot read {}", fmt::join(unread_, ", nor "));
   if (!searched_)

@@ -20,6 +20,7 @@ from urllib.parse import quote
 from .awaiting import contents_of, has_other_work
 from .cells import wkb_of
 from .columns import Kind
+from .empty_cells import empty_header
 from .errors import Conflict, HistoryGone, RuleBroken, Unavailable, VardeError
 from .exchange import Edit, Holding, body_of, in_parts, read_reply, still_wanted
 from .geopackage import common_shape, create_table
@@ -408,6 +409,7 @@ class _Sync:
             | ({} if self._ledger.commits.due() else self._ledger.copies.headers())
             | joint_headers(path == "/sync" and self._part_ends, self._ledger.seen())
             | dropped_header(snapped, _edits_of(batch) if batch and snapped else ())
+            | empty_header(self._transport, self._state["layers"], _edits_of(batch) if batch else ())
             | {"Content-Encoding": "gzip"},
             tries=tries,
             settles=settles,

@@ -44,9 +44,11 @@ JsonText operation(const Route& route, std::string_view path) {
   if (route.handler == get_tile) names.emplace_back("If-None-Match");
   if (route.records_keys()) names.emplace_back("Idempotency-Key");
   if (takes_parting(route)) names.insert(names.end(), {"Varde-Seen", "Varde-Dropped", "Varde-Parts"});
+  if (route.handler == sync_copy && route.method == "POST")
+    names.insert(names.end(), {"Varde-Drawn-In", "Varde-Empty"});
   if (route.writes_features()) {
     names.emplace_back("Varde-Withdraw");
-    if (route.method != "DELETE") names.emplace_back("Content-Crs");
+    if (route.method != "DELETE") names.insert(names.end(), {"Content-Crs", "Varde-Uuids"});
     if (route.method != "POST") names.insert(names.end(), {"If-Match", "If-None-Match"});
   }
   const JsonText success = JsonText::object({{"description", "Done"}, {"content", content(route.reply)}});

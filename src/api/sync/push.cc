@@ -8,6 +8,7 @@
 #include "api/read/binary.h"
 #include "api/read/resume_token.h"
 #include "api/sync/clashes.h"
+#include "api/sync/empty_cells.h"
 #include "api/sync/families.h"
 #include "api/sync/lost_bases.h"
 #include "api/sync/related.h"
@@ -151,6 +152,7 @@ class Push {
     const std::string_view encoding = call_.header("content-encoding").value_or("identity");
     if (encoding != "gzip" && encoding != "identity")
       co_return Error{Errc::invalid, "the only Content-Encoding is gzip"};
+    empty_columns_ = CO_TRY(read_empty_columns(call_));
     BytesView body = call_.request.body;
     const size_t size = size_of_edits(call_);
     if (size > kLargestEdits) co_return fail(Errc::too_large, "edits may take {} MiB", kLargestEdits >> 20);
@@ -172,10 +174,13 @@ class Push {
     Bytes().swap(unpacked);
     steps_.reserve(edits.size());
     names_.reserve(edits.size());
+    const bool tells_what_it_saw = call_.session.seen != kNever;
     for (OfflineEdit& edit : edits) {
       if (meter_.spent()) co_await meter_.refill();
       charge(100ns);
       note_lost_base(call_.catalog.view(), edit);
+      if (Timestamp& seen = call_.session.seen; !tells_what_it_saw && edit.seen)
+        seen = seen == kNever ? *edit.seen : std::min(seen, *edit.seen);
       steps_.push_back({std::move(edit)});
     }
     co_return Done{};
@@ -335,6 +340,8 @@ class Push {
     for (size_t i = 0; i < steps_.size(); ++i) {
       if (meter_.spent()) co_await meter_.refill();
       charge(20ns);
+      if (const auto empty = empty_columns_.find(steps_[i].edit.collection); empty != empty_columns_.end())
+        transaction.empty.fields.try_emplace(names_[i].first, empty->second);
       if (steps_[i].edit.seen) transaction.answers.seen[names_[i]] = *steps_[i].edit.seen;
     }
     co_return transaction;
@@ -386,7 +393,7 @@ class Push {
     for (size_t index = 0; index < steps_.size(); ++index) {
       if (meter_.spent()) co_await meter_.refill();
       charge(200ns);
-      if (call_.workspace == kLiveMap && !steps_[index].is_unedited) siblings_.add_own(steps_[index].edit);
+      if (!steps_[index].is_unedited) siblings_.add_own(steps_[index].edit);
       if (Step& step = steps_[index];
           step.writes && step.merged.feature && step.meets_its_base() && !step.is_in_family)
         pushed.unmerged[names_[index]] = {index, *std::move(step.merged.feature)};
@@ -457,6 +464,7 @@ class Push {
   Meter meter_;
   Instant deadline_;
   Siblings siblings_;
+  EmptyColumns empty_columns_;
   std::array<uint64_t, 2> batch_{};
   std::vector<Step> steps_;
   std::vector<FeatureName> names_;  // Of each step.

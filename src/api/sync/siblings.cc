@@ -9,8 +9,10 @@
 namespace varde::api {
 namespace {
 
-constexpr size_t kMostRecords = 32, kMostParts = 20'000, kDigits = 16;
-constexpr Duration kTimeToNote = 1s;
+constexpr Format kWorkspacesCount = 7;  // An older node takes every record for a commit.
+// A file that awaits approval makes one each time that it replaces its workspace.
+constexpr size_t kMostRecords = 512, kMostParts = 20'000, kDigits = 16;
+constexpr Duration kTimeToNote = 1s, kTimeToNoteInWorkspace = 5s;
 constexpr BytesView kWhole = "", kGeometry = "geometry";  // The other parts are keys, which have quotes.
 
 uint64_t hash_of(const OfflineEdit& edit, BytesView part) {
@@ -38,11 +40,27 @@ Siblings::Siblings(Call& call) : call_(call) {
 
 Bytes Siblings::name_of_record(size_t number) const { return fmt::format("copy {} of {}", number, tag_); }
 
+Task<Result<bool>> Siblings::has_landed(Feature record) {
+  const BytesView named = json::find(record.properties(), R"("workspace")");
+  if (named.empty()) co_return true;
+  const WorkspaceId id = parse_hex(json::unquote(named)).value_or(kLiveMap);
+  if (!is_committed_.contains(id)) {
+    Session anyone;  // Another account may have synced that copy.
+    const Result<Workspace> workspace = co_await call_.database.workspace(anyone, id);
+    if (!workspace && !workspace.is(Errc::not_found)) co_return workspace.error();
+    is_committed_[id] = workspace && workspace->commit;
+  }
+  co_return is_committed_[id];
+}
+
 Task<Status> Siblings::look_up(Instant deadline) {
   for (size_t number = 0; number < kMostRecords && !is_looked_up_; ++number) {
     const std::optional<Bytes> record =
         CO_TRY(co_await call_.database.keys().kept_shape(name_of_record(number), home_, deadline));
     if (!record) break;
+    has_sent_too_many_ |= number + 1 == kMostRecords;
+    const Result<bool> counts = co_await has_landed(Feature(*record));
+    if (!CO_TRY(counts)) continue;
     const std::string parts = json::unquote(json::find(Feature(*record).properties(), R"("parts")"));
     has_sent_too_many_ |= parts.size() > kMostParts * kDigits;
     charge(Duration(50ns) * (parts.size() / kDigits));
@@ -55,7 +73,7 @@ Task<Status> Siblings::look_up(Instant deadline) {
 
 bool Siblings::have_sent(const OfflineEdit& edit, const std::optional<Bytes>& present,
                          const std::optional<Bytes>& result) const {
-  if (sent_.empty()) return false;
+  if (sent_.empty() && !has_sent_too_many_) return false;
   return std::ranges::any_of(parts_of(edit), [&](BytesView part) {
     if (!has_sent_too_many_ && !sent_.contains(hash_of(edit, part))) return false;
     if (!present || !result || part == kWhole) return true;
@@ -74,15 +92,22 @@ void Siblings::add_own(const OfflineEdit& edit) {
 }
 
 Task<> Siblings::note_own() {
-  if (own_.empty()) co_return;
-  const Bytes record = *make_feature({}, fmt::format(R"({{"parts":"{}"}})", own_));
-  const Instant deadline = call_.env.now() + kTimeToNote;
+  const bool is_direct = call_.workspace == kLiveMap;
+  if (own_.empty() || (!is_direct && call_.catalog.format() < kWorkspacesCount)) co_return;
+  const Bytes record = *make_feature(
+      {}, fmt::format(R"({{"parts":"{}"{}}})", own_,
+                      is_direct ? "" : fmt::format(R"(,"workspace":"{:016x}")", call_.workspace)));
+  const Instant deadline = call_.env.now() + (is_direct ? kTimeToNote : kTimeToNoteInWorkspace);
   Keys& keys = call_.database.keys();
   for (size_t number = 0; number < kMostRecords; ++number) {
-    const Status kept = co_await keys.keep_shape(name_of_record(number), home_, record, deadline);
-    if (!kept.is(Errc::exists)) break;
-    const Result<std::optional<Bytes>> other =
-        co_await keys.kept_shape(name_of_record(number), home_, deadline);
+    const Bytes name = name_of_record(number);
+    Result<std::optional<Bytes>> other = std::optional<Bytes>();
+    if (number > 0) other = co_await keys.kept_shape(name, home_, deadline);
+    if (other && !*other) {
+      const Status kept = co_await keys.keep_shape(name, home_, record, deadline);
+      if (!kept.is(Errc::exists)) break;
+      other = co_await keys.kept_shape(name, home_, deadline);
+    }
     if (!other || *other == record) break;
   }
 }

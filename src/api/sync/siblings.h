@@ -1,6 +1,7 @@
 // Copies of a checkout that was copied with unsent edits. They share a random tag, which came with the first
 // of those edits. An edit that one of them has landed, and that a colleague has then taken back, would merge
 // a second time. So the cluster keeps which parts of which features each has sent, for as long as retry keys.
+// What was sent to a workspace counts once that has been committed, by whomever.
 #pragma once
 
 #include <unordered_set>
@@ -26,6 +27,7 @@ class Siblings {
 
  private:
   [[nodiscard]] Bytes name_of_record(size_t number) const;
+  Task<Result<bool>> has_landed(Feature record);
 
   Call& call_;
   std::string tag_;
@@ -33,7 +35,8 @@ class Siblings {
   bool is_answered_ = false, is_looked_up_ = false;
   std::unordered_set<uint64_t> sent_;  // Hashes of the parts.
   bool has_sent_too_many_ = false;     // To list, so any part may be among them.
-  std::string own_;                    // Hashes, in hex.
+  std::map<WorkspaceId, bool> is_committed_;
+  std::string own_;  // Hashes, in hex.
 };
 
 }  // namespace varde::api

@@ -109,6 +109,8 @@ Task<Status> Edit::fill(Read read) {
   transaction.retry_key = CO_TRY(call.retry_key());
   CO_TRY(withdrawal_of(call));
   transaction.conditions.tracked = CO_TRY(call.flag("track", true));
+  if (call.header("varde-uuids").value_or("own") != "own")
+    co_return Error{Errc::invalid, R"(Varde-Uuids can only be "own")"};
   const Status was_read = co_await read(*this);
   if (transaction.retry_key.empty() || (!was_read && !is_final(was_read.error()))) co_return was_read;
   const FeatureId record = co_await record_as_sent(call, place_);
@@ -259,6 +261,7 @@ Status Edit::append(Result<Write>&& write, Bytes&& client_id) {
 }
 
 Task<Result<Outcome>> Edit::commit() {
+  transaction.uuids.are_own = call_->header("varde-uuids").has_value();
   return call_->database.commit(call_->session, std::move(transaction), deadline_);
 }
 

@@ -197,34 +197,49 @@ void Rewriter::note_cut(const Rewrite& state) {
   cuts_.note(state.key, was, image, state.deliberate);
 }
 
+// Defaults belong to the write that adds it, so what a later one has cleared stays clear. An upsert leaves
+// those that it would have added.
+Task<Status> Rewriter::add_defaults(Rewrite& state) {
+  const rules::Filler& filler = *state.filler;
+  if (std::ranges::count(filler.fillings(), Filling::Kind::by_default, &Filling::kind) == 0) co_return Done{};
+  const std::optional<Row>& before = state.was.visible();
+  FieldSet updated;
+  bool is_upserted = false;
+  Write scratch;
+  for (const Step& step :
+       std::ranges::equal_range(steps_, state.key, {}, &Step::key) | std::views::drop(before ? 0 : 1)) {
+    if (step.write == kConsequence) continue;
+    if (meter_.spent()) CO_TRY(co_await pace());
+    const Write& write = transaction_.at(step.write, scratch);
+    charge(200ns + per_kilobyte(3us, write.patch.properties.size()));
+    if (write.op == Write::Op::update) {
+      updated.add(write.patch.fields());
+    } else {
+      updated = {};
+      is_upserted = write.op == Write::Op::upsert;
+    }
+  }
+  if (before && !is_upserted) co_return Done{};
+  const Feature sent(*state.image);
+  const auto empty = transaction_.empty.fields.find(state.key.collection);
+  Bytes filled = before ? filler.with_defaults_of(before->feature(), sent)
+                 : empty == transaction_.empty.fields.end()
+                     ? filler.with_defaults(sent)
+                     : filler.with_defaults(Feature(filler.with_nulls(sent, empty->second)));
+  if (!before && transaction_.workspace != kLiveMap && !updated.all) {
+    std::ranges::set_difference(changed_fields(sent, Feature(filled)).properties, updated.properties,
+                                std::inserter(state.provenance.defaults, state.provenance.defaults.end()));
+  }
+  state.image = updated.empty() ? std::move(filled) : lay_over(Feature(filled), sent, updated);
+  co_return Done{};
+}
+
 Task<Status> Rewriter::complete(Rewrite& state) {
   const rules::Filler& filler = *state.filler;
-  rules::Filler::Occasion occasion = occasion_of(context_, session_, seed_);
+  rules::Filler::Occasion occasion = occasion_of(context_, session_, seed_ + state.key.collection);
   if (state.was.edit) occasion.is_overdue = !is_filled(state.was.edit->feature(), filler);
+  CO_TRY(co_await add_defaults(state));
   if (!state.was.visible()) {
-    // Defaults belong to the write that adds it, so what a later one has cleared stays clear.
-    FieldSet updated;
-    Write scratch;
-    for (const Step& step :
-         std::ranges::equal_range(steps_, state.key, {}, &Step::key) | std::views::drop(1)) {
-      if (step.write == kConsequence) continue;
-      if (meter_.spent()) CO_TRY(co_await pace());
-      const Write& write = transaction_.at(step.write, scratch);
-      charge(200ns + per_kilobyte(3us, write.patch.properties.size()));
-      if (write.op == Write::Op::update) {
-        updated.add(write.patch.fields());
-      } else {
-        updated = {};
-      }
-    }
-    Bytes filled = filler.with_defaults(Feature(*state.image));
-    if (transaction_.workspace != kLiveMap && !updated.all) {
-      std::ranges::set_difference(changed_fields(Feature(*state.image), Feature(filled)).properties,
-                                  updated.properties,
-                                  std::inserter(state.provenance.defaults, state.provenance.defaults.end()));
-    }
-    state.image =
-        updated.empty() ? std::move(filled) : lay_over(Feature(filled), Feature(*state.image), updated);
     occasion.taken = uuids_.taken_in(state.key, Feature(*state.image));
     for (const Filling& one : filler.fillings()) {
       if (one.kind == Filling::Kind::uuid &&
@@ -233,6 +248,12 @@ Task<Status> Rewriter::complete(Rewrite& state) {
     }
   }
   if (filler.generated().empty() && state.image->size() <= kMaxFeatureBytes) co_return Done{};
+  if (transaction_.uuids.are_own) {
+    const std::optional<Row>& before = state.was.visible();
+    const Status kept = filler.check_keeps_uuids(before ? std::optional(before->feature()) : std::nullopt,
+                                                 Feature(*state.image), occasion);
+    if (!kept) co_return fail(kept.error().code, "write {}: {}", state.write, kept.error().detail);
+  }
   state.image = CO_TRY(co_await fill_without_stalling(context_.env, state.filler, state.was,
                                                       *std::move(state.image), std::move(occasion)));
   if (state.fields.all || !state.was.base) co_return Done{};

@@ -75,6 +75,16 @@ struct Transaction {
     static constexpr bool kLeftOutOfEncoding = true;
     bool tracked = true;
   } conditions;
+  // Whether a feature that would not get the generated UUID that it is sent with is refused. Likewise.
+  struct Uuids {
+    static constexpr bool kLeftOutOfEncoding = true;
+    bool are_own = false;
+  } uuids;
+  // The fields that count as null where a new feature lacks them, and that keeps a default away. Likewise.
+  struct Empty {
+    static constexpr bool kLeftOutOfEncoding = true;
+    std::map<CollectionId, std::set<std::string>> fields;
+  } empty;
   // Features that it rests on without writing them, each with its version, or none if it must be absent.
   // Any other state is Errc::stale. A workspace takes them as read. A retry is recognised without them.
   struct Unwritten {

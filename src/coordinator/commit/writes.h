@@ -106,6 +106,7 @@ class Rewriter {
   [[nodiscard]] Timestamp seen_for(const FeatureKey& key) const;
   void note_if_unseen(const Rewrite& state, const Consequence& consequence);
   void note_references(Rewrite& state, const std::shared_ptr<const Ruling>& ruling);
+  Task<Status> add_defaults(Rewrite& state);
   Task<Status> complete(Rewrite& state);
   void note_cut(const Rewrite& state);
 

@@ -86,12 +86,19 @@ bool allows(BytesView definition, BytesView type) {
   return types.find(type) != BytesView::npos;
 }
 
+// As Part 5 of OGC API - Features marks one.
+bool is_reference(BytesView definition) {
+  return json::find(definition, R"("x-ogc-role")") == R"("reference")" ||
+         !json::find(definition, R"("x-ogc-collectionId")").empty() ||
+         !json::find(definition, R"("x-ogc-uriTemplate")").empty();
+}
+
 Result<std::optional<Filling>> filling_in(std::string field, BytesView definition, bool in_degrees) {
   BytesView named = json::find(definition, R"("x-varde-generated")");
   const BytesView value = json::find(definition, R"("default")");
-  // Nobody may type it, so it has to come from the server.
+  // Nobody may type it, so it has to come from the server, unless it is another feature's.
   if (named.empty() && is_null(value) && json::find(definition, R"("readOnly")") == "true" &&
-      json::find(definition, R"("format")") == R"("uuid")")
+      json::find(definition, R"("format")") == R"("uuid")" && !is_reference(definition))
     named = R"("uuid")";
   if (named.empty() || named == "false") {
     if (is_null(value) || field == "geometry") return std::nullopt;
@@ -175,6 +182,45 @@ Bytes Filler::with_defaults(Feature added) const {
       values.emplace_back(json::quote(one.field), one.value);
   }
   return with_values(added, std::move(values));
+}
+
+Bytes Filler::with_defaults_of(Feature replaced, Feature sent) const {
+  const Bytes filled = with_defaults(sent);
+  std::vector<std::pair<Bytes, Bytes>> values;
+  for (const Filling& one : fillings_) {
+    if (one.kind == by_default && is_null(value_in(sent, one.field)) &&
+        same_field(replaced, Feature(filled), one.field))
+      values.emplace_back(json::quote(one.field), value_in(Feature(filled), one.field));
+  }
+  return with_values(sent, std::move(values));
+}
+
+Bytes Filler::with_nulls(Feature added, const std::set<std::string>& empty) const {
+  std::vector<std::pair<Bytes, Bytes>> values;
+  for (const Filling& one : fillings_) {
+    if (one.keeps_null && value_in(added, one.field).empty() && empty.contains(one.field))
+      values.emplace_back(json::quote(one.field), "null");
+  }
+  return with_values(added, std::move(values));
+}
+
+Status Filler::check_keeps_uuids(std::optional<Feature> before, Feature after,
+                                 const Occasion& occasion) const {
+  for (const Filling& one : fillings_) {
+    const BytesView given = one.kind == uuid ? value_in(after, one.field) : BytesView();
+    if (is_null(given) || given == R"("")") continue;
+    const Bytes name = json::excerpt(one.field);
+    if (uuid_in(after, one.field).empty())
+      return fail(Errc::unprocessable, "its {} is no text of up to {} bytes, as a UUID is", name,
+                  kLongestUuid);
+    if (occasion.taken.contains(one.field))
+      return fail(Errc::unprocessable, "another feature has its {}, {}", name, given);
+    if (const BytesView own = before ? uuid_in(*before, one.field) : BytesView();
+        !own.empty() && own != given)
+      return fail(Errc::unprocessable,
+                  "its {} is {}, but the feature with its id has {}, which never changes", name, given, own);
+  }
+  return Done{};
 }
 
 Bytes Filler::fill(std::optional<Feature> base, std::optional<Feature> before, Feature after,

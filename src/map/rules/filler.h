@@ -40,6 +40,13 @@ class Filler {
   [[nodiscard]] std::vector<std::string> decided_by(const FieldSet& written) const;
 
   [[nodiscard]] Bytes with_defaults(Feature added) const;
+  // Only with those that `replaced` has, so that to send a feature a second time changes nothing.
+  [[nodiscard]] Bytes with_defaults_of(Feature replaced, Feature sent) const;
+  // With null in the fields that it lacks and that are empty, where that keeps a default away.
+  [[nodiscard]] Bytes with_nulls(Feature added, const std::set<std::string>& empty) const;
+  // Fails if fill() would replace a UUID that `after` has.
+  [[nodiscard]] Status check_keeps_uuids(std::optional<Feature> before, Feature after,
+                                         const Occasion& occasion) const;
   // What is stored when `after` replaces `before`. In a workspace, `base` is the version that it began with.
   // The result may be past the size limit.
   [[nodiscard]] Bytes fill(std::optional<Feature> base, std::optional<Feature> before, Feature after,

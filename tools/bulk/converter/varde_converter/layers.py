@@ -1,7 +1,7 @@
 """The features of a layer that GDAL reads."""
 
 from collections import Counter
-from collections.abc import Iterator
+from collections.abc import Collection, Iterator
 from dataclasses import dataclass
 
 from osgeo import _ogr, ogr, osr
@@ -30,7 +30,8 @@ ROW_NUMBERS = ("fid", "ogc_fid", "objectid", "rowid", "_rowid_")
 # Their headers say how many features there are, and a cut between two gives no error.
 COUNTED = ("FlatGeobuf",)
 # They leave a field unset where it is empty.
-WITHOUT_NULLS = ("FlatGeobuf", "GML", "MapInfo File")
+TABLES_WITHOUT_NULLS = ("FlatGeobuf", "MapInfo File")
+WITHOUT_NULLS = (*TABLES_WITHOUT_NULLS, "GML")
 
 
 @dataclass
@@ -41,8 +42,14 @@ class Contents:
 
 
 def read_layer(
-    path: str, name: str, given: int | None, id_property: str, is_edited: bool = False
+    path: str,
+    name: str,
+    given: int | None,
+    id_property: str,
+    is_edited: bool = False,
+    defaulted: Collection[str] = (),
 ) -> Contents:
+    """An empty cell of a `defaulted` field is null, since an absent one would get its default."""
     opened = open_layer(path, name, given)
     crs = opened.layer.GetSpatialRef() or opened.crs
     if opened.layer.GetGeomType() == ogr.wkbNone:
@@ -53,7 +60,7 @@ def read_layer(
         if columns.get(mixed) == "String":
             columns[mixed] = "String(JSON)"
             opened.getters[mixed] = lambda feature, index: value_of(feature.GetFieldAsString(index), MIXED)
-    return Contents(crs, _features(opened, id_property, is_edited), columns)
+    return Contents(crs, _features(opened, id_property, is_edited, defaulted), columns)
 
 
 def _type_of(field: ogr.FieldDefn) -> str:
@@ -88,7 +95,9 @@ def _key_property(opened: Opened, names: list[str], id_property: str) -> str:
     return ""
 
 
-def _features(opened: Opened, id_property: str, is_edited: bool) -> Iterator[Json | Refusal]:
+def _features(
+    opened: Opened, id_property: str, is_edited: bool, defaulted: Collection[str]
+) -> Iterator[Json | Refusal]:
     layer = opened.layer
     driver, definition = opened.dataset.GetDriver().ShortName, layer.GetLayerDefn()
     own, names = [field.GetName() for field in fields_of(layer)], _property_names(layer)
@@ -101,6 +110,7 @@ def _features(opened: Opened, id_property: str, is_edited: bool) -> Iterator[Jso
     keyed = driver == "GPKG" and not {ID_FIELD, ETAG_FIELD} & set(own)
     # Or else a column whose values have all been cleared would look dropped.
     unset_is_null = is_edited and driver in WITHOUT_NULLS
+    nulled = {*opened.getters, *(defaulted if driver in TABLES_WITHOUT_NULLS else ())}
     has_value, is_null = _ogr.Feature_IsFieldSetAndNotNull, _ogr.Feature_IsFieldNull
 
     def record_of(feature: ogr.Feature) -> Json:
@@ -108,7 +118,7 @@ def _features(opened: Opened, id_property: str, is_edited: bool) -> Iterator[Jso
         for index, name, get in columns:
             if has_value(feature, index):
                 properties[name] = get(feature, index)
-            elif unset_is_null or name in opened.getters or is_null(feature, index):
+            elif unset_is_null or name in nulled or is_null(feature, index):
                 properties[name] = None
         if opened.amend:
             opened.amend(feature, properties)

@@ -5,6 +5,7 @@ import shutil
 import sys
 import zipfile
 import zlib
+from collections.abc import Collection
 from xml.etree.ElementTree import ParseError
 from xml.parsers.expat import ExpatError
 
@@ -31,23 +32,32 @@ def _encoded(record: Json | Refusal) -> bytes:
 
 
 def contents_of(
-    source: Source, given: int | None = None, id_property: str = "", exported: Columns | None = None
+    source: Source,
+    given: int | None = None,
+    id_property: str = "",
+    exported: Columns | None = None,
+    defaulted: Collection[str] = (),
 ) -> Contents:
     if ending_of(source.path) in TEXT_TABLES:
         return read_csv(source.path, given, exported)
     if ending_of(source.path) in SPREADSHEETS:
         return read_sheet(source.path, source.layer, given)
-    return read_layer(source.path, source.layer, given, id_property, exported is not None)
+    return read_layer(source.path, source.layer, given, id_property, exported is not None, defaulted)
 
 
 def _print(
-    source: Source, given: int | None, id_property: str, exported: Columns | None, spelt: Spelt
+    source: Source,
+    given: int | None,
+    id_property: str,
+    exported: Columns | None,
+    spelt: Spelt,
+    defaulted: Collection[str],
 ) -> None:
     with open(sys.stdout.fileno(), "wb", buffering=1 << 16) as output:
         if source.is_geojson:
             shutil.copyfileobj(open_file(source.path), output)
             return
-        contents = contents_of(source, given, id_property, exported)
+        contents = contents_of(source, given, id_property, exported, defaulted)
         if exported is not None:
             check_columns(contents.columns, exported, numbers_rows=ending_of(source.path) == ".gpkg")
             # Properties such as lon and lat would take its place.
@@ -65,8 +75,11 @@ def _print(
         output.write(b"]}\n")
 
 
-def read(path: str, layer: str, crs_name: str, id_property: str, *export: str) -> None:
-    """For an edited export, `export` is that word, and as JSON what is `spelt` and each column's type."""
+def read(path: str, layer: str, crs_name: str, id_property: str, defaults: str, *export: str) -> None:
+    """`defaults` lists, as JSON, the collection's fields that have one.
+
+    For an edited export, `export` is that word, and as JSON what is `spelt` and each column's type.
+    """
     exported = dict(map(from_json, export[2:])) if export else None
     spelt = from_json(export[1] or "{}") if export else {}
     distrust_warnings()
@@ -74,6 +87,6 @@ def read(path: str, layer: str, crs_name: str, id_property: str, *export: str) -
         # GDAL cannot mistake an absolute path for a connection string.
         source = choose(os.path.abspath(path), layer)
         check_sums(source.path)
-        _print(source, crs.code_in(crs_name), id_property, exported, spelt)
+        _print(source, crs.code_in(crs_name), id_property, exported, spelt, from_json(defaults))
     except (zipfile.BadZipFile, zlib.error, EOFError, ParseError, ExpatError) as error:
         raise Refusal(f"{DAMAGED}: {error}") from None
