@@ -26,7 +26,7 @@
 
 ## Wrong answers found by seeds
 
-They replay with the source of `32f02f1b`. None was traced, so the checker may be at fault in some. All but the last have a workspace's `"mine"` or a revert after a chain of edits of the same roads.
+They replay with the source of `32f02f1b`, and a reviewer (a model) has traced them. The first three came from rules that [are gone](doubts.md), and were not replayed, since the workload has changed. 80200490 and 80201892 were the checker's fault. 80200397 is the open case of a parting.
 
 | Seed | What the checker says |
 | --- | --- |
@@ -59,6 +59,12 @@ All are waits or refusals. Seeds from 70,000,000 to 72,999,999 replay with the s
 
 ## Seen, and not traced
 
+- `varde-sim --pieces --joints --seed 118` once aborted at the check of a merge's epoch in `ShardState`, among faults with old disks and machines. That was on a working tree near `756bf5f9`, and it has not shown since.
+- Seed 341 at `f7ba3659` left a rebase unanswered after 10 s, and `--long-lived` 2445 at `b5ab6a9d` failed the check of a cache's memory. Later commits shifted both.
+- After a zone's loss, timeouts fell from 4 in 130 `--zones` seeds to none in 300, but seed 118 then had one ("no snapshot is ready"), and the replicas of 45 and 214 have each once failed to spread.
+- Under cold overload, none of 30 fixes of features of 3 MB landed, where 11 of 34 did in 0.6.0. That was one run, before the turns of the cache's line were shortened.
+- A node that had just logged "serving" once answered `/metrics` with something else, on a crowded machine. The test of the certificates' expiry now waits for it.
+- Leads of independent testers (models): a revert of a join gets a needless 422 for a sign after a colleague has split the road again. `db.mirror` refuses a box from 170 to 190. A save of the plugin that merges and then splits roads with `cascade` signs is refused with no answer offered. The map page sends no `Varde-Seen` in a workspace. `--step 5m` makes `VardeArchiveBehind` go pending on a sound archive.
 - A simulated node at a fifth of the speed answers about 320 searches a second from 50 clients. When 200 arrive together and resend at once, it answers next to none for 6 s, and then recovers (`OpenSaturated.AllAtOnceASlowNodeKeepsItsPeak`).
 - One run gave a single 503, "no majority without it", as splits began beside one full disk.
 - By reading: a GDAL layer whose types could not be recorded has its later values checked only at the node that opened it. GDAL within QGIS is refused a page with a text id if its ids are FIDs, which leaves a part of the layer.
