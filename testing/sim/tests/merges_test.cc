@@ -132,16 +132,14 @@ TEST_F(Races, EndAsTheyWouldHaveWithoutARestoreThatLosesNothing) {
   EXPECT_EQ(verdict(), "");
 }
 
-using OpenRaces = Races;
-
-TEST_F(OpenRaces, AFixOfAPieceThatARestoreHasLostStaysOffTheRest) {
+TEST_F(Races, AFixOfAPieceThatARestoreHasLostStaysOffTheRest) {
   const auto split_after_a_backup = [&](const Stretches& /*map*/) {
     cluster_.back_up();
     return Stroke{Kind::split, 0, 4};
   };
   play({.before = {split_after_a_backup}, .mine = fix(0, 5), .interlude = [&] { cluster_.restore(); }},
        Way::sync);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(verdict(), ""), "invariant 1");
+  EXPECT_EQ(verdict(), "");
 }
 
 }  // namespace
