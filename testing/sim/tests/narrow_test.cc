@@ -1,6 +1,7 @@
 // Interleavings so narrow that random seeds hardly ever meet them, played by hand before the history checker.
 #include "sim/narrow.h"
 
+#include "check/timeline.h"
 #include "replication/protocol.h"
 #include "shard/protocol/messages.h"
 #include "sim/backup.h"
@@ -100,6 +101,44 @@ TEST_F(NarrowOfFive, AFreshReadThroughAFollowerThatIsCutOffWithItsLeader) {
   world.run_for(10ms);
   ASSERT_EQ(commit(outside, {house_in(town(0))}), 200);
   EXPECT_FALSE(try_search(follower, town(0)));
+}
+
+// It hears its followers' pings again, with their promises, but nothing of the election.
+TEST_F(Narrow, AReadAtALeaderWhoseFollowersHaveElectedAnother) {
+  const ShardState shard = stage_.shard_of(0);
+  World& world = stage_.world;
+  search(shard.leader, town(0));
+  for (const NodeId node : shard.replicas) {
+    if (node == shard.leader) continue;
+    world.cut(node, shard.leader);
+    world.close_connection(host_id(shard.leader, 0), host_id(node, 0));
+  }
+  world.after(world.network.latency + world.network.jitter + 1us, [&] { world.isolate(shard.leader); });
+  world.run_for(10ms);
+  ASSERT_EQ(commit(follower_of(shard), {house_in(town(0))}), 200);
+  world.lost_kind = static_cast<char>(replica::RaftMessage::kVerb);
+  world.heal();
+  NodeId voter = 0;
+  for (const NodeId node : shard.replicas) {
+    stage_.cluster.node(node).for_each_group([&](const Group& group) {
+      if (group.id() == shard.id && node_of(group.leader()) != node) voter = node;
+    });
+  }
+  for (NodeId node = 1; node <= 6; ++node) {
+    if (node != voter && node != shard.leader) world.cut(node, shard.leader);
+  }
+  world.after(3s, [&] {
+    world.lost_kind.reset();
+    world.heal();
+  });
+  check::Read read{.call = {.sent = world.now()}, .query = {.area = town(0)}};
+  const Answered reply =
+      stage_.search(shard.leader, town(0), "&snapshot=" + check::describe(history_.transactions.back().at));
+  ASSERT_EQ(reply.status, 200);
+  read.call.answered = world.now();
+  read.snapshot = reply.document.snapshot;
+  read.answer.insert(reply.document.features.begin(), reply.document.features.end());
+  history_.reads.push_back(read);
 }
 
 // The house is in the east only inside the workspace, so no change to the live map touches that search.
