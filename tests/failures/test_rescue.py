@@ -125,7 +125,7 @@ def test_outvoted_commits_are_brought_back_and_later_ones_stay(make_cluster, tmp
         assert sorted(json.loads(line)["properties"]["name"] for line in doubtful) == ["both", *deleted_since]
     assert '"draft"' in (tmp_path / f"first/named.workspace-{space}.geojsonl").read_text()
     assert rescue("second").returncode == 0
-    assert not (tmp_path / "second/sync-0001.json").exists()
+    assert not any((tmp_path / "second" / name).exists() for name in ("sync-0001.json", "named.geojsonl"))
 
     # Once the map has forgotten that time, nothing shows whether a feature was lost or deleted.
     assert requests.delete(f"{url}/collections/named/items/new%2F1").ok
@@ -134,7 +134,7 @@ def test_outvoted_commits_are_brought_back_and_later_ones_stay(make_cluster, tmp
 
     def has_forgotten():
         printed = rescue(next(outs)).stdout
-        assert "/sync-" not in printed
+        assert "/sync-" not in printed and "/named.geojsonl" not in printed
         return "/named.doubtful.absent.geojsonl: 4 features" in printed
 
     wait_until(has_forgotten)
