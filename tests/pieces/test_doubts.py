@@ -250,6 +250,51 @@ def test_mine_for_one_road_does_not_undo_a_whole_resurvey(cluster, tmp_path, way
     assert track.state() == [(0, 7 if stays else 8, 30), *((at - 1, at + 1, 50) for at in starts)]
 
 
+def street(track, count):
+    """Adds roads beyond the first. Gives their starts, and the writes that draw them anew."""
+    starts = range(8, 8 + 2 * count, 2)
+    Direct(track).write(*(track.new((at, at + 2), speed=50, name="Main") for at in starts))
+    return starts, [
+        *(delete(track.name, id) for id in range(2, 2 + count)),
+        *(track.new((at + 1 - ASIDE, at + 3), speed=50, name="Main") for at in starts),
+    ]
+
+
+def test_theirs_takes_back_all_of_my_own_resurvey(cluster):
+    track = Track(cluster, ids="client")
+    starts, resurvey = street(track, 100)
+    (me := InWorkspace(track)).write(*resurvey)
+    Direct(track).fix(108, speed=30)
+    assert not me.land("theirs")
+    assert track.state() == [(0, 8, 50), *((at, at + 2, 30 if at == 108 else 50) for at in starts)]
+
+
+@pytest.mark.parametrize("way", [InWorkspace, InCheckout])
+@pytest.mark.parametrize("answer", ["mine", "theirs"])
+def test_a_deletion_that_meets_a_resurvey_asks(cluster, tmp_path, way, answer):
+    track = Track(cluster, ids="client")
+    starts, resurvey = street(track, 20)
+    (me := way(track, tmp_path)).remove(24)
+    Direct(track).write(*resurvey)
+    assert me.land() == ["/geometry"]
+    assert not me.land(answer)
+    assert track.state() == [(0, 8, 50), *((at + 1, at + 3, 50) for at in starts)]
+
+
+@pytest.mark.parametrize("way", [InWorkspace, InCheckout])
+def test_a_piece_that_a_resurvey_has_extended_asks_about_a_fix(cluster, tmp_path, way):
+    track = Track(cluster, ids="client")
+    _, resurvey = street(track, 20)
+    (me := way(track, tmp_path)).fix(speed=30)
+    (them := Direct(track)).split(3)
+    piece, (east, south) = track.at(3), track.shape((3, 9))["coordinates"][-1]
+    piece["geometry"]["coordinates"].append([east, south + METRE])
+    them.write(redraw(track.name, piece["id"], piece), *resurvey)
+    assert me.land() == ["/geometry"]
+    assert not me.land("theirs")
+    assert {speed for *_, speed in track.state()} == {50}
+
+
 def test_a_road_that_is_fixed_and_then_replaced_by_its_pieces_keeps_its_signs(track):
     signs = Signs(track.live, track.name, "cascade")
     signs.put_up(track.at(0))

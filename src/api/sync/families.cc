@@ -178,7 +178,9 @@ class Families {
     }
     if (!head) co_return;
     if (family->size() == 1) {  // It is in doubt, and has no relatives to list.
-      if (steps_[*head].writes && steps_[*head].theirs) steps_[*head].contest("/geometry");
+      Step& step = steps_[*head];
+      // If both sides have deleted it, its ground may live on in their pieces.
+      if (step.theirs ? step.writes : !step.edit.mine) step.contest("/geometry");
       co_return;
     }
     FamilyMerge merge = co_await merge_without_stalling(call_.env, call_.catalog.view(), collection, family,

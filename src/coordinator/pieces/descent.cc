@@ -11,7 +11,8 @@ namespace {
 
 // That are handed down. A line that is joined from many and split again would have them by the square.
 constexpr size_t kMostSources = 100'000;
-// From an edit. Doubts that reach further are dropped anyway, and may lead through a whole town.
+// From an edit. Their doubts that reach further are dropped anyway, and may lead through a whole town. My own
+// are all followed, since an answer must cover them.
 constexpr size_t kMostStepsInDoubt = 40;
 
 class Tracer {
@@ -98,12 +99,12 @@ class Tracer {
     }
     if (std::exchange(read.is_followed, true) && read.followed <= since) return;
     read.followed = since;
-    const auto reach = [&](const Ties& ties, Timestamp from) {
+    const auto reach = [&](const Ties& ties, Timestamp from, bool are_mine) {
       charge(Duration(300ns) * (1 + ties.sources.size() + ties.heirs.size()));
       for (const Relations* relations : {&ties.sources, &ties.heirs}) {
         for (const auto& [id, client_id] : *relations) {
           descents_[{key.collection, id}].client_id = client_id;
-          if (steps_ >= kMostStepsInDoubt && !ties.is_sure(id)) {
+          if (!are_mine && steps_ >= kMostStepsInDoubt && !ties.is_sure(id)) {
             descents_[key].is_in_doubt = true;
             continue;
           }
@@ -114,9 +115,9 @@ class Tracer {
       }
     };
     for (const Pedigree::Event& event : read.pedigree.events) {
-      if (event.at > since) reach(event.ties, tracing_.base ? since : event.at - 1ns);
+      if (event.at > since) reach(event.ties, tracing_.base ? since : event.at - 1ns, false);
     }
-    if (read.own_ties) reach(decode_trusted<Ties>(read.own_ties->feature().payload()), since);
+    if (read.own_ties) reach(decode_trusted<Ties>(read.own_ties->feature().payload()), since, true);
   }
 
   // Plays the events in order. All those of one commit read what was there before it.

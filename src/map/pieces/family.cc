@@ -302,12 +302,13 @@ bool drop_far_reaching_doubts(Family& family) {
   };
   if (std::ranges::count_if(family, is_guessed) <= kMostGuessedPieces) return false;
   for (Relative& one : family) {
-    std::erase_if(one.their_sources, [&](const auto& tie) {
+    const size_t dropped = std::erase_if(one.their_sources, [&](const auto& tie) {
       if (tie.second) return false;
       std::ranges::lower_bound(family, tie.first, {}, &Relative::id)->is_in_doubt = true;
-      one.is_in_doubt |= one.base.has_value();
       return true;
     });
+    // What it still descends from is not all that lies under it.
+    one.is_in_doubt |= dropped > 0 && (one.base || !one.their_sources.empty());
   }
   return true;
 }
