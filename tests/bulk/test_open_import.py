@@ -4,11 +4,13 @@ import shutil
 
 import pytest
 from api.test_undelete_tries import undelete
+from cluster import varde
 from gis_clients import test_api_qgis
 from gis_clients.test_open_qgis import known
+from service import update
 
 from bulk import test_bulk_edited_exports, test_bulk_export_mixed, test_bulk_repeats
-from bulk.test_bulk import point
+from bulk.test_bulk import load, point
 from bulk.test_bulk_copied_values import Street
 from bulk.test_bulk_export_doubts import await_forgetting, forgetful_district
 
@@ -71,3 +73,16 @@ def test_a_number_that_qgis_sets_in_a_mixed_field_of_geojson_stays_one(houses_in
     houses.send()
     if houses.stored() == '[7, "5"]':
         pytest.fail("it has become text")
+
+
+@known("under the client's ids it sends upserts, which keep an old value that equals the default")
+def test_overwrite_all_removes_a_value_that_equals_the_default(cluster, live, tmp_path):
+    fields = {"surface": {"type": "integer", "default": 1}}
+    roads = live.collection(ids="client", schema={"properties": fields})
+    live.add(roads, point(1, 1, id="a", properties={"lanes": 1}))
+    live.commit(update(roads, "a", surface=None))
+    varde("export", "--url", cluster.url, "--collection", roads, tmp_path / "old.geojson")
+    live.commit(update(roads, "a", surface=1))
+    load(cluster, roads, tmp_path / "old.geojson", "--upsert", "--overwrite-all")
+    if "surface" in live.item(roads, "a")["properties"]:
+        pytest.fail("it has stayed")

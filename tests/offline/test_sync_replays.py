@@ -331,3 +331,85 @@ def test_the_file_keeps_its_work_while_lost_commits_await_approval(make_cluster,
         assert office.tablet.sql("SELECT lanes FROM LAYER ORDER BY name") == [(3,), (2,)]
         office.approve(done.workspace)
     assert office.tablet.sync().unsent == 0 and office.lanes() == [3, 2]
+
+
+def test_a_mend_is_not_overwritten_by_an_older_commit(story):
+    s = story(point(1, 1, name="a", ref="A", state="open"), indexes=[{"fields": ["ref"], "unique": True}])
+    s.tablet.change(None, "POINT(2 2)", name="x", varde_id="x", ref="B", state="open")
+    s.tablet.sync()
+    s.tablet.change("x", "POINT(2 3)", state="closed")
+    s.tablet.sync()
+    s.restore()
+    s.live.add("roads", point(3, 3, name="y", ref="B", state="new") | {"id": "y"})
+    s.tablet.change("x", state="open")
+    with pytest.raises(client.RuleBroken):
+        s.tablet.sync()
+    s.tablet.change("x", ref="C")
+    s.tablet.sync()
+    assert (s.values("state")["x"], s.values("ref")["x"], s.shapes()["x"]) == ("open", "C", [2, 3])
+    s.tablet.assert_equals(s.live)
+
+
+def test_theirs_drops_the_later_changes_of_that_feature(story):
+    s = story(road(1, 2, name="a", speed=80, lanes=1, width=1), road(5, 6, name="b", lanes=1, width=1))
+    for change in ("speed = 30", "lanes = 2"):
+        s.tablet.sql(f"UPDATE LAYER SET {change}")
+        s.tablet.sync()
+    s.tablet.sql("UPDATE LAYER SET width = 3")
+    s.restore()
+    s.live.commit(update("roads", "a", speed=50))
+    assert clashes_of(s.tablet) == {"a": ["/properties/speed"]}
+    s.tablet.sync(answers={("roads", "a"): "theirs"})
+    assert s.values("speed") == {"a": 50, "b": 30}
+    assert s.values("lanes") == {"a": 1, "b": 2} and s.values("width") == {"a": 1, "b": 3}
+    s.tablet.assert_equals(s.live)
+
+
+def test_theirs_leaves_no_half_of_a_later_split(story):
+    s = story(road(1, 2, 3, name="a", speed=80))
+    give_up_a_fix_that_a_split_follows(s)
+    vertices = [tuple(one) for shape in s.shapes().values() for one in shape]
+    assert vertices.count((3, 1)) == 1
+
+
+def give_up_a_fix_that_a_split_follows(s):
+    s.tablet.change("a", speed=30)
+    s.tablet.sync()
+    s.tablet.change("a", "LINESTRING(2 1, 3 1)", copy=True, name="piece", varde_id="piece")
+    s.tablet.change("a", "LINESTRING(1 1, 2 1)")
+    s.tablet.sync()
+    s.restore()
+    s.live.commit(update("roads", "a", speed=50))
+    s.tablet.sync("theirs")
+
+
+UUID = {"properties": {"uuid": {"type": "string", "x-varde-generated": "uuid"}}}
+
+
+def test_an_addition_that_an_edit_took_out_of_the_file_keeps_its_uuid(story):
+    s = story(point(1, 1, name="a"), schema=UUID)
+    s.tablets.append(tablet := Tablet(s.tablet.db, s.folder / "part.gpkg", "roads").check_out((0, 0, 3, 3)))
+    tablet.change(None, "POINT(2 2)", name="x")
+    tablet.sync()
+    tablet.change("x", "POINT(9 9)")
+    tablet.sync()
+    assert tablet.sql("SELECT name FROM LAYER") == [("a",)]
+    uuids = s.values("uuid")
+    s.restore()
+    tablet.sync()
+    assert s.values("uuid") == uuids
+
+
+def test_an_addition_gets_again_the_default_of_a_column_that_it_lacked(story):
+    s = story(point(1, 1, name="a"))
+    level = {"level": {"type": ["number", "null"], "default": 0}}
+    s.live.call("PATCH", "/collections/roads", 200, json={"schema": {"properties": level}})
+    s.backup = backed_up(s.live, s.folder / "later")
+    for name in "xy":
+        s.tablet.change(None, "POINT(2 2)", name=name)
+        s.tablet.sync()
+    assert (levels := s.values("level")) == {"a": None, "x": 0, "y": None}
+    for _ in range(2):
+        s.restore()
+        s.tablet.sync()
+        assert s.values("level") == levels

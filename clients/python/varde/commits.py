@@ -6,13 +6,15 @@ made. The rows play no part in that, since they have gone on with others' change
 
 import json
 import sqlite3
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
 from typing import NamedTuple
 
 from .columns import to_json
-from .differences import changed_paths, with_changes
+from .cuts import groups_of
+from .differences import changed_paths, is_moved, with_changes
 from .exchange import LOST, Edit
 from .restores import Restored
+from .values import Json
 
 _KEPT_NANOSECONDS = 90 * 86_400 * 10**9
 # "landed" has those that the present cluster has, and "lost" those that only others have. A commit that was
@@ -22,6 +24,7 @@ CREATE TABLE IF NOT EXISTS gpkgext_varde_landed (at TEXT NOT NULL, edits TEXT NO
 CREATE TABLE IF NOT EXISTS gpkgext_varde_lost (at TEXT NOT NULL, era TEXT NOT NULL, edits TEXT NOT NULL);
 CREATE TABLE IF NOT EXISTS gpkgext_varde_landings (at TEXT PRIMARY KEY, first TEXT NOT NULL, seen TEXT);
 CREATE TABLE IF NOT EXISTS gpkgext_varde_owed (first TEXT NOT NULL, seen TEXT, edits TEXT NOT NULL);
+CREATE TABLE IF NOT EXISTS gpkgext_varde_columns (first TEXT PRIMARY KEY, layers TEXT NOT NULL);
 """
 
 
@@ -58,6 +61,18 @@ def _take_out(landed: Edit, commits: Iterable[Commit]) -> None:
                 return
 
 
+def changes_of(names: Collection[tuple[str, str]], edits: Sequence[Edit]) -> list[Edit]:
+    """The edits of those features, but for any that may be part of a split or a join: that stays whole."""
+    groups = groups_of([(edit.collection, edit.base, edit.mine) for edit in edits], True)
+    return [
+        edit
+        for group in groups
+        for edit in map(edits.__getitem__, group)
+        if edit[:2] in names
+        and (len(group) == 1 or (edit.base and edit.mine and not is_moved(edit.base, edit.mine)))
+    ]
+
+
 class Commits:
     def __init__(self, db: sqlite3.Connection) -> None:
         self._db = db
@@ -81,12 +96,45 @@ class Commits:
 
     def amend_due(self, edits: Iterable[Edit]) -> None:
         """They take the place of its edits of the same features. With no change left, it is not owed."""
-        by_name = {edit[:2]: edit for edit in (*self.edits_of_due(), *edits)}
+        self._amend(self.due(), (*self.edits_of_due(), *edits))
+
+    def supersede_later(self, mends: Sequence[Edit]) -> None:
+        """They go ahead of the commits after the one that is due, which must not bring back older values."""
+        by_name = {mend[:2]: mend for mend in mends}
+
+        def after_its_mend(edit: Edit) -> Edit:
+            if not (mend := by_name.get(edit[:2])):
+                return edit
+            base, mine = (with_changes(side, mend.base, mend.mine) for side in (edit.base, edit.mine))
+            return edit._replace(etag=None, base=base, mine=mine, since=LOST)
+
+        for later in self.owed()[1:]:
+            self._amend(later.first, map(after_its_mend, later.edits))
+
+    def drop_later(self, names: Collection[tuple[str, str]]) -> None:
+        """Their changes in the commits after the one that is due."""
+        for later in self.owed()[1:]:
+            dropped = (edit._replace(mine=edit.base) for edit in changes_of(names, later.edits))
+            self._amend(later.first, (*later.edits, *dropped))
+
+    def _amend(self, first: str | None, edits: Iterable[Edit]) -> None:
+        by_name = {edit[:2]: edit for edit in edits}
         if left := _that_change(by_name.values()):
             statement = "UPDATE gpkgext_varde_owed SET edits = ? WHERE first = ?"
-            self._db.execute(statement, (to_json(left), self.due()))
+            self._db.execute(statement, (to_json(left), first))
         else:
-            self._db.execute("DELETE FROM gpkgext_varde_owed WHERE first = ?", (self.due(),))
+            self._db.execute("DELETE FROM gpkgext_varde_owed WHERE first = ?", (first,))
+
+    def note_columns(self, first: str, layers: Json) -> None:
+        """Those that the file had at a commit with additions. They decide which defaults those get."""
+        columns = to_json({name: {"columns": about["columns"]} for name, about in layers.items()})
+        self._db.execute("INSERT OR REPLACE INTO gpkgext_varde_columns VALUES (?, ?)", (first, columns))
+
+    def columns_of_due(self) -> Json:
+        """Empty if none is due, or they were not noted."""
+        query = "SELECT layers FROM gpkgext_varde_columns WHERE first = ?"
+        found = self._db.execute(query, (self.due(),)).fetchall()
+        return dict(json.loads(found[0][0])) if found else {}
 
     def note_landed(self, edits: Sequence[Edit], at: str, seen: str | None) -> None:
         """While any is owed, they are those of the one that is due."""
@@ -95,6 +143,7 @@ class Commits:
         oldest = f"{max(int(at, 16) - _KEPT_NANOSECONDS, 0):016x}"
         for table in ("landed", "lost", "landings"):
             self._db.execute(f"DELETE FROM gpkgext_varde_{table} WHERE at < ?", (oldest,))
+        self._db.execute("DELETE FROM gpkgext_varde_columns WHERE first < ?", (oldest,))
         self._db.execute("INSERT INTO gpkgext_varde_landed VALUES (?, ?)", (at, to_json(edits)))
         self._db.execute("INSERT OR REPLACE INTO gpkgext_varde_landings VALUES (?, ?, ?)", (at, first, seen))
 

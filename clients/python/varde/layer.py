@@ -334,9 +334,12 @@ class Layer:
                 self._note_since(name, LOST)
                 self._update(name, "held = coalesce(held, base)")
 
-    def with_identity(self, edit: Edit, uuids: Sequence[str]) -> Edit:
-        """An addition that has landed, with what the map then gave it in those fields."""
-        if edit.base or not edit.mine or not uuids or not (stored := self._base_of(edit.name)[1]):
+    def with_identity(self, edit: Edit, uuids: Sequence[str], last: Json | None) -> Edit:
+        """An addition that has landed, with what the map then gave it in those fields.
+
+        `last` is the base of its last edit, which tells that if the row has left the file.
+        """
+        if edit.base or not edit.mine or not uuids or not (stored := self._base_of(edit.name)[1] or last):
             return edit
         return edit._replace(mine=with_values(edit.mine, stored, [["properties", key] for key in uuids]))
 

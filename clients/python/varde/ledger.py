@@ -10,7 +10,7 @@ from hashlib import sha256
 from pathlib import Path
 
 from .columns import to_json
-from .commits import TABLES, Commits
+from .commits import TABLES, Commits, changes_of
 from .copies import Copies
 from .differences import pointer_to, with_changes
 from .errors import VardeError
@@ -168,18 +168,29 @@ class Ledger:
             for answer in answers:
                 layers[answer[0].collection].answer(*answer)
 
+    def give_up_later(self, names: Collection[tuple[str, str]]) -> None:
+        """Drops the changes of those features that follow the commit that is due, also from the rows."""
+        if not (names and self.commits.due()):
+            return
+        self.commits.drop_later(names)
+        layers = self.layers()
+        for edit in changes_of(names, [edit for layer in layers.values() for edit in layer.edits.values()]):
+            layers[edit.collection].answer(edit, {"theirs": edit.base}, edit.base, False)
+
     def unsent_in_rows(self) -> list[Edit]:
         return [edit for layer in self.layers().values() for edit in layer.edits.values()]
 
     def mend_due(self, names: Collection[tuple[str, str]]) -> None:
         """Moves the rows' edits of those features into the commit that is due."""
         due = {(edit.collection, edit.name): edit for edit in self.commits.edits_of_due()}
-        layers, mended = self.layers(), []
+        layers, mends, mended = self.layers(), [], []
         for collection, name in names:
             if mend := layers[collection].edits.get(name):
+                mends.append(mend)
                 edit = due.get((collection, name), mend)
                 mended.append(edit._replace(mine=with_changes(edit.mine, mend.base, mend.mine)))
                 layers[collection].rebase(name, mend.mine, LOST)
+        self.commits.supersede_later(mends)
         self.commits.amend_due(mended)
 
     def clashes_among(self, edits: Sequence[Edit]) -> list[Json]:
@@ -226,6 +237,8 @@ class Ledger:
         )
         self.db.executemany(NOTE_SINCE, [(edit.collection, edit.name, f'"{commit}"') for edit in edits])
         self.copies.part()
+        if not all(edit.base for edit in edits):
+            self.commits.note_columns(commit, self.state["layers"])
         seen = self._seen_by_rows()
         self.commits.note_landed(edits, commit, None if seen == self.state.get("lost_time") else seen)
 
@@ -243,9 +256,12 @@ class Ledger:
         noted, former = self.state.get("line", (None, None))
         cluster = Restored(notice, former if noted == self.state["synced"] else None)
         layers, due, seen = self.layers(), self.commits.due(), self._seen_by_rows()
-        count = self.commits.go_back_to(
-            cluster, lambda edit: layers[edit.collection].with_identity(edit, uuids[edit.collection])
-        )
+        bases = {edit[:2]: edit.base for edit in self.commits.landed_edits() if edit.base}
+
+        def complete(edit: Edit) -> Edit:
+            return layers[edit.collection].with_identity(edit, uuids[edit.collection], bases.get(edit[:2]))
+
+        count = self.commits.go_back_to(cluster, complete)
         for layer in layers.values():
             layer.note_lost_bases(cluster.has)
         batch = self.state["batch"]

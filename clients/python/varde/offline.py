@@ -400,6 +400,7 @@ class _Sync:
         self, body: str, path: str, query: Json, tries: Tries, settles: Callable[[Reply], bool]
     ) -> Reply:
         batch, snapped = self._state["batch"], self._state.get("snapped", {})
+        layers = self._state["layers"] | self._ledger.commits.columns_of_due()
         return self._transport.send(
             "POST",
             path,
@@ -409,7 +410,7 @@ class _Sync:
             | ({} if self._ledger.commits.due() else self._ledger.copies.headers())
             | joint_headers(path == "/sync" and self._part_ends, self._ledger.seen())
             | dropped_header(snapped, _edits_of(batch) if batch and snapped else ())
-            | empty_header(self._transport, self._state["layers"], _edits_of(batch) if batch else ())
+            | empty_header(self._transport, layers, _edits_of(batch) if batch else ())
             | {"Content-Encoding": "gzip"},
             tries=tries,
             settles=settles,
@@ -531,6 +532,7 @@ class _Sync:
                     answered.append((own, {"theirs": own.base}, own.base, False))
             dropped.add(label)
         with self._ledger.transaction():
+            self._ledger.give_up_later({edit[:2] for edit in given_up} - unedited.keys())
             self._ledger.answer(answered)
             if answered:
                 is_whole = (
