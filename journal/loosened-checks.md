@@ -239,3 +239,12 @@ Two tests failed in a fresh clone's `make test`, and were changed without a seco
 ## Changes for 0.7.0
 
 The checks of pieces [no longer restate the product's rules](invariants-of-merges.md), and their excuses are gone.
+
+## Where the invariants of merges are looser
+
+An independent reviewer (a model) compared [them](invariants-of-merges.md) with the checker that they replaced. These are not mended.
+
+- Ordinary seeds neither answer contested clashes nor revert on the track whose vertices move. The old checker did both.
+- After `"mine"`, the old one demanded my value on each cell that I had changed. Now any one of my values that survives in the clash is enough, for every contested field.
+- A colleague's undone value passes whenever the listing names that field as contested.
+- A needless question is excused by any landing on that ground in between that was not plain.

@@ -2,7 +2,7 @@
 
 from fields.test_references import Signs
 from known import fails_from_here
-from service import delete
+from service import delete, insert, line, update
 
 from pieces.test_ways import Direct, InCheckout, InWorkspace, Track
 
@@ -45,3 +45,28 @@ def test_the_mine_of_a_sync_gives_a_joined_road_its_sign_back(cluster, tmp_path,
     assert not me.land("mine") and track.at(6)["id"] == 2
     fails_from_here(request, "the answer is sent as a fresh edit, so the sign follows the largest piece")
     assert signs.roads() == [2]
+
+
+def test_a_second_join_that_is_adjusted_is_in_doubt(request, live):
+    def road(first, last, moved=None):
+        return line(
+            *((500000 + x, 6600000 + 0.02 * (x == moved)) for x in range(first, last + 1, 20)), speed=80
+        )
+
+    def write(where, *writes):
+        return where.commit(*writes, headers={"Content-Crs": "stored"})["ids"]
+
+    def reshape(which, *span):
+        return update(roads, which) | {"patch": {"geometry": road(*span)["geometry"]}}
+
+    roads = live.collection(storageCrs="EPSG:25833")
+    a, b, c = write(live, *(insert(roads, road(*span)) for span in ((0, 80), (80, 160), (160, 300))))
+    edit = live.workspace()
+    for step in (reshape(a, 0, 160), delete(roads, b), reshape(c, 280, 300), insert(roads, road(240, 280))):
+        write(edit, step)
+    write(edit, delete(roads, *write(edit, insert(roads, road(160, 240)))))
+    write(edit, reshape(a, 0, 240, 200))
+    live.commit(update(roads, c, speed=30))
+    (clash,) = edit.get("/conflicts")["conflicts"]
+    fails_from_here(request, "a doubt is dropped if its source and its heir each have another sure tie")
+    assert clash["contested"]

@@ -141,6 +141,34 @@ TEST_F(Narrow, AReadAtALeaderWhoseFollowersHaveElectedAnother) {
   history_.reads.push_back(read);
 }
 
+// The house has left the first workspace's reach, so its review folds nothing of the second's landing.
+TEST_F(Narrow, AnUnfoldedLandingChangesAFeatureThatHasLeftAWorkspacesReach) {
+  using check::Write;
+  ASSERT_EQ(commit(1, {house_in({0, 0, 2, 2})}), 200);
+  const check::Ref house = history_.transactions[0].writes[0].ref;
+  const auto open_with = [&](const Write& write) {
+    const Answered opened = stage_.ask(1, check::post("/workspaces", R"({"name":"w"})"));
+    const std::string path = "/workspaces/" + opened.document.id + "/transactions";
+    EXPECT_EQ(stage_.ask(1, check::post(path, check::transaction_body({}, {write}))).status, 200);
+    return opened.document;
+  };
+  const auto land = [&](const check::Document& workspace, const Write& write) {
+    const Duration sent = stage_.world.now();
+    const Answered landing = stage_.ask(1, check::post("/workspaces/" + workspace.id + "/commit"));
+    const check::Call last{.sent = sent, .answered = stage_.world.now()};
+    history_.edits.push_back({workspace.id, workspace.base.value(), {write}, last, landing.document.commit});
+    return landing.status;
+  };
+  const Write mine{Write::Op::update, house, {.fields = {7}}, 1},
+      theirs{Write::Op::update, house, {.fields = {8}}, 1};
+  const check::Document first = open_with(mine);
+  ASSERT_EQ(commit(1, {{Write::Op::update, house, house_in({10, 4, 12, 6}).item, check::kShape}}), 200);
+  const check::Document second = open_with(theirs);
+  stage_.world.routine_duties_wait = 1000h;
+  ASSERT_EQ(land(second, theirs), 200);
+  EXPECT_EQ(land(first, mine), 409);
+}
+
 // The house is in the east only inside the workspace, so no change to the live map touches that search.
 TEST_F(Narrow, AChangeToAFeatureThatAWorkspaceMovedAndThenRead) {
   ASSERT_EQ(commit(1, {house_in(town(0))}), 200);
